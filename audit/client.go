@@ -103,10 +103,10 @@ func (r *run) exchange(c call, entry, session string, timeout time.Duration) (*c
 	verb, path, body := c.request()
 	c.Entry, c.Timeout, c.Start = entry, timeout, r.now()
 	var got reply
-	if patience := timeout + 3*time.Second; c.Socket {
-		got = r.cluster.sendBySocket(patience, &c, session, body)
+	if limit := timeout + 3*time.Second; c.Socket {
+		got = r.cluster.sendBySocket(limit, &c, session, body)
 	} else {
-		got = r.cluster.send(patience, entry, verb, path, body, "Idempotency-Key", c.ID, "Tagalong-Fresh-Key", map[bool]string{true: "1"}[c.Fresh],
+		got = r.cluster.send(limit, entry, verb, path, body, "Idempotency-Key", c.ID, "Tagalong-Fresh-Key", map[bool]string{true: "1"}[c.Fresh],
 			"Tagalong-Bulk", map[bool]string{true: "1"}[c.Bulk], "Tagalong-Session", session, "Tagalong-Timeout-Ms", fmt.Sprint(timeout.Milliseconds()))
 	}
 	c.End, c.Status, c.Hung = r.now(), got.status, got.hung

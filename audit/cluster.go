@@ -157,12 +157,12 @@ type reply struct {
 }
 
 // send makes one HTTP request as the admin. The headers are names and values in turn; an empty value removes one.
-func (c *cluster) send(patience time.Duration, entry, method, path, body string, headers ...string) reply {
+func (c *cluster) send(timeout time.Duration, entry, method, path, body string, headers ...string) reply {
 	r := c.running.Load()
 	if r == nil {
 		return reply{body: "the cluster is stopped"}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, r.node(entry).URL+path, strings.NewReader(body))
 	if err != nil {

@@ -61,8 +61,8 @@ func (c *cluster) socketTo(ctx context.Context, entry string) (*socket, error) {
 }
 
 // sendBySocket makes a call, and gives its answer in the form that HTTP would.
-func (c *cluster) sendBySocket(patience time.Duration, request *call, session, body string) reply {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+func (c *cluster) sendBySocket(timeout time.Duration, request *call, session, body string) reply {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	s, err := c.socketTo(ctx, request.Entry)
 	if err != nil {

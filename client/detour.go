@@ -63,7 +63,7 @@ func (c *Client) judge(a *attempt, reply *Reply, overSocket bool, now time.Time)
 			c.noteServed(r, now)
 		}
 		if reply.Err == nil && !a.watching && reply.Saved != SavedLocal {
-			c.roundTrip += (min(now.Sub(a.sent), 2*c.patience()) - c.roundTrip) / 4
+			c.roundTrip += (min(now.Sub(a.sent), 2*c.timeout()) - c.roundTrip) / 4
 		}
 	}
 }

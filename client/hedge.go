@@ -15,7 +15,7 @@ const (
 	smallArgument, usualByte = 4 << 10, time.Second / (64 << 10)
 )
 
-func (c *Client) patience() time.Duration {
+func (c *Client) timeout() time.Duration {
 	return min(max(hedgeAfterTrips*c.roundTrip, soonestHedge), latestHedge)
 }
 
@@ -23,7 +23,7 @@ func (c *Client) patience() time.Duration {
 func (op *operation) hedge() {
 	c := op.client
 	if len(op.open) == 0 || op.request.Once {
-		op.wakeIn(c.patience())
+		op.wakeIn(c.timeout())
 		return
 	}
 	waited := time.Since(op.open[len(op.open)-1].sent) - time.Duration(max(len(op.request.Argument)-smallArgument, 0))*usualByte
@@ -37,7 +37,7 @@ func (op *operation) hedge() {
 		}
 		op.tryAt(next)
 	} else {
-		op.wakeIn(c.patience())
+		op.wakeIn(c.timeout())
 	}
 }
 
@@ -49,7 +49,7 @@ func (op *operation) hedgeAt(overdue, carried bool) *route {
 			mute = append(mute, r)
 		}
 	}
-	heard := slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.patience() })
+	heard := slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.timeout() })
 	if !carried || heard && !overdue || !op.hedged && !op.affordsHedge() || op.entriesAsked() >= maxEntriesAsked {
 		return nil
 	}
@@ -88,7 +88,7 @@ func (op *operation) redial() {
 	if next != nil {
 		op.tryAt(next)
 	} else {
-		op.wakeIn(c.patience())
+		op.wakeIn(c.timeout())
 	}
 }
 

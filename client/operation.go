@@ -182,7 +182,7 @@ func (op *operation) send(r *route, session string) {
 	if a.watching {
 		op.setTimer(firstResultWithin)
 	} else {
-		op.wakeIn(c.patience())
+		op.wakeIn(c.timeout())
 	}
 	op.noteSent(a)
 }

@@ -13,7 +13,7 @@ func TestASessionStaysSmallHoweverCallsOverlap(t *testing.T) {
 	held, carried := "", make([]string, inFlight)
 	for i := range uint64(calls) {
 		got := session.Token{
-			Route: session.Route{Seats: []member.ID{1, 2, 3}},
+			Route: session.Route{Voters: []member.ID{1, 2, 3}},
 			Past:  session.Past{Born: 7, Seq: i, Pending: []session.Position{{Stream: i / (2 * inFlight), At: i}}},
 		}
 		held = advance(held, carried[i%inFlight], got.String())

@@ -154,7 +154,7 @@ func openBazaar(t *testing.T, c *localtest.Cluster, tidy bool) *bazaar {
 // deleteWhenDone looks at a trade only until it is done, since a deletion that timed out may have ended it all the same.
 func deleteWhenDone(t *testing.T, c *localtest.Cluster, entry, trade string) {
 	var state, deletion localtest.Response
-	for began := time.Now(); time.Since(began) < localtest.Patience; time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < localtest.Timeout; time.Sleep(10 * time.Millisecond) {
 		if !strings.Contains(state.Body, `"done"`) {
 			state = c.Call(entry, trade, "get", `{}`)
 		}

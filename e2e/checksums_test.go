@@ -19,7 +19,7 @@ func TestAReplicaThatLostSomethingIsNeverServed(t *testing.T) {
 		mark       string
 	}{
 		{"a value", "e1", keyspace.Data, "precious"},
-		{"the replica's record", "e2", keyspace.Seat, "kv/e2"},
+		{"the replica's record", "e2", keyspace.Voter, "kv/e2"},
 	} {
 		group, id := "kv/"+loss.node, localtest.NewID()
 		c.MustCall(loss.node, group, "add", `{"key":"precious","n":1}`, id...)

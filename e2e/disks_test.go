@@ -96,7 +96,7 @@ func TestALostDiskNeverVotes(t *testing.T) {
 	for _, loss := range []string{"empty", "old", "end of the log"} {
 		t.Run(loss, func(t *testing.T) {
 			t.Parallel()
-			// With regionals alone, no fourth node can be given a seat in between.
+			// With regionals alone, no fourth node can be given a voter in between.
 			c := localtest.Up(t, "near-0", "--placement", "static")
 			const group, a, b, third = "kv/lost", "n-r1", "n-r2", "n-r3"
 			c.MustCall(a, group, "add", addOne)

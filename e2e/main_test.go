@@ -145,7 +145,7 @@ func keepOnRegionals(t *testing.T, c *localtest.Cluster, group string) {
 }
 
 // awaitHealth waits until every node is ready and every group at full strength.
-func awaitHealth(c *localtest.Cluster) { c.Must("status", "--wait", localtest.Patience.String()) }
+func awaitHealth(c *localtest.Cluster) { c.Must("status", "--wait", localtest.Timeout.String()) }
 
 // restart kills and starts nodes, and waits until they are ready.
 func restart(c *localtest.Cluster, nodes ...string) {

@@ -21,7 +21,7 @@ func TestWatches(t *testing.T) {
 // watchAt begins a watch, and gives a function that demands its next result.
 func watchAt(t *testing.T, c *localtest.Cluster, entry, token string, read client.Request) func(want string) {
 	pool := client.NewPool(client.Config{Token: token})
-	ctx, cancel := context.WithTimeout(t.Context(), 4*localtest.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*localtest.Timeout)
 	next, stop := iter.Pull2(pool.NewClient(client.Options{Entries: []client.Entry{{Name: entry, URL: c.Node(entry).URL}}}).Watch(ctx, read))
 	t.Cleanup(func() { cancel(); stop(); pool.Close() })
 	return func(want string) {

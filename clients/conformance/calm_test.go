@@ -53,8 +53,8 @@ func namesAndNumbers(c *city) {
 func repeatCountsOnce(c *city) {
 	p, g := c.attach(nil, "e1"), c.kv(client.Strict)
 	first := p.call(g, "add", one)
-	equal(c, "the repeat", p.startWith(g, "add", one, patience, first.id).reply().text, count(1))
-	equal(c, "applied", p.startWith(g, "add", `{"key":"k","n":2}`, patience, first.id).fails("conflict").applied, "no")
+	equal(c, "the repeat", p.startWith(g, "add", one, timeout, first.id).reply().text, count(1))
+	equal(c, "applied", p.startWith(g, "add", `{"key":"k","n":2}`, timeout, first.id).fails("conflict").applied, "no")
 	equal(c, "the count", p.call(g, "count", key).text, count(1))
 }
 
@@ -194,7 +194,7 @@ func lostAnswer(c *city) {
 	r.deaf.Store(false)
 	r.turnOff()
 	r.turnOn()
-	equal(c, "the repeat", p.startWith(g, "add", one, patience, lost.id).reply().text, count(2))
+	equal(c, "the repeat", p.startWith(g, "add", one, timeout, lost.id).reply().text, count(2))
 	equal(c, "the count", p.call(g, "count", key).text, count(2))
 }
 
@@ -215,7 +215,7 @@ func givenUpWrite(c *city) {
 		witness := c.attach(r, "e1")
 		witness.addSession(g, p.session(g))
 		witness.call(g, "add", one)
-		equal(c, fmt.Sprint("the value at level ", level), witness.startWith(g, "get", key, patience, "at-the-owner").reply().text, value("new"))
+		equal(c, fmt.Sprint("the value at level ", level), witness.startWith(g, "get", key, timeout, "at-the-owner").reply().text, value("new"))
 	}
 }
 
@@ -257,7 +257,7 @@ func slowLink(c *city) {
 	p.watch(g, "get", key).shows(value(large))
 }
 
-// The entry sees nothing of the upload for 6 s, so it can't report its progress. The patience that this takes must not last.
+// The entry sees nothing of the upload for 6 s, so it can't report its progress. The longer timeout that this takes must not last.
 func heldUpload(c *city) {
 	r := newRadio(c)
 	p, g, large := c.attach(nil, "e2"), c.kv(client.Strict), strings.Repeat("x", 480_000)

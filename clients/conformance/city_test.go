@@ -32,7 +32,7 @@ func newCity(t testing.TB, a adapter) *city {
 func (c *city) tell(name string, story func(*city)) {
 	c.TB.(*testing.T).Run(name, func(t *testing.T) {
 		c := &city{t, c.For(t), c.adapter, c.admin}
-		c.Must("status", "--wait", patience.String())
+		c.Must("status", "--wait", timeout.String())
 		defer c.mend()
 		story(c)
 	})

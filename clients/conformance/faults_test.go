@@ -31,7 +31,7 @@ func outage(c *city, fault []string) {
 	c.Fault(fault[0], fault[1:]...)
 	strict := tr.streams[0]
 	await(c, "the client has left its entry", func() bool {
-		read, _ := strict.start(p, "dump", patience)
+		read, _ := strict.start(p, "dump", timeout)
 		return read.reply().entry != "e1" && p.do("entry") != "e1"
 	})
 	tr.awaitProgress(client.Strict, client.Bounded) // a causal group may have to wait for a site that is out
@@ -147,7 +147,7 @@ func closeWithUnsaved(c *city) {
 
 	other := c.attach(nil, "e4")
 	other.addSession(g, unsaved[1])
-	other.startWith(g, "add", one, patience, write.id).must()
+	other.startWith(g, "add", one, timeout, write.id).must()
 	equal(c, "the count", other.call(g, "count", key).text, count(1))
 }
 

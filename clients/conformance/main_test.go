@@ -13,8 +13,8 @@ import (
 	"tagalong/internal/tools/localtest"
 )
 
-// patience bounds every wait, and is the time limit of a call that must succeed. It allows for a busy machine: no story tests speed.
-const patience = localtest.Patience
+// timeout bounds every wait, and is the time limit of a call that must succeed. It allows for a busy machine: no story tests speed.
+const timeout = localtest.Timeout
 
 // An adapter is the shell command that runs one client.
 type adapter struct{ name, command string }
@@ -57,7 +57,7 @@ func forEachAdapter(t *testing.T, test func(*testing.T, adapter)) {
 // await polls until a condition holds.
 func await(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}

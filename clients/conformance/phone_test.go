@@ -160,7 +160,7 @@ func (p *phone) startWith(g group, method, argument string, timeout time.Duratio
 }
 
 func (p *phone) start(g group, method, argument string) *command {
-	return p.startWith(g, method, argument, patience, "")
+	return p.startWith(g, method, argument, timeout, "")
 }
 
 func (p *phone) call(g group, method, argument string) reply {
@@ -190,7 +190,7 @@ func (c *command) wait() outcome {
 	select {
 	case <-c.done:
 	case <-c.phone.ended:
-	case <-time.After(2 * patience):
+	case <-time.After(2 * timeout):
 	}
 	if !c.ended() {
 		c.phone.t.Fatalf("%.200q got no answer", c.text)

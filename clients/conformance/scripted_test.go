@@ -74,7 +74,7 @@ func appliedIsTrue(s *stage) {
 	p := s.attach(s.a)
 	for code, applied := range map[call.Code]string{call.Forbidden: "unknown", call.FunctionError: "unknown", call.Conflict: "no"} {
 		s.a.plays(refuse(code))
-		equal(s, "applied, for a repeat", p.startWith(g, "put", "", patience, "mine").fails(string(code)).applied, applied)
+		equal(s, "applied, for a repeat", p.startWith(g, "put", "", timeout, "mine").fails(string(code)).applied, applied)
 	}
 	s.a.plays(func(a *attempt) {
 		if a.FreshID {

@@ -42,7 +42,7 @@ func (c *city) startTraffic(p *phone) *traffic {
 	for i, level := range levels {
 		s := &stream{level: level, group: c.kv(level)}
 		s.watch = p.watch(s.group, "dump", "{}")
-		first, _ := s.start(p, "dump", patience)
+		first, _ := s.start(p, "dump", timeout)
 		first.must()
 		tr.streams = append(tr.streams, s)
 		running.Go(func() { s.run(p, rand.New(rand.NewPCG(1, uint64(i))), stopping) })
@@ -86,7 +86,7 @@ func (tr *traffic) awaitProgress(at ...client.Level) {
 		if !slices.Contains(at, s.level) {
 			continue
 		}
-		put, number := s.start(tr.phone, "put", patience)
+		put, number := s.start(tr.phone, "put", timeout)
 		put.must()
 		await(tr, fmt.Sprintf("the %v watch has shown write %d", s.level, number), func() bool {
 			shown := s.watch.shown()
@@ -100,11 +100,11 @@ func (tr *traffic) check() {
 	tr.Helper()
 	tr.stop()
 	for _, s := range tr.streams {
-		put, _ := s.start(tr.phone, "put", patience)
+		put, _ := s.start(tr.phone, "put", timeout)
 		put.must()
 		tr.phone.do("flush")
 		// A read with an ID of the caller's own goes to a bounded group's owner.
-		last := tr.phone.startWith(s.group, "dump", "{}", patience, "at-the-owner")
+		last := tr.phone.startWith(s.group, "dump", "{}", timeout, "at-the-owner")
 		s.methods, s.calls = append(s.methods, "dump"), append(s.calls, last)
 		s.watch.shows(last.reply().text)
 

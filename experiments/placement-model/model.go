@@ -191,11 +191,11 @@ func (m *model) decide(g *group) {
 	for _, s := range g.seats {
 		seats = append(seats, m.ids[s])
 	}
-	plan, ok := m.planners[g.seats[0]].Decide(placement.Group{Level: g.level, Seats: seats, Bytes: groupBytes, Tally: &g.tally}, m.now)
+	plan, ok := m.planners[g.seats[0]].Decide(placement.Group{Level: g.level, Voters: seats, Bytes: groupBytes, Tally: &g.tally}, m.now)
 	if !ok {
 		return
 	}
-	to := m.indexes(plan.Seats)
+	to := m.indexes(plan.Voters)
 	before := m.copies
 	for _, s := range to {
 		if !slices.Contains(g.seats, s) {

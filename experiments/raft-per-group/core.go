@@ -57,7 +57,7 @@ func (n *node) Sync(done func())                             { n.synced = done }
 func (*node) RoundTrip(_, _ member.ID) time.Duration         { return time.Millisecond }
 func (*node) Abroad(member.ID) bool                          { return true }
 func (*node) RoleChanged(*core.Replica)                      {}
-func (*node) Reseated(*core.Replica)                         {}
+func (*node) Reconfigured(*core.Replica)                     {}
 func (*node) Parting(*core.Replica, member.ID) []byte        { return nil }
 func (*node) Arrived(*core.Replica, state.Move, []byte)      {}
 func (*node) Welcome(state.Group) (willing bool, ready bool) { return true, true }
@@ -85,7 +85,7 @@ func newCore(groups int) cluster {
 		n.mesh, n.Table = m, core.NewTable(m.NewView(), 1<<40)
 		n.Links.Overtaken = n.run
 		n.Table.Listener, c.nodes[i] = n, n
-		first.Config.Seats = append(first.Config.Seats, state.SeatID{Node: m.Self, Incarnation: 1})
+		first.Config.Voters = append(first.Config.Voters, state.VoterID{Node: m.Self, Incarnation: 1})
 	}
 	settle(c)
 	for group := range groups {
@@ -106,7 +106,7 @@ func (c *cores) committed() int         { return c.commits }
 func (c *cores) takeOver(group, by int) { c.replica(by, group).Campaign(core.ForCall) }
 
 func (c *cores) move(group, from, to int) {
-	c.replica(from, group).Reseat([]member.ID{c.nodes[to].Self, c.nodes[from].Self, c.nodes[3-from-to].Self}, "", true, func(bool) {})
+	c.replica(from, group).Reconfigure([]member.ID{c.nodes[to].Self, c.nodes[from].Self, c.nodes[3-from-to].Self}, "", true, func(bool) {})
 }
 
 func (c *cores) write(node, group int, value []byte) bool {

@@ -149,7 +149,7 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	gauge("clock_ahead_seconds", "How far the node's clock is beyond the cluster's time, or 0 within a second.", float64(status.ClockAheadMs)/1000)
 	gauge("peers_down", "Peers that the node can't reach.", float64(len(status.Down)))
 	gauge("peers_awaited", "Peers whose word on its disk the node still needs.", float64(len(status.Awaiting)))
-	gauge("seats", "Replicas held.", float64(status.Seats))
+	gauge("seats", "Replicas held.", float64(status.Voters))
 	gauge("groups_owned", "Groups owned.", float64(status.Owned))
 	gauge("groups_resident", "Groups in memory.", float64(status.Resident))
 	gauge("groups_under_strength", "Groups that the node must still repair.", float64(status.UnderStrength))
@@ -198,7 +198,7 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	registerSnapshots(scrape, status.Snapshots)
 	counterBy("peer_messages", "Messages received from nodes.", "kind", status.Messages)
 	counterBy("moves_by_reason", "Groups handed to another owner.", "reason", status.MovesByReason)
-	counterBy("reseats", "Changes of a group's voters, with or without a move.", "reason", status.ReseatsByReason)
+	counterBy("reseats", "Changes of a group's voters, with or without a move.", "reason", status.ReconfigurationsByReason)
 	if s.cfg.Metrics != nil {
 		scrape.MustRegister(s.cfg.Metrics)
 	}

@@ -46,7 +46,7 @@ type glanceQuestion struct {
 type glance struct {
 	State          string          `json:"state"`
 	Owned          int64           `json:"owned"`
-	Seats          int64           `json:"seats"`
+	Voters         int64           `json:"seats"`
 	Moved          uint64          `json:"moved"`
 	CallsPerSecond float64         `json:"rate"`
 	Process        schema.Process  `json:"process"`
@@ -56,7 +56,7 @@ type glance struct {
 
 func (s *Server) glance(n service.Node, q glanceQuestion) glance {
 	status, now := n.Status(), s.now().Unix()
-	g := glance{State: "up", Owned: status.Owned, Seats: status.Seats, Moved: status.Counters.Moves + status.Counters.Takeovers, Process: s.process(), Seconds: s.meter.between(q.Second, now)}
+	g := glance{State: "up", Owned: status.Owned, Voters: status.Voters, Moved: status.Counters.Moves + status.Counters.Takeovers, Process: s.process(), Seconds: s.meter.between(q.Second, now)}
 	if status.Isolated {
 		g.State = "cut_off"
 	} else if !status.Ready {
@@ -125,7 +125,7 @@ func (s *Server) refreshOverview(members []member.Member) {
 
 func (o *overview) absorb(node *schema.NodeGlance, g *glance, at time.Time) {
 	last := o.heard[node.Name]
-	node.State, node.Owned, node.Seats, node.CallsPerSecond, node.RSSBytes = g.State, g.Owned, g.Seats, g.CallsPerSecond, g.Process.RSSBytes
+	node.State, node.Owned, node.Voters, node.CallsPerSecond, node.RSSBytes = g.State, g.Owned, g.Voters, g.CallsPerSecond, g.Process.RSSBytes
 	if !last.at.IsZero() && at.After(last.at) {
 		node.CPU = max(0, g.Process.CPUSeconds-last.cpuSeconds) / at.Sub(last.at).Seconds()
 		node.MovesPerSecond = float64(g.Moved-min(g.Moved, last.moved)) / at.Sub(last.at).Seconds()

@@ -11,8 +11,8 @@ import (
 	"tagalong/internal/eager"
 )
 
-// handshakePatience is how long a handshake may wait to begin. It leaves time to finish before the request's head is due.
-const handshakePatience = 8 * time.Second
+// handshakeTimeout is how long a handshake may wait to begin. It leaves time to finish before the request's head is due.
+const handshakeTimeout = 8 * time.Second
 
 // readsPerPass keeps a client that never stops sending from keeping its place.
 const readsPerPass = 8
@@ -64,7 +64,7 @@ func (c *pacedConn) Read(buffer []byte) (int, error) {
 		c.pass = connectionWork().Enter()
 	default:
 		var admitted bool
-		if c.pass, admitted = connectionWork().Begin(handshakePatience, c.mostWaiting); !admitted || c.HungUp() {
+		if c.pass, admitted = connectionWork().Begin(handshakeTimeout, c.mostWaiting); !admitted || c.HungUp() {
 			return 0, io.EOF
 		}
 	}

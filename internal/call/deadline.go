@@ -27,7 +27,7 @@ var UsualConditions = Conditions{RadioMs: float64(usualRadio / time.Millisecond)
 
 // Check refuses conditions that can't be planned for.
 func (c Conditions) Check() error {
-	const mostRadioMs, mostOutageShare = 1000, 0.2 // the planner counts on one seat being out at a time
+	const mostRadioMs, mostOutageShare = 1000, 0.2 // the planner counts on one voter being out at a time
 	switch {
 	case !(c.RadioMs >= 0 && c.RadioMs <= mostRadioMs):
 		return fmt.Errorf("the radio's round trip must be from 0 to %d ms, not %v", mostRadioMs, c.RadioMs)

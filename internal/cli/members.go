@@ -34,10 +34,10 @@ func drainCommand() *cobra.Command {
 
 func drain(cmd *cobra.Command, how func(context.Context, string, func(int64)) error, node, outcome string) error {
 	sometimes := rate.Sometimes{Interval: 2 * time.Second}
-	err := how(cmd.Context(), node, func(seats int64) {
+	err := how(cmd.Context(), node, func(voters int64) {
 		sometimes.Do(func() {
-			if seats > 0 {
-				cmd.PrintErrf("%s still holds %d replicas\n", node, seats)
+			if voters > 0 {
+				cmd.PrintErrf("%s still holds %d replicas\n", node, voters)
 			} else {
 				cmd.PrintErrf("waiting until nothing counts on %s; `tagalong status` says what does\n", node)
 			}

@@ -105,7 +105,7 @@ func printHealth(cmd *cobra.Command, h operate.Health, costs []operate.MethodCos
 		}
 		row := []any{n.Name, n.Kind, n.Metro, n.Domain, nodeState(n), "-", "-", "-", "-", n.URL}
 		if s := n.Status; s != nil {
-			copy(row[5:], []any{s.Owned, s.Seats, s.Copies, fmt.Sprintf("%d/%d MiB", n.Process.RSSBytes>>20, n.MemoryMiB)})
+			copy(row[5:], []any{s.Owned, s.Voters, s.Copies, fmt.Sprintf("%d/%d MiB", n.Process.RSSBytes>>20, n.MemoryMiB)})
 			owned += s.Owned
 		}
 		rows = append(rows, row)

@@ -18,8 +18,8 @@ const (
 	Share = 16
 	// FewWrites to sockets cost even a busy loop little more than waking a worker for them.
 	FewWrites = 2
-	// patience is how long a task waits for a worker before the loop takes it back, and how long the loop then helps for.
-	patience = time.Millisecond
+	// timeout is how long a task waits for a worker before the loop takes it back, and how long the loop then helps for.
+	timeout = time.Millisecond
 )
 
 // A Crew runs tasks, which must not block, in no fixed order. The zero Crew has no core to spare, and is never Needed.
@@ -111,7 +111,7 @@ func (c *Crew) Help() {
 		return
 	}
 	began := time.Now()
-	for time.Since(began) < patience && c.helpWith(func(next task) bool { return began.Sub(next.since) > patience }) {
+	for time.Since(began) < timeout && c.helpWith(func(next task) bool { return began.Sub(next.since) > timeout }) {
 	}
 }
 

@@ -76,7 +76,7 @@ func TestTheLoopTakesBackWhatNoWorkerGetsTo(t *testing.T) {
 		c.Hurry(func() {}) // which must not hide the older task
 		c.Help()
 	}
-	if ranAfter < patience {
+	if ranAfter < timeout {
 		t.Fatalf("the loop took a task back after only %v", ranAfter)
 	}
 }

@@ -50,13 +50,13 @@ type Conn struct {
 }
 
 // New wraps a connection, which ends once data has gone unacknowledged for the given time.
-func New(c *net.TCPConn, patience time.Duration) (*Conn, error) {
+func New(c *net.TCPConn, timeout time.Duration) (*Conn, error) {
 	s := &Conn{TCPConn: c}
 	var err error
 	if s.attached, err = s.newAttachment(); err != nil {
 		return nil, err
 	}
-	return s, s.Control(func(fd uintptr) { giveUpWhenUnacknowledged(fd, patience) })
+	return s, s.Control(func(fd uintptr) { giveUpWhenUnacknowledged(fd, timeout) })
 }
 
 // Options say how an open Conn behaves.

@@ -26,8 +26,8 @@ func closeNow(fd int) error { return unix.Close(fd) }
 func AcceptOnData(uintptr) {}
 
 // giveUpWhenUnacknowledged ends a connection across a dead path, which TCP would retry ever more rarely.
-func giveUpWhenUnacknowledged(fd uintptr, patience time.Duration) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(patience.Seconds()))
+func giveUpWhenUnacknowledged(fd uintptr, timeout time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(timeout.Seconds()))
 }
 
 const pollHangUp = unix.POLLHUP

@@ -59,8 +59,8 @@ func result(n uintptr, errno unix.Errno) (int, error) {
 
 // giveUpWhenUnacknowledged ends a connection across a dead path, which TCP would retry ever more rarely:
 // a new dial finds a healed path sooner.
-func giveUpWhenUnacknowledged(fd uintptr, patience time.Duration) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(patience.Milliseconds()))
+func giveUpWhenUnacknowledged(fd uintptr, timeout time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
 const pollHangUp = unix.POLLRDHUP

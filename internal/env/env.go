@@ -122,8 +122,8 @@ type Watermark struct{ Run, Synced, Promised uint64 }
 type PromiseLog struct {
 	Run, Unlogged uint64 // the second is the last sync that some await for which there was no room
 	Pages         [2]struct {
-		Mark, Length uint64
-		Claims       [16 << 10]byte
+		Mark, Length      uint64
+		UnconfirmedWrites [16 << 10]byte
 	}
 }
 

@@ -100,7 +100,7 @@ type Invocation struct {
 
 	SkippedTicks int64 // of the repeating timer that calls: those that fell due since its last call, besides this one
 
-	Patience time.Duration // of its caller, or zero if none waits. The method can't see it
+	Timeout time.Duration // of its caller, or zero if none waits. The method can't see it
 
 	// MayStepAside lets Try leave a call to Run although it fits a turn, to spare a busy node's loop.
 	MayStepAside bool

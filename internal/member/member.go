@@ -46,7 +46,7 @@ type Profile struct {
 // Standing is how far a node takes part.
 type Standing string
 
-// A draining node gives its seats away. A removed node's disk no longer counts.
+// A draining node gives its voters away. A removed node's disk no longer counts.
 const (
 	Active   Standing = "active"
 	Draining Standing = "draining"

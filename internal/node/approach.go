@@ -36,7 +36,7 @@ func (p places) Owner(group state.Group) member.ID {
 }
 
 func (p places) Far(group state.Group, route session.Route) bool {
-	return p.planner().Far(route.Owner, route.Seats, p.catalog.Deadline(group.Public().Function))
+	return p.planner().Far(route.Owner, route.Voters, p.catalog.Deadline(group.Public().Function))
 }
 
 // A full table has a slot for 8,000 groups and players for each MiB of the budget.

@@ -13,37 +13,37 @@ const (
 	// homeKm keeps the backup of another city from piling up on the one node that lies nearest to it.
 	homeKm      = 5
 	kmPerDegree = 110 // of latitude, at the least
-	// homesLast is how long a search for seats serves the groups of one old owner.
+	// homesLast is how long a search for voters serves the groups of one old owner.
 	homesLast = 5 * time.Second
 )
 
-// homes remembers the first seats that were found for restored groups.
+// homes remembers the first voters that were found for restored groups.
 type homes struct {
-	seats map[state.Home][]state.SeatID
-	until time.Duration
+	voters map[state.Home][]state.VoterID
+	until  time.Duration
 }
 
-// seatsAtHome gives first seats for a restored group, led by the node that is nearest to its old owner, or nil if none is near.
-func (n *Node) seatsAtHome(archive *state.Archive) []state.SeatID {
+// votersAtHome gives first voters for a restored group, led by the node that is nearest to its old owner, or nil if none is near.
+func (n *Node) votersAtHome(archive *state.Archive) []state.VoterID {
 	if !archive.Exact || archive.Home == nil {
 		return nil
 	}
-	return n.seatsNear(archive.Home)
+	return n.votersNear(archive.Home)
 }
 
-func (n *Node) seatsNear(home *state.Home) []state.SeatID {
+func (n *Node) votersNear(home *state.Home) []state.VoterID {
 	if n.config.Policy == placement.Regional {
 		return nil
 	}
 	if now := n.mesh.Now(); now >= n.homes.until {
-		n.homes = homes{map[state.Home][]state.SeatID{}, now + homesLast}
+		n.homes = homes{map[state.Home][]state.VoterID{}, now + homesLast}
 	}
-	seats, known := n.homes.seats[*home]
+	voters, known := n.homes.voters[*home]
 	if !known {
-		seats = n.seats(n.planner.BirthAt(n.nearest(home)))
-		n.homes.seats[*home] = seats
+		voters = n.voters(n.planner.BirthAt(n.nearest(home)))
+		n.homes.voters[*home] = voters
 	}
-	return seats
+	return voters
 }
 
 // nearest counts a node that is only out for a moment, since a group will have a successor for that long.
@@ -61,24 +61,24 @@ func (n *Node) nearest(home *state.Home) (nearest member.ID) {
 	return nearest
 }
 
-// seatsInBulk spreads the groups that have no home here over the regionals. They will follow their callers.
-func (n *Node) seatsInBulk(archive *state.Archive) []state.SeatID {
-	if seats := n.seatsAtHome(archive); seats != nil {
-		return seats
+// votersInBulk spreads the groups that have no home here over the regionals. They will follow their callers.
+func (n *Node) votersInBulk(archive *state.Archive) []state.VoterID {
+	if voters := n.votersAtHome(archive); voters != nil {
+		return voters
 	}
-	regionals := n.planner.SystemSeats(n.mesh.Rand.Uint64())
+	regionals := n.planner.SystemVoters(n.mesh.Rand.Uint64())
 	if regionals == nil {
 		return nil
 	}
 	drawn := n.catalog.Member(regionals[0])
-	return n.seatsNear(state.HomeAt(drawn.Lat, drawn.Lon))
+	return n.votersNear(state.HomeAt(drawn.Lat, drawn.Lon))
 }
 
-// SeatsForLoad keeps a bulk call's new group at its entry, however busy the load makes that: its players will be there.
+// VotersForLoad keeps a bulk call's new group at its entry, however busy the load makes that: its players will be there.
 // It gives nil if the entry has no room, or may own nothing.
-func (p places) SeatsForLoad() []state.SeatID {
-	if p.config.Policy == placement.Regional || p.lane().Table.Store.Seats > p.config.seats() {
+func (p places) VotersForLoad() []state.VoterID {
+	if p.config.Policy == placement.Regional || p.lane().Table.Store.Voters > p.config.voters() {
 		return nil
 	}
-	return p.seats(p.planner().BirthAt(p.mesh.Self))
+	return p.voters(p.planner().BirthAt(p.mesh.Self))
 }

@@ -48,7 +48,7 @@ func (n importer) Import(group call.Group, data []byte, done func(*call.Error)) 
 		done(err)
 		return
 	}
-	n.importPart(group, data, part, 0, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsAtHome(part), Writes: true}, done)
+	n.importPart(group, data, part, 0, route.Options{Timeout: adminTimeout, Create: part.Level, Voters: n.votersAtHome(part), Writes: true}, done)
 }
 
 func parsePart(group call.Group, data []byte) (*state.Archive, *call.Error) {
@@ -142,7 +142,7 @@ func (n importer) BulkImport(group call.Group, data []byte, hold time.Duration, 
 		done(err)
 		return
 	}
-	n.importPart(group, data, part, hold, route.Options{Timeout: adminTimeout, Create: part.Level, Seats: n.seatsInBulk(part), Writes: true, Bulk: true}, done)
+	n.importPart(group, data, part, hold, route.Options{Timeout: adminTimeout, Create: part.Level, Voters: n.votersInBulk(part), Writes: true, Bulk: true}, done)
 }
 
 // BulkHold implements service.Importer.

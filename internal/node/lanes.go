@@ -38,7 +38,7 @@ func (n *Node) openLanes(e env.Env) {
 	}
 	m := n.mesh
 	m.Health.OnVerdict, m.Links.OnGap, n.locator.OnSummons = n.onVerdict, n.onGap, n.onSummons
-	m.Guard.OnClaims, m.Guard.Pledges, m.BeforeSync = n.onClaims, n.pledgesOn, append(m.BeforeSync, n.lanes[0].Table.StoreFlights)
+	m.Guard.OnUnconfirmed, m.Guard.ShortcutWrites, m.BeforeSync = n.onUnconfirmed, n.shortcutWritesOn, append(m.BeforeSync, n.lanes[0].Table.StoreOwnWrites)
 	m.Merge(n.views...)
 }
 
@@ -113,18 +113,18 @@ func (n *Node) onSummons(summons *locate.Summons) (found bool) {
 	return found
 }
 
-func (n *Node) onClaims(claimant state.SeatID, claims []rollback.Claim) (written turn.Mark) {
+func (n *Node) onUnconfirmed(holder state.VoterID, unconfirmedWrites []rollback.UnconfirmedWrite) (written turn.Mark) {
 	for _, l := range n.allLanes() {
-		if written = max(written, l.Table.OnClaims(claimant, claims)); mutant.On("only the first lane honours claims") {
+		if written = max(written, l.Table.OnUnconfirmed(holder, unconfirmedWrites)); mutant.On("only the first lane honours unconfirmed writes") {
 			break
 		}
 	}
 	return written
 }
 
-func (n *Node) pledgesOn(peer member.ID) []rollback.Claim {
-	if mutant.On("only the first lane's pledges are told") {
-		return n.anyLane().Table.PledgesOn(peer)
+func (n *Node) shortcutWritesOn(peer member.ID) []rollback.UnconfirmedWrite {
+	if mutant.On("only the first lane's short-cut writes are told") {
+		return n.anyLane().Table.ShortcutWritesOn(peer)
 	}
-	return gather(n, func(l *lane.Lane) []rollback.Claim { return l.Table.PledgesOn(peer) })
+	return gather(n, func(l *lane.Lane) []rollback.UnconfirmedWrite { return l.Table.ShortcutWritesOn(peer) })
 }

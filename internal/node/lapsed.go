@@ -12,7 +12,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A minted name lapses when its first seats or its level will no longer do. Those seats bear no unlisted group once they know that,
+// A minted name lapses when its first voters or its level will no longer do. Those voters bear no unlisted group once they know that,
 // so when each that survives has entered the ones that it holds, a miss in the directory shows that the name is unused.
 // But only if they are a majority, or were when the birthplace was dropped. Otherwise a group may have been lost with the rest.
 type lapses struct {
@@ -23,30 +23,30 @@ type lapses struct {
 	tidyAt  time.Duration
 }
 
-func (n *Node) survivors(seats []state.SeatID) []state.SeatID {
-	return slices.DeleteFunc(slices.Clone(seats), n.anyLane().Table.Retired)
+func (n *Node) survivors(voters []state.VoterID) []state.VoterID {
+	return slices.DeleteFunc(slices.Clone(voters), n.anyLane().Table.Retired)
 }
 
-// empty reports whether the directory has been told of all that was born on some first seats.
-func (n *Node) empty(function string, first []state.SeatID, done func(bool)) {
-	seats := n.survivors(first)
-	n.canvass(function, first, seats, func(answered func(state.SeatID) bool) {
-		done(len(slices.DeleteFunc(seats, answered)) == 0)
+// empty reports whether the directory has been told of all that was born on some first voters.
+func (n *Node) empty(function string, first []state.VoterID, done func(bool)) {
+	voters := n.survivors(first)
+	n.canvass(function, first, voters, func(answered func(state.VoterID) bool) {
+		done(len(slices.DeleteFunc(voters, answered)) == 0)
 	})
 }
 
 // lost is false of a disk that was retired empty: it can hide nothing.
-func (n *Node) lost(seat state.SeatID) bool {
-	return n.anyLane().Table.Retired(seat) && !n.catalog.Drained(seat)
+func (n *Node) lost(voter state.VoterID) bool {
+	return n.anyLane().Table.Retired(voter) && !n.catalog.Drained(voter)
 }
 
-func (n *Node) mostSurvive(seats []state.SeatID) bool {
-	return (&state.Config{Seats: seats}).Quorum(func(seat state.SeatID) bool { return !n.lost(seat) })
+func (n *Node) mostSurvive(voters []state.VoterID) bool {
+	return (&state.Config{Voters: voters}).Quorum(func(voter state.VoterID) bool { return !n.lost(voter) })
 }
 
-// unused reports whether a lapsed name of some first seats can have no group that the directory lacks.
+// unused reports whether a lapsed name of some first voters can have no group that the directory lacks.
 // Their word when the birthplace was dropped will do for their word now.
-func (n *Node) unused(function string, first []state.SeatID, done func(bool)) {
+func (n *Node) unused(function string, first []state.VoterID, done func(bool)) {
 	most := n.mostSurvive(first)
 	n.empty(function, first, func(emptied bool) {
 		if emptied && (most || mutant.On("a minority's word shows that a name is unused")) {
@@ -59,10 +59,10 @@ func (n *Node) unused(function string, first []state.SeatID, done func(bool)) {
 
 // thinned reports whether a name that hasn't lapsed is better born elsewhere.
 func (n *Node) thinned(first *directory.Entry) bool {
-	return first != nil && n.catalog.Thinned(first.Config.Seats)
+	return first != nil && n.catalog.Thinned(first.Config.Voters)
 }
 
-// Missing implements route.Places. A lapsed or thinned name that is unused is born as a chosen one is. Failing that, a thinned one keeps its seats.
+// Missing implements route.Places. A lapsed or thinned name that is unused is born as a chosen one is. Failing that, a thinned one keeps its voters.
 func (p places) Missing(group state.Group) { p.lane().Outside(func() { p.bearLapsed(group) }) }
 
 func (p places) bearLapsed(group state.Group) {
@@ -75,8 +75,8 @@ func (p places) bearLapsed(group state.Group) {
 	p.lapses.bearing[group] = true
 	p.unused(function, minted, func(unused bool) {
 		first := own
-		if seats := p.FirstSeats(group); seats != nil && (unused || mutant.On("lapsed name is born again beside a silent seat")) {
-			first = &directory.Entry{Born: state.Dated(state.NewBorn(group, p.mesh.Rand), p.mesh.Links.CatalogVersion), Config: state.Config{Number: 1, Seats: seats}}
+		if voters := p.FirstVoters(group); voters != nil && (unused || mutant.On("lapsed name is born again beside a silent voter")) {
+			first = &directory.Entry{Born: state.Dated(state.NewBorn(group, p.mesh.Rand), p.mesh.Links.CatalogVersion), Config: state.Config{Number: 1, Voters: voters}}
 			first.Level = p.catalog.Current(function).Manifest.Level
 		}
 		if first == nil {
@@ -122,7 +122,7 @@ func (n *Node) tidyBirthplaces(now time.Duration) {
 		return
 	}
 	n.catalog.SpentBirthplaces(func(places []catalog.Birthplace, unread *call.Error) {
-		short := unread != nil || slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return slices.ContainsFunc(p.Seats, n.lost) })
+		short := unread != nil || slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return slices.ContainsFunc(p.Voters, n.lost) })
 		n.dropEach(places, unread, func(err *call.Error) {
 			if l.tidying = false; err != nil && !l.tidyDue {
 				if l.tidyDue, l.routine = true, !short; l.routine {
@@ -143,12 +143,12 @@ func (n *Node) dropEach(places []catalog.Birthplace, err *call.Error, done func(
 	}
 	each := all(len(batch), func(failed *call.Error) { n.dropEach(places[len(batch):], cmp.Or(err, failed), done) })
 	for _, place := range batch {
-		lost := !n.mostSurvive(place.Seats) && !mutant.On("lost birthplace is forgotten")
-		n.empty("", place.Seats, func(emptied bool) {
+		lost := !n.mostSurvive(place.Voters) && !mutant.On("lost birthplace is forgotten")
+		n.empty("", place.Voters, func(emptied bool) {
 			if emptied {
 				n.catalog.DropBirthplace(place, lost, each)
 			} else {
-				each(call.Errorf(call.NoQuorum, "a seat is silent"))
+				each(call.Errorf(call.NoQuorum, "a voter is silent"))
 			}
 		})
 	}

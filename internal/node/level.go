@@ -42,7 +42,7 @@ func (n *Node) checkLevel(function string, level call.Level, done func(*call.Err
 		}
 		// Regionals hold the directory.
 		needed := slices.DeleteFunc(silent, func(m member.Member) bool {
-			return m.Kind != member.Regional && !seatedAt(places, m) || mutant.On("level changes though a node has had no notice")
+			return m.Kind != member.Regional && !votingAt(places, m) || mutant.On("level changes though a node has had no notice")
 		})
 		n.findAtOtherLevel(function, level, cursor{}, func(group string, err *call.Error) {
 			switch {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	shardsPerPage   = 64
-	partialPatience = 2 * time.Second // with a shard, in a list that may leave it out
+	shardsPerPage  = 64
+	partialTimeout = 2 * time.Second // with a shard, in a list that may leave it out
 )
 
 // List implements service.Node. If a group may be missing, it gives all that it knows of, and then an error in place of the end.
@@ -79,7 +79,7 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 	answers := make([]*route.Answer, min(shardsPerPage, directory.Shards-at.shard))
 	awaited, options := len(answers), route.Options{}
 	if at.partial {
-		options.Timeout = partialPatience
+		options.Timeout = partialTimeout
 	}
 	for i := range answers {
 		request := directory.Request{Group: state.Group(function + "/"), From: at.from, Entry: directory.Entry{Level: except}}

@@ -28,15 +28,15 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 			return
 		}
 		n.catalog.NeedMintKey(func(err *call.Error) {
-			seats := n.seats(n.planner.Birthplace(n.catalog.Deadline(function)))
-			if err != nil || seats == nil {
+			voters := n.voters(n.planner.Birthplace(n.catalog.Deadline(function)))
+			if err != nil || voters == nil {
 				done(nil, cmp.Or(err, call.Errorf(call.NoQuorum, "a new group needs three regionals in reach")))
 				return
 			}
-			n.catalog.ChooseBirthplace(function, seats, func(seats []state.SeatID, err *call.Error) {
+			n.catalog.ChooseBirthplace(function, voters, func(voters []state.VoterID, err *call.Error) {
 				var names []string
 				for err == nil && len(names) < count {
-					names = append(names, n.catalog.Mint(function, prefix, seats).Public().Name)
+					names = append(names, n.catalog.Mint(function, prefix, voters).Public().Name)
 				}
 				done(names, err)
 			})
@@ -52,9 +52,9 @@ func (p places) FirstEntry(group state.Group) (*directory.Entry, int64, *call.Er
 	return first, at, err
 }
 
-// acquaint has some first seats meet before any group is born on them. One that restarts can excuse only a voter that it has met.
-func (n *Node) acquaint(function string, seats []state.SeatID) {
-	if !mutant.On("first seats never meet") {
-		n.canvass(function, seats, seats, func(func(state.SeatID) bool) {})
+// acquaint has some first voters meet before any group is born on them. One that restarts can excuse only a voter that it has met.
+func (n *Node) acquaint(function string, voters []state.VoterID) {
+	if !mutant.On("first voters never meet") {
+		n.canvass(function, voters, voters, func(func(state.VoterID) bool) {})
 	}
 }

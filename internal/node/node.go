@@ -84,7 +84,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	n.startQueries()
 	n.lapses = lapses{bearing: map[state.Group]bool{}, tidyDue: true}
 	for _, l := range n.lanes {
-		if !n.condemned { // its seats may be unreadable
+		if !n.condemned { // its voters may be unreadable
 			l.Table.RenewPromises()
 		}
 	}
@@ -99,9 +99,9 @@ func Found(config Config, e env.Env) {
 		panic("founding on a disk that isn't empty: " + err.Error())
 	}
 	n.catalog.Found()
-	seat := state.SeatID{Node: n.mesh.Self, Incarnation: n.mesh.Guard.Incarnation}
+	voter := state.VoterID{Node: n.mesh.Self, Incarnation: n.mesh.Guard.Incarnation}
 	table := n.laneOf(directory.Root).Table
-	table.Birth(directory.Root, state.Header{Level: call.Strict, Config: state.Config{Number: 1, Seats: []state.SeatID{seat}}})
+	table.Birth(directory.Root, state.Header{Level: call.Strict, Config: state.Config{Number: 1, Voters: []state.VoterID{voter}}})
 	table.Flush()
 	table.Store.Save()
 	n.mesh.Merge(n.views...)
@@ -123,7 +123,7 @@ func (n *Node) onMember(was, is *member.Member) {
 		n.tellRepairers(func(rp *repair.Repairer) { rp.DisksLeft(was, is) })
 	}
 	switch {
-	case n.census().Seats == 0 || mutant.On("majority stays in its domain"):
+	case n.census().Voters == 0 || mutant.On("majority stays in its domain"):
 	case (was == nil || was.Standing != member.Active) && is.Standing == member.Active && n.bringsDomain(is),
 		was != nil && (was.Kind != is.Kind || was.Domain != is.Domain || was.Metro != is.Metro):
 		n.tellRepairers((*repair.Repairer).CheckDomains)

@@ -19,7 +19,7 @@ func (n *Node) Gap() time.Duration {
 }
 
 // ClientGap is how much of a gap clients may have to wait out. A peer's write would wait for the sync in flight anyway,
-// but a client's could be on its way to the other seats, and slow syncs leave it no time to lose.
+// but a client's could be on its way to the other voters, and slow syncs leave it no time to lose.
 func (n *Node) ClientGap() time.Duration {
 	defer n.mesh.Arrive()
 	if n.mesh.SyncsSetPace() {

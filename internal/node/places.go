@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// places turns the planner's choices into seats, for one lane and while that runs.
+// places turns the planner's choices into voters, for one lane and while that runs.
 type places struct {
 	*Node
 	index int
@@ -20,23 +20,23 @@ func (p places) lane() *lane.Lane { return p.lanes[p.index] }
 
 func (p places) planner() *placement.Planner { return p.lane().Groups.Planner }
 
-func (n *Node) seats(nodes []member.ID) (seats []state.SeatID) {
+func (n *Node) voters(nodes []member.ID) (voters []state.VoterID) {
 	for _, node := range nodes {
-		seats = append(seats, state.SeatID{Node: node, Incarnation: n.catalog.Member(node).Incarnation, Serial: state.BirthSerial})
+		voters = append(voters, state.VoterID{Node: node, Incarnation: n.catalog.Member(node).Incarnation, Serial: state.BirthSerial})
 	}
-	return seats
+	return voters
 }
 
-func (p places) FirstSeats(group state.Group) []state.SeatID {
+func (p places) FirstVoters(group state.Group) []state.VoterID {
 	if group.System() {
-		return p.seats(p.planner().SystemBirth(directory.Hash(group)))
+		return p.voters(p.planner().SystemBirth(directory.Hash(group)))
 	}
-	return p.seats(p.planner().BirthFor(p.catalog.Deadline(group.Public().Function)))
+	return p.voters(p.planner().BirthFor(p.catalog.Deadline(group.Public().Function)))
 }
 
 func (p places) Guess(group state.Group) []member.ID {
 	if group != directory.Root {
-		return p.planner().SystemSeats(directory.Hash(group))
+		return p.planner().SystemVoters(directory.Hash(group))
 	}
 	var nodes []member.ID
 	for _, seed := range p.config.Seeds {
@@ -52,5 +52,5 @@ func (p places) Guess(group state.Group) []member.ID {
 
 func (p places) MetroRegionals() []member.ID { return p.planner().MetroRegionals() }
 
-func (p places) KeepsCopies() bool       { return p.planner().KeepsCopies() }
-func (p places) Buddies() []state.SeatID { return p.seats(p.planner().Buddies()) }
+func (p places) KeepsCopies() bool        { return p.planner().KeepsCopies() }
+func (p places) Buddies() []state.VoterID { return p.voters(p.planner().Buddies()) }

@@ -7,7 +7,7 @@ import (
 )
 
 func (n *Node) feelPressure(now time.Duration) {
-	m, seats := n.mesh, n.census().Seats
+	m, voters := n.mesh, n.census().Voters
 	wait, overloaded := time.Duration(0), false
 	queues := make([]*intake.Queue, 0, 4)
 	for _, l := range n.lanes {
@@ -26,12 +26,12 @@ func (n *Node) feelPressure(now time.Duration) {
 	}
 	n.planner.NoteWaits(max(m.SyncTime-m.Health.RecentWait(), 0), m.Pace) // the end of a sync waits in the queue too
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
-	// A load passes, but the groups that were born without a seat here would lack their standby for good.
-	if pressed = pressed && !m.Health.Loading() || seats > n.config.seats(); m.Health.Regional {
+	// A load passes, but the groups that were born without a voter here would lack their standby for good.
+	if pressed = pressed && !m.Health.Loading() || voters > n.config.voters(); m.Health.Regional {
 		pressed = m.SlowSync() > 0
 	}
 	if pressed != m.Links.Pressed {
-		m.Log.Info("pressure has changed", "shedding", pressed, "strain", strain, "seats", seats)
+		m.Log.Info("pressure has changed", "shedding", pressed, "strain", strain, "voters", voters)
 	}
 	m.Links.OwnStrain, m.Links.Pressed = max(strain, m.Health.RecentWait()), pressed
 	for _, l := range n.lanes {

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// In a large cluster some set of seats is mostly out at almost any moment, though never the same for long. So a list gives empty
+// In a large cluster some set of voters is mostly out at almost any moment, though never the same for long. So a list gives empty
 // pages, and calls the roll of the nodes that may hide a group, until they are back. Each need be heard only once.
 const (
 	recallFor    = 40 * time.Second

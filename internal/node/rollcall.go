@@ -19,32 +19,32 @@ import (
 )
 
 // A group with a minted name answers calls before the directory has heard of it. Whoever must know of all groups calls the roll, in which
-// each node enters the unlisted groups that it has seats of. Any seat may, quorum or none, since the entry follows from the name.
+// each node enters the unlisted groups that it has voters of. Any voter may, quorum or none, since the entry follows from the name.
 const (
 	rollCallTries = 3
 	enteredAtOnce = 128
 )
 
-// rollCall asks a node to enter a function's unlisted groups, once it has a version of the catalog and could vote among the seats.
+// rollCall asks a node to enter a function's unlisted groups, once it has a version of the catalog and could vote among the voters.
 type rollCall struct {
 	Function string // empty for all
 	Catalog  uint64
-	Seats    []state.SeatID // may be none
+	Voters   []state.VoterID // may be none
 }
 
 func (r *rollCall) Code(c *wire.Coder) {
 	wire.String(c, &r.Function)
 	wire.Uint(c, &r.Catalog)
-	wire.Slice(c, &r.Seats)
+	wire.Slice(c, &r.Voters)
 }
 
 func (n *Node) roll() []member.Member {
 	return slices.DeleteFunc(slices.Clone(n.catalog.Members()), func(m member.Member) bool { return m.Standing == member.Removed })
 }
 
-// callRoll asks some members. It gives those that didn't answer, and the function's birthplaces that have seats on them.
+// callRoll asks some members. It gives those that didn't answer, and the function's birthplaces that have voters on them.
 func (n *Node) callRoll(function string, members []member.Member, done func(silent []member.Member, _ []catalog.Birthplace, _ *call.Error)) {
-	n.canvass(function, nil, disksOf(members), func(answered func(state.SeatID) bool) {
+	n.canvass(function, nil, disksOf(members), func(answered func(state.VoterID) bool) {
 		silent := slices.DeleteFunc(members, func(m member.Member) bool { return answered(diskOf(m)) })
 		n.catalog.BirthplacesOn(function, disksOf(silent), func(places []catalog.Birthplace, err *call.Error) { done(silent, places, err) })
 	})
@@ -53,19 +53,19 @@ func (n *Node) callRoll(function string, members []member.Member, done func(sile
 // enterAll has the directory told of a function's groups on some members. It gives the nodes out of reach that may hold one which has answered a call, and is yet to be entered.
 func (n *Node) enterAll(function string, members []member.Member, done func(hiding []member.Member, _ *call.Error)) {
 	n.callRoll(function, members, func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
-		if len(places) == 0 || mutant.On("list does without a quorum of first seats") {
+		if len(places) == 0 || mutant.On("list does without a quorum of first voters") {
 			done(nil, err)
 			return
 		}
-		// Such a group is on most of its first seats, but an answer from an old disk doesn't count.
+		// Such a group is on most of its first voters, but an answer from an old disk doesn't count.
 		var unheard []catalog.Birthplace
 		each := all(len(places), func(*call.Error) {
-			done(slices.DeleteFunc(silent, func(m member.Member) bool { return !seatedAt(unheard, m) }), nil)
+			done(slices.DeleteFunc(silent, func(m member.Member) bool { return !votingAt(unheard, m) }), nil)
 		})
 		for _, place := range places {
-			asked := slices.DeleteFunc(n.survivors(place.Seats), func(seat state.SeatID) bool { return slices.Contains(disksOf(silent), seat) })
-			n.canvass(function, place.Seats, asked, func(answered func(state.SeatID) bool) {
-				if first := (state.Config{Seats: place.Seats}); !first.Quorum(answered) {
+			asked := slices.DeleteFunc(n.survivors(place.Voters), func(voter state.VoterID) bool { return slices.Contains(disksOf(silent), voter) })
+			n.canvass(function, place.Voters, asked, func(answered func(state.VoterID) bool) {
+				if first := (state.Config{Voters: place.Voters}); !first.Quorum(answered) {
 					unheard = append(unheard, place)
 				}
 				each(nil)
@@ -75,14 +75,14 @@ func (n *Node) enterAll(function string, members []member.Member, done func(hidi
 }
 
 // canvass calls the roll of some disks.
-func (n *Node) canvass(function string, among, disks []state.SeatID, done func(answered func(state.SeatID) bool)) {
-	question, answered := wire.Encode(&rollCall{function, n.mesh.Links.CatalogVersion, among}), map[state.SeatID]bool{}
-	each := all(len(disks)+1, func(*call.Error) { done(func(seat state.SeatID) bool { return answered[seat] }) })
-	var ask func(disk state.SeatID, tries int)
-	ask = func(disk state.SeatID, tries int) {
+func (n *Node) canvass(function string, among, disks []state.VoterID, done func(answered func(state.VoterID) bool)) {
+	question, answered := wire.Encode(&rollCall{function, n.mesh.Links.CatalogVersion, among}), map[state.VoterID]bool{}
+	each := all(len(disks)+1, func(*call.Error) { done(func(voter state.VoterID) bool { return answered[voter] }) })
+	var ask func(disk state.VoterID, tries int)
+	ask = func(disk state.VoterID, tries int) {
 		n.mesh.Health.Probe(disk.Node)
 		n.ask(n.mesh.Links.Name(disk.Node), &query{Body: question, RollCall: true}, func(answer []byte, _ *call.Error) {
-			var speaker state.SeatID
+			var speaker state.VoterID
 			if answered[disk] = wire.Decode(answer, &speaker) == nil && speaker == disk; !answered[disk] && tries > 1 && n.mesh.Health.Up(disk.Node) {
 				ask(disk, tries-1)
 			} else {
@@ -117,7 +117,7 @@ func (n *Node) tickRollCalls() {
 
 func (n *Node) answerRollCall(r *heldRollCall) (done bool) {
 	current := n.mesh.Links.CatalogVersion >= r.Catalog && n.catalog.Durable() || mutant.On("roll call is answered by an old catalog")
-	if !current || !n.anyLane().Table.MayVoteAmong(r.Seats) && !mutant.On("old disk answers a roll call") {
+	if !current || !n.anyLane().Table.MayVoteAmong(r.Voters) && !mutant.On("old disk answers a roll call") {
 		if done = n.mesh.Now() > r.until; done {
 			r.answer(nil)
 		}
@@ -131,7 +131,7 @@ func (n *Node) answerRollCall(r *heldRollCall) (done bool) {
 		if err != nil {
 			r.answer(nil)
 		} else {
-			r.answer(wire.Encode(&state.SeatID{Node: n.mesh.Self, Incarnation: n.mesh.Guard.Incarnation, Serial: state.BirthSerial}))
+			r.answer(wire.Encode(&state.VoterID{Node: n.mesh.Self, Incarnation: n.mesh.Guard.Incarnation, Serial: state.BirthSerial}))
 		}
 	})
 	return true
@@ -158,20 +158,20 @@ func (n *Node) enter(groups []state.Group, done func(*call.Error)) {
 	}
 }
 
-// diskOf gives the seat that a member has of a group that is born on it.
-func diskOf(m member.Member) state.SeatID {
-	return state.SeatID{Node: m.ID, Incarnation: m.Incarnation, Serial: state.BirthSerial}
+// diskOf gives the voter that a member has of a group that is born on it.
+func diskOf(m member.Member) state.VoterID {
+	return state.VoterID{Node: m.ID, Incarnation: m.Incarnation, Serial: state.BirthSerial}
 }
 
-func disksOf(members []member.Member) (disks []state.SeatID) {
+func disksOf(members []member.Member) (disks []state.VoterID) {
 	for _, m := range members {
 		disks = append(disks, diskOf(m))
 	}
 	return disks
 }
 
-func seatedAt(places []catalog.Birthplace, m member.Member) bool {
-	return slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return slices.Contains(p.Seats, diskOf(m)) })
+func votingAt(places []catalog.Birthplace, m member.Member) bool {
+	return slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return slices.Contains(p.Voters, diskOf(m)) })
 }
 
 // namesOf names the first few.

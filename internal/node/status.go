@@ -33,20 +33,20 @@ func (n *Node) Status() service.Status {
 	s := service.Status{
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && m.Links.Started() && m.Guard.Introduced() && !m.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && len(n.changedMembers) == 0,
 		Isolated: m.Health.Isolated(), Down: slices.DeleteFunc(m.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
-		DrainAwaits: n.drainAwaits(), Unexcused: m.Guard.Unexcused(), Seats: census.Seats, Owned: census.Owned,
+		DrainAwaits: n.drainAwaits(), Unexcused: m.Guard.Unexcused(), Voters: census.Voters, Owned: census.Owned,
 		Version: n.catalog.Version(), Barred: n.catalog.Barred(), Catalog: n.CatalogVersion(),
 		DiskHung: m.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: m.Health.ClockAhead().Milliseconds(),
 		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
 		VerdictsByCause: maps.Clone(m.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(m.Health.ByCause.False),
 		Counters: service.Counters{Calls: n.calls, Syncs: m.Syncs, Forks: m.Forks, Verdicts: m.Health.Verdicts, Frames: m.Links.Frames}, Messages: m.Links.Messages(),
-		TakeoversByCause: map[string]uint64{}, MovesByReason: map[string]uint64{}, ReseatsByReason: map[string]uint64{}, Snapshots: service.Snapshots{},
+		TakeoversByCause: map[string]uint64{}, MovesByReason: map[string]uint64{}, ReconfigurationsByReason: map[string]uint64{}, Snapshots: service.Snapshots{},
 	}
 	var repairers []*repair.Repairer
 	for _, l := range n.lanes {
 		l.AddTo(&s)
 		repairers = append(repairers, l.Groups.Repairs)
 	}
-	if s.UnderStrength += repair.UnderStrength(repairers...); !n.catalog.RestartPublished() || m.Guard.SurveyDue() || n.untidy() { // any of its seats may yet prove to be lost
+	if s.UnderStrength += repair.UnderStrength(repairers...); !n.catalog.RestartPublished() || m.Guard.SurveyDue() || n.untidy() { // any of its voters may yet prove to be lost
 		s.UnderStrength = max(s.UnderStrength, 1)
 	}
 	s.Stranded, s.SomeStranded = repair.Stranded(repairers...)

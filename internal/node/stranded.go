@@ -11,25 +11,25 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A group that was lost amid a move never published the config that has no quorum, and no one seat can tell whether that config stands.
+// A group that was lost amid a move never published the config that has no quorum, and no one voter can tell whether that config stands.
 // What is found here is only reported: no vote rests on it.
 
-// holding is what a node's seat of a group has stored. Its config has no number if there is none.
+// holding is what a node's voter of a group has stored. Its config has no number if there is none.
 type holding struct {
-	Seat   state.SeatID
-	Stamp  state.Stamp
-	Config state.Config
+	Voter    state.VoterID
+	Position state.Position
+	Config   state.Config
 }
 
 func (h *holding) Code(c *wire.Coder) {
-	h.Seat.Code(c)
-	h.Stamp.Code(c)
+	h.Voter.Code(c)
+	h.Position.Code(c)
 	h.Config.Code(c)
 }
 
 func (n *Node) answerHolding(group state.Group) []byte {
 	var h holding
-	n.laneOf(group).Table.Peek(group, func(seat *core.Seat) { h = holding{seat.ID, seat.Header.Stamp, seat.Header.Config} })
+	n.laneOf(group).Table.Peek(group, func(voter *core.Voter) { h = holding{voter.ID, voter.Header.Position, voter.Header.Config} })
 	return wire.Encode(&h)
 }
 
@@ -49,10 +49,10 @@ func (p places) Stranded(group state.Group, done func(stranded bool)) {
 	})
 }
 
-// mayWin reports whether a seat could be elected: no voter promises to one that is behind it.
+// mayWin reports whether a voter could be elected: no voter promises to one that is behind it.
 func (n *Node) mayWin(candidate holding, held []holding) bool {
-	return candidate.Config.Quorum(func(voter state.SeatID) bool {
-		return !n.anyLane().Table.Retired(voter) && !slices.ContainsFunc(held, func(h holding) bool { return h.Seat == voter && candidate.Stamp.Less(h.Stamp) })
+	return candidate.Config.Quorum(func(voter state.VoterID) bool {
+		return !n.anyLane().Table.Retired(voter) && !slices.ContainsFunc(held, func(h holding) bool { return h.Voter == voter && candidate.Position.Less(h.Position) })
 	})
 }
 
@@ -62,7 +62,7 @@ func (n *Node) askHoldings(group state.Group, first *state.Config, done func(hel
 	asked, open, whole := map[member.ID]bool{}, 0, true
 	var askVoters func(*state.Config)
 	askVoters = func(config *state.Config) {
-		voters := slices.DeleteFunc(n.survivors(config.Voters()), func(voter state.SeatID) bool { return asked[voter.Node] })
+		voters := slices.DeleteFunc(n.survivors(config.AllVoters()), func(voter state.VoterID) bool { return asked[voter.Node] })
 		for _, voter := range voters {
 			asked[voter.Node] = true
 		}

@@ -33,9 +33,9 @@ func (n *Node) refuseUnused(name call.Group, done func(*call.Error)) {
 	}
 	unlessListed(func() {
 		if first, _, unsure := n.catalog.FirstEntry(group); first != nil {
-			n.canvass(name.Function, birth.Seats, n.survivors(birth.Seats), func(answered func(state.SeatID) bool) { conclude(first.Config.Quorum(answered)) })
+			n.canvass(name.Function, birth.Voters, n.survivors(birth.Voters), func(answered func(state.VoterID) bool) { conclude(first.Config.Quorum(answered)) })
 		} else if _, lapsed := n.catalog.Lapsed(group); lapsed {
-			n.unused(name.Function, birth.Seats, conclude)
+			n.unused(name.Function, birth.Voters, conclude)
 		} else { // it is a chosen name, unless this node lacks the key
 			done(unsure)
 		}

@@ -14,7 +14,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A draining node that holds no seat may still be counted on: by a group that is listed but has yet to reach its seats,
+// A draining node that holds no voter may still be counted on: by a group that is listed but has yet to reach its voters,
 // by minted names, or as the only witness of a vote in the root. It asks the regionals until none of that is so.
 
 const askVacancyEvery = 200 * time.Millisecond
@@ -45,10 +45,10 @@ func (n *Node) answerVacancy(question []byte) []byte {
 	return question
 }
 
-// drainAwaits says what a drain of this node waits for, besides its seats.
+// drainAwaits says what a drain of this node waits for, besides its voters.
 func (n *Node) drainAwaits() string {
 	switch self := n.catalog.Member(n.mesh.Self); {
-	case self == nil || self.Standing != member.Draining || mutant.On("drain ends with the last seat"):
+	case self == nil || self.Standing != member.Draining || mutant.On("drain ends with the last voter"):
 		return ""
 	case self.Revision != n.vacancy.revision:
 		return "the directory is being searched for groups that name it"
@@ -58,7 +58,7 @@ func (n *Node) drainAwaits() string {
 
 func (n *Node) tickVacancy(now time.Duration) {
 	v := &n.vacancy
-	if v.asking || now < v.askAt || n.census().Seats > 0 || n.drainAwaits() == "" {
+	if v.asking || now < v.askAt || n.census().Voters > 0 || n.drainAwaits() == "" {
 		return
 	}
 	self := *n.catalog.Member(n.mesh.Self)
@@ -71,14 +71,14 @@ func (n *Node) tickVacancy(now time.Duration) {
 			finish("the directory or the root may still name it, at " + namesOf(unsure))
 			return
 		}
-		n.catalog.BirthplacesOn("", []state.SeatID{diskOf(self)}, func(places []catalog.Birthplace, err *call.Error) {
+		n.catalog.BirthplacesOn("", []state.VoterID{diskOf(self)}, func(places []catalog.Birthplace, err *call.Error) {
 			switch {
 			case err != nil:
 				finish(err.Detail)
 			case slices.ContainsFunc(places, n.catalog.Endangered):
 				finish("names were minted for it, and not all of their nodes have answered a roll call")
-			case n.census().Seats > 0:
-				finish("it has been given a seat")
+			case n.census().Voters > 0:
+				finish("it has been made a voter")
 			case len(places) > 0 || self.Kind == member.Regional:
 				n.catalog.NoteDrained(self, func(err *call.Error) {
 					if err != nil {
@@ -94,7 +94,7 @@ func (n *Node) tickVacancy(now time.Duration) {
 	})
 }
 
-// askRegionals gives those that haven't said that the node is free to go. Each shard has other seats that speak for one that is out.
+// askRegionals gives those that haven't said that the node is free to go. Each shard has other voters that speak for one that is out.
 // But a regional that is out may hold a config of the root in which this node voted, and no directory could tell it that this is over.
 func (n *Node) askRegionals(self member.Member, done func(unsure []member.Member)) {
 	regionals := slices.DeleteFunc(n.roll(), func(m member.Member) bool {
@@ -103,7 +103,7 @@ func (n *Node) askRegionals(self member.Member, done func(unsure []member.Member
 	question, vacated := wire.Encode(&vacancyQuestion{self.ID, self.Revision}), map[member.ID]bool{}
 	each := all(len(regionals)+1, func(*call.Error) {
 		excused := func(m member.Member) bool {
-			return !n.mesh.Health.Up(m.ID) && !n.mesh.Health.Isolated() && (!n.laneOf(directory.Root).Table.HasLeftRoot() || mutant.On("drain leaves an old seat of the root"))
+			return !n.mesh.Health.Up(m.ID) && !n.mesh.Health.Isolated() && (!n.laneOf(directory.Root).Table.HasLeftRoot() || mutant.On("drain leaves an old voter of the root"))
 		}
 		done(slices.DeleteFunc(regionals, func(m member.Member) bool { return vacated[m.ID] || excused(m) }))
 	})

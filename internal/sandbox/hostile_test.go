@@ -255,7 +255,7 @@ func TestAQueuedCallIsRefusedBeforeItsCallerGivesUp(t *testing.T) {
 	r.queue.room = usualMemoryBytes
 	spin := r.invocation(r.load(handmade(forever(nil), nil)), "f.m", "")
 	hasty := *spin
-	hasty.Patience = time.Millisecond
+	hasty.Timeout = time.Millisecond
 	var codes []call.Code
 	for _, inv := range []*function.Invocation{spin, &hasty} {
 		r.Run(inv, func(o function.Outcome) { codes = append(codes, o.Err.Code) })

@@ -108,11 +108,11 @@ type wear struct {
 
 // note reports whether the pages should be given back. Faulting one in again costs as much as restoring it some tens of times.
 func (w *wear) note(fuel int64, held int) bool {
-	const fewBytes, patience = 32 << 10, 32
+	const fewBytes, timeout = 32 << 10, 32
 	if w.mostFuel, w.inVain = max(w.mostFuel, fuel), w.inVain+1; held <= fewBytes || 4*fuel > w.mostFuel {
 		w.inVain = 0
 	}
-	if w.inVain <= patience {
+	if w.inVain <= timeout {
 		return false
 	}
 	*w = wear{}

@@ -39,7 +39,7 @@ func (j *job) overdue() bool {
 }
 
 func (j *job) urgent(now time.Duration) bool {
-	return j.inv.Patience > 0 && now-j.queued > j.inv.Patience/2
+	return j.inv.Timeout > 0 && now-j.queued > j.inv.Timeout/2
 }
 
 // queue shares memory and workers evenly among functions, and each function's part among its flows.

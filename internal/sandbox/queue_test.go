@@ -145,7 +145,7 @@ func TestMemoryThatAnEarlierCallGrewIsOutOfBounds(t *testing.T) {
 
 func TestAJobIsGivenUpInTimeThoughItsTurnNeverComes(t *testing.T) {
 	q, running, late := &queue{room: usualMemoryBytes}, jobOf("f", "ann"), jobOf("f", "bob")
-	late.inv.Patience, late.queued = 3*time.Second, monotonic()-2*time.Second
+	late.inv.Timeout, late.queued = 3*time.Second, monotonic()-2*time.Second
 	q.add(running)
 	q.next()
 	if q.add(late); q.next() != late || !late.overdue() {

@@ -18,7 +18,7 @@ import (
 	"tagalong/internal/member"
 )
 
-const patience = 60 * time.Second
+const timeout = 60 * time.Second
 
 var sharedCache string
 
@@ -94,7 +94,7 @@ func (b *logBuffer) String() string {
 	return b.text.String()
 }
 
-// newBox makes an edge or a regional, by the name's first letter.
+// newBox makes an edge or a regional, by the name's first message.
 func newBox(t *testing.T, name string) *box {
 	b := &box{t: t}
 	b.cfg = Config{
@@ -149,7 +149,7 @@ func (b *box) awaitReady() *box {
 	case <-b.ready:
 	case err := <-b.ended:
 		b.t.Fatalf("%s ended: %v", b.cfg.Self.Name, err)
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		b.t.Fatalf("%s is not ready", b.cfg.Self.Name)
 	}
 	return b
@@ -163,7 +163,7 @@ func (b *box) refuses(cause string) {
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			b.t.Errorf("got %v, want an error with %q", err, cause)
 		}
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		b.t.Fatalf("%s runs, and should have said %q", b.cfg.Self.Name, cause)
 	}
 }
@@ -235,7 +235,7 @@ func (c *cluster) add(through *box, group string, want int) {
 
 func eventually(t *testing.T, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
 			t.Fatal(err)

@@ -56,7 +56,7 @@ func newStuckEdge(t *testing.T, start func(*box)) (c *cluster, edge *box, free f
 func TestAStuckNodeKeepsNoClientWaiting(t *testing.T) {
 	c, edge, free := newStuckEdge(t, func(b *box) { b.start() })
 	admin := edge.admin(c.AdminToken)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	if _, err := admin.Status(ctx, client.StatusQuery{}); ctx.Err() != nil || err == nil {
 		t.Fatalf("a request in flight: %v", err)
@@ -94,7 +94,7 @@ func TestAStuckNodeCanBeStopped(t *testing.T) {
 		if err == nil {
 			t.Error("it claims a clean stop")
 		}
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Error("it runs on")
 	}
 	free()

@@ -115,7 +115,7 @@ type Status struct {
 	Down          []string        `json:"down"`              // peers that it can't reach
 	Awaiting      []string        `json:"awaiting"`          // peers whose word on its disk it still needs, or that have restarted and not asked for its own
 	Catalog       uint64          `json:"catalog,omitempty"` // its CatalogVersion
-	Seats         int64           `json:"seats"`
+	Voters        int64           `json:"seats"`
 	Owned         int64           `json:"owned"`
 	Resident      int64           `json:"resident"`
 	Copies        int64           `json:"copies"`
@@ -135,12 +135,12 @@ type Status struct {
 	ClockAheadMs int64 `json:"clock_ahead_ms,omitempty"`
 	// Unexcused are the peers beside which it can't vote until they have vouched for its restart, or been removed.
 	Unexcused []string `json:"unexcused,omitempty"`
-	// DrainAwaits says why a draining node can't be removed yet, though it may hold no seat.
+	// DrainAwaits says why a draining node can't be removed yet, though it may hold no voter.
 	DrainAwaits string `json:"drain_awaits,omitempty"`
-	// Stranded counts the groups, in its shards of the directory or with seats on it, most of whose disks are retired.
+	// Stranded counts the groups, in its shards of the directory or with voters on it, most of whose disks are retired.
 	Stranded     int      `json:"stranded,omitempty"`
 	SomeStranded []string `json:"some_stranded,omitempty"`
-	// Remnants counts its Seats and Streams in such groups, which nobody can take over.
+	// Remnants counts its Voters and Streams in such groups, which nobody can take over.
 	Remnants int64 `json:"remnants,omitempty"`
 
 	// Waiting are the messages in the groups that it owns.
@@ -154,8 +154,8 @@ type Status struct {
 
 	Messages map[string]uint64 `json:"-"` // received, by kind
 
-	MovesByReason   map[string]uint64 `json:"-"`
-	ReseatsByReason map[string]uint64 `json:"-"` // changes of voters, with or without a move
+	MovesByReason            map[string]uint64 `json:"-"`
+	ReconfigurationsByReason map[string]uint64 `json:"-"` // changes of voters, with or without a move
 
 	TakeoversByCause     map[string]uint64 `json:"-"`
 	VerdictsByCause      map[string]uint64 `json:"-"`

@@ -9,7 +9,7 @@ import (
 
 func TestTokensOfEveryFormatAreRead(t *testing.T) {
 	want := Token{
-		Route: Route{Epoch: 3, Owner: 1, Seats: []member.ID{1}},
+		Route: Route{Epoch: 3, Owner: 1, Voters: []member.ID{1}},
 		Past:  Past{Born: 7, Seq: 9, Pending: []Position{{Stream: 4, At: 2}}},
 	}
 	for text, nextVersion := range map[string]uint64{"AQMAAAABAQAAAAEAAAAAAAAABwkBBAIAAAA": 0, "AgMAAAABAQAAAAEAAAAAAAAABwkBBAIABgAA": 6} {

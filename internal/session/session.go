@@ -17,8 +17,8 @@ import (
 const (
 	version  = 2
 	maxBytes = 32 << 10
-	// A node does work for each seat and each position, so a token that a client made up can name only so many.
-	maxSeats   = 16
+	// A node does work for each voter and each position, so a token that a client made up can name only so many.
+	maxVoters  = 16
 	maxPending = 256
 	maxParts   = 256
 	// ReceiptMark goes before the token of a "local" answer, to say that a call is that write again. Such a token demands nothing.
@@ -28,24 +28,24 @@ const (
 
 // Route is where a group was last known to be. It is only ever a hint.
 type Route struct {
-	Epoch uint64
-	Owner member.ID
-	Seats []member.ID // in order of succession
+	Epoch  uint64
+	Owner  member.ID
+	Voters []member.ID // in order of succession
 }
 
 // Known reports whether the route names any node.
-func (r *Route) Known() bool { return len(r.Seats) > 0 }
+func (r *Route) Known() bool { return len(r.Voters) > 0 }
 
 // Equal reports whether two routes say the same.
 func (r *Route) Equal(other *Route) bool {
-	return r.Epoch == other.Epoch && r.Owner == other.Owner && slices.Equal(r.Seats, other.Seats)
+	return r.Epoch == other.Epoch && r.Owner == other.Owner && slices.Equal(r.Voters, other.Voters)
 }
 
 // Code implements wire.Value.
 func (r *Route) Code(c *wire.Coder) {
 	wire.Uint(c, &r.Epoch)
 	wire.Fixed32(c, &r.Owner)
-	wire.Each(c, &r.Seats, wire.Fixed32)
+	wire.Each(c, &r.Voters, wire.Fixed32)
 }
 
 // Token is a session token. The zero Token is that of a new client.
@@ -103,7 +103,7 @@ func (c *Codec) decode(text string) (_ Token, ok bool) {
 		return Token{}, false
 	}
 	rest, err := c.coder.Next(c.data[1:], format)
-	return c.token, err == nil && len(rest) == 0 && len(c.token.Route.Seats) <= maxSeats && len(c.token.Past.Pending) <= maxPending
+	return c.token, err == nil && len(rest) == 0 && len(c.token.Route.Voters) <= maxVoters && len(c.token.Past.Pending) <= maxPending
 }
 
 var (

@@ -12,7 +12,7 @@ import (
 
 func randomToken(r *rand.Rand) Token {
 	t := Token{
-		Route: Route{Epoch: r.Uint64N(9), Owner: member.ID(r.Uint32()), Seats: []member.ID{member.ID(r.Uint32())}},
+		Route: Route{Epoch: r.Uint64N(9), Owner: member.ID(r.Uint32()), Voters: []member.ID{member.ID(r.Uint32())}},
 		Past:  Past{Born: 7, Seq: r.Uint64N(1000)},
 	}
 	for _, stream := range r.Perm(6)[:r.IntN(4)] {
@@ -76,7 +76,7 @@ func TestTokensThatWouldKeepANodeBusyAreRefused(t *testing.T) {
 		"joined positions":              wide(0, maxPending) + "," + wide(maxPending, 1),
 		"parts":                         strings.Repeat(wide(0, 0)+",", maxParts+1),
 		"positions of an earlier group": wide(0, maxPending) + "," + new(Token).String() + "," + wide(maxPending, 1) + "," + new(Token).String(),
-		"seats":                         (&Token{Route: Route{Seats: make([]member.ID, maxSeats+1)}}).String(),
+		"voters":                        (&Token{Route: Route{Voters: make([]member.ID, maxVoters+1)}}).String(),
 		"bytes":                         strings.Repeat(",", maxBytes+1),
 	} {
 		if _, err := Parse(text); err == nil {

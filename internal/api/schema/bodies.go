@@ -123,7 +123,7 @@ type NodeGlance struct {
 	Standing       member.Standing `json:"standing"`
 	State          string          `json:"state"` // up, starting, cut_off or silent
 	Owned          int64           `json:"owned"`
-	Seats          int64           `json:"seats"`
+	Voters         int64           `json:"seats"`
 	CallsPerSecond float64         `json:"calls_per_s"`
 	MovesPerSecond float64         `json:"moves_per_s"` // handoffs from it and takeovers by it
 	Cores          int             `json:"cores"`

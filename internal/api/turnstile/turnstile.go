@@ -58,9 +58,9 @@ func (t *Turnstile) Enter() Pass {
 
 // Begin is Enter for the first step of work that may as well be dropped. It yields to the work that has begun, and the newest go first,
 // since their clients have the most time left. The oldest are refused once they have waited so long, or so many wait.
-func (t *Turnstile) Begin(patience time.Duration, mostWaiting int) (_ Pass, admitted bool) {
+func (t *Turnstile) Begin(timeout time.Duration, mostWaiting int) (_ Pass, admitted bool) {
 	return t.enter(func(admitted chan bool) {
-		t.newcomers.PushBack(newcomer{admitted, time.Now().Add(patience)})
+		t.newcomers.PushBack(newcomer{admitted, time.Now().Add(timeout)})
 		if t.newcomers.Len() > mostWaiting {
 			t.newcomers.PopFront().admitted <- false
 		}

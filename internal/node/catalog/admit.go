@@ -27,7 +27,7 @@ func (k *Catalog) Admit(birth *directory.Request) bool {
 	if b, shaped := minted.Parse(birth.Group); shaped && state.BornMinted(first.Born) {
 		return !byDefault || !k.lapsed(d.Name, b)
 	}
-	// A restore can't have seen this group, so its first seats must learn of the barrier from the entry.
+	// A restore can't have seen this group, so its first voters must learn of the barrier from the entry.
 	if !birth.Group.System() && (state.BornBefore(first.Born, k.Barrier()) || k.MayLackBarrier(state.BornAfter(first.Born))) && !mutant.On("birth passes a barrier") {
 		return false
 	}
@@ -35,22 +35,22 @@ func (k *Catalog) Admit(birth *directory.Request) bool {
 		first.Level = d.Manifest.Level
 	}
 	// The search for entries that name a lost or draining disk may be over.
-	return !slices.ContainsFunc(first.Config.Seats, k.leaves) || mutant.On("late birth names a lost disk")
+	return !slices.ContainsFunc(first.Config.Voters, k.leaves) || mutant.On("late birth names a lost disk")
 }
 
-func (k *Catalog) leaves(seat state.SeatID) bool { return !k.stays(seat) }
+func (k *Catalog) leaves(voter state.VoterID) bool { return !k.stays(voter) }
 
 // admit is Admit for the birth of a shard.
 func (r root) admit(birth *directory.Request) bool {
-	return r.fitsShard(&birth.Entry) && (!slices.ContainsFunc(birth.Entry.Config.Seats, func(seat state.SeatID) bool {
-		m := r.memberOf(seat)
-		return m.Incarnation != seat.Incarnation || m.Standing != member.Active
+	return r.fitsShard(&birth.Entry) && (!slices.ContainsFunc(birth.Entry.Config.Voters, func(voter state.VoterID) bool {
+		m := r.memberOf(voter)
+		return m.Incarnation != voter.Incarnation || m.Standing != member.Active
 	}) || mutant.On("shard is born on a lost disk"))
 }
 
 // memberOf gives the zero Member for one that is unknown or damaged.
-func (r root) memberOf(seat state.SeatID) (m member.Member) {
-	stored, _ := r.Get(entryKeys + memberEntry(seat.Node))
+func (r root) memberOf(voter state.VoterID) (m member.Member) {
+	stored, _ := r.Get(entryKeys + memberEntry(voter.Node))
 	fromJSON(decodeEntry(stored).Value, &m)
 	return m
 }

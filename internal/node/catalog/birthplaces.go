@@ -25,22 +25,22 @@ const (
 	mintingKeys    = "m" // a function
 )
 
-// Birthplace is a set of first seats, on which groups may be born before the directory hears of them, under names minted in an era.
+// Birthplace is a set of first voters, on which groups may be born before the directory hears of them, under names minted in an era.
 type Birthplace struct {
-	Era   uint64
-	Seats []state.SeatID
+	Era    uint64
+	Voters []state.VoterID `json:"Seats"` // as the root's methods have always taken it
 }
 
 // Code implements wire.Value.
 func (b *Birthplace) Code(c *wire.Coder) {
 	wire.Uint(c, &b.Era)
-	wire.Slice(c, &b.Seats)
+	wire.Slice(c, &b.Voters)
 }
 
-// key holds all of the record. Nodes that mint for the same seats share one.
+// key holds all of the record. Nodes that mint for the same voters share one.
 func (b *Birthplace) key(kind string) string {
-	byNode := func(a, b state.SeatID) int { return cmp.Compare(a.Node, b.Node) }
-	return kind + string(wire.Encode(&Birthplace{b.Era, slices.SortedFunc(slices.Values(b.Seats), byNode)}))
+	byNode := func(a, b state.VoterID) int { return cmp.Compare(a.Node, b.Node) }
+	return kind + string(wire.Encode(&Birthplace{b.Era, slices.SortedFunc(slices.Values(b.Voters), byNode)}))
 }
 
 type birthplaceRequest struct {
@@ -49,9 +49,9 @@ type birthplaceRequest struct {
 	Lost     bool // of a drop; a search is then among the lost ones too
 }
 
-// AddBirthplace has the root record some seats in the present era.
-func (k *Catalog) AddBirthplace(function string, seats []state.SeatID, done func(*call.Error)) {
-	k.askRoot(addBirthplaceMethod, birthplaceRequest{Birthplace: Birthplace{k.eraOn(seats), seats}, Function: function}, func(a *route.Answer) { done(a.Err) })
+// AddBirthplace has the root record some voters in the present era.
+func (k *Catalog) AddBirthplace(function string, voters []state.VoterID, done func(*call.Error)) {
+	k.askRoot(addBirthplaceMethod, birthplaceRequest{Birthplace: Birthplace{k.eraOn(voters), voters}, Function: function}, func(a *route.Answer) { done(a.Err) })
 }
 
 // DropBirthplace is for one that hides no group, and can bear no more. If it is lost, the groups that it hid may have been lost with it.
@@ -59,12 +59,12 @@ func (k *Catalog) DropBirthplace(b Birthplace, lost bool, done func(*call.Error)
 	k.askRoot(dropBirthplaceMethod, birthplaceRequest{Birthplace: b, Lost: lost}, func(a *route.Answer) { done(a.Err) })
 }
 
-// BirthplacesOn gives those at which a function's groups may be born, and that have a seat on one of the disks or on an earlier disk of its node.
-func (k *Catalog) BirthplacesOn(function string, disks []state.SeatID, done func([]Birthplace, *call.Error)) {
+// BirthplacesOn gives those at which a function's groups may be born, and that have a voter on one of the disks or on an earlier disk of its node.
+func (k *Catalog) BirthplacesOn(function string, disks []state.VoterID, done func([]Birthplace, *call.Error)) {
 	if len(disks) == 0 {
 		done(nil, nil)
 	} else {
-		k.findBirthplaces(birthplaceRequest{Birthplace: Birthplace{Seats: disks}, Function: function}, done)
+		k.findBirthplaces(birthplaceRequest{Birthplace: Birthplace{Voters: disks}, Function: function}, done)
 	}
 }
 
@@ -73,9 +73,9 @@ func (k *Catalog) SpentBirthplaces(done func([]Birthplace, *call.Error)) {
 	wanted := Birthplace{Era: k.era.Floor}
 	for _, m := range k.Members() {
 		if m.Standing != member.Active {
-			wanted.Seats = append(wanted.Seats, state.SeatID{Node: m.ID, Incarnation: m.Incarnation})
+			wanted.Voters = append(wanted.Voters, state.VoterID{Node: m.ID, Incarnation: m.Incarnation})
 		} else if m.Incarnation > 1 {
-			wanted.Seats = append(wanted.Seats, state.SeatID{Node: m.ID, Incarnation: m.Incarnation - 1})
+			wanted.Voters = append(wanted.Voters, state.VoterID{Node: m.ID, Incarnation: m.Incarnation - 1})
 		}
 	}
 	k.findBirthplaces(birthplaceRequest{Birthplace: wanted}, func(found []Birthplace, err *call.Error) {
@@ -84,21 +84,21 @@ func (k *Catalog) SpentBirthplaces(done func([]Birthplace, *call.Error)) {
 }
 
 func (k *Catalog) spent(b Birthplace) bool {
-	return b.Era < k.era.Floor || slices.ContainsFunc(b.Seats, func(seat state.SeatID) bool {
-		return k.Guard.Retired(seat.Node, seat.Incarnation) || k.leaves(seat) && k.versions[memberEntry(seat.Node)] > b.Era
+	return b.Era < k.era.Floor || slices.ContainsFunc(b.Voters, func(voter state.VoterID) bool {
+		return k.Guard.Retired(voter.Node, voter.Incarnation) || k.leaves(voter) && k.versions[memberEntry(voter.Node)] > b.Era
 	})
 }
 
 // Endangered reports whether a birthplace could be lost with nodes that are draining, if they were removed before it is dropped.
 func (k *Catalog) Endangered(b Birthplace) bool {
-	return k.spent(b) && !(&state.Config{Seats: b.Seats}).Quorum(k.stays)
+	return k.spent(b) && !(&state.Config{Voters: b.Voters}).Quorum(k.stays)
 }
 
-// Cleared reports whether most of some first seats have said, after their last chance of a birth, that they hide no group.
-func (k *Catalog) Cleared(seats []state.SeatID, done func(bool)) {
-	k.findBirthplaces(birthplaceRequest{Birthplace: Birthplace{Seats: seats[:1]}, Lost: true}, func(found []Birthplace, err *call.Error) {
+// Cleared reports whether most of some first voters have said, after their last chance of a birth, that they hide no group.
+func (k *Catalog) Cleared(voters []state.VoterID, done func(bool)) {
+	k.findBirthplaces(birthplaceRequest{Birthplace: Birthplace{Voters: voters[:1]}, Lost: true}, func(found []Birthplace, err *call.Error) {
 		done(err == nil && !slices.ContainsFunc(found, func(b Birthplace) bool {
-			return len(b.Seats) == len(seats) && !slices.ContainsFunc(seats, func(seat state.SeatID) bool { return !slices.Contains(b.Seats, seat) })
+			return len(b.Voters) == len(voters) && !slices.ContainsFunc(voters, func(voter state.VoterID) bool { return !slices.Contains(b.Voters, voter) })
 		}))
 	})
 }
@@ -124,7 +124,7 @@ func (r root) addBirthplace(req birthplaceRequest) (outcome function.Outcome) {
 		return refuse(call.BadRequest, "the root knows no such era or disk")
 	}
 	// It can bear nothing unlisted. And it may have been dropped, so that one more lost disk would now cast doubt on its names.
-	if slices.ContainsFunc(req.Seats, func(seat state.SeatID) bool { return seat.Incarnation < r.memberOf(seat).Incarnation }) {
+	if slices.ContainsFunc(req.Voters, func(voter state.VoterID) bool { return voter.Incarnation < r.memberOf(voter).Incarnation }) {
 		return outcome
 	}
 	for _, key := range []string{req.key(birthplaceKeys), mintingKeys + req.Function} {
@@ -145,13 +145,13 @@ func (r root) dropBirthplace(req birthplaceRequest) (outcome function.Outcome) {
 
 // birthplaces gives those before the request's era, and those on its disks.
 func (r root) birthplaces(wanted birthplaceRequest) function.Outcome {
-	named := func(seat state.SeatID) bool {
-		return slices.ContainsFunc(wanted.Seats, func(disk state.SeatID) bool { return seat.Node == disk.Node && seat.Incarnation <= disk.Incarnation })
+	named := func(voter state.VoterID) bool {
+		return slices.ContainsFunc(wanted.Voters, func(disk state.VoterID) bool { return voter.Node == disk.Node && voter.Incarnation <= disk.Incarnation })
 	}
 	found, whole := []Birthplace{}, true
 	visit := func(key, _ []byte) bool {
 		var b Birthplace
-		if whole = wire.Decode(key[len(birthplaceKeys):], &b) == nil; b.Era < wanted.Era || slices.ContainsFunc(b.Seats, named) {
+		if whole = wire.Decode(key[len(birthplaceKeys):], &b) == nil; b.Era < wanted.Era || slices.ContainsFunc(b.Voters, named) {
 			found = append(found, b)
 		}
 		return whole

@@ -66,8 +66,8 @@ type Catalog struct {
 	// OnMember is told of each change to a member, with what was known before. Members lists it only afterwards.
 	OnMember func(was, is *member.Member)
 
-	// OnBirthplace is told of each set of first seats that this node will mint for.
-	OnBirthplace func(function string, seats []state.SeatID)
+	// OnBirthplace is told of each set of first voters that this node will mint for.
+	OnBirthplace func(function string, voters []state.VoterID)
 
 	// OnBarred is told if the cluster has a version that this release lacks.
 	OnBarred func()
@@ -255,7 +255,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 		m := new(changes)
 		if a.Err == nil && wire.Decode(a.Result, m) == nil {
 			k.apply(m)
-			k.rootIsAlone = len(a.Token.Route.Seats) == 1
+			k.rootIsAlone = len(a.Token.Route.Voters) == 1
 			k.readFrom, k.readAt = a.Node, k.Now()
 		}
 		morePages := k.Links.CatalogVersion < m.Head

@@ -13,20 +13,20 @@ const drainedSettings = "drained/"
 
 type drained struct{ Incarnation, Revision uint32 }
 
-// NoteDrained is for this node, as it was when it held no seat.
+// NoteDrained is for this node, as it was when it held no voter.
 func (k *Catalog) NoteDrained(self member.Member, done func(*call.Error)) {
 	k.SetSetting(drainedSettings+self.Name, toJSON(drained{self.Incarnation, self.Revision}), done)
 }
 
-// Drained reports whether a seat's disk was drained empty, and has since been at most retired.
-func (k *Catalog) Drained(seat state.SeatID) bool {
-	m := k.Member(seat.Node)
+// Drained reports whether a voter's disk was drained empty, and has since been at most retired.
+func (k *Catalog) Drained(voter state.VoterID) bool {
+	m := k.Member(voter.Node)
 	if m == nil || mutant.On("drained disk counts as lost") {
 		return false
 	}
 	var d drained
-	return m.Vacated != 0 && m.Vacated == seat.Incarnation || m.Standing != member.Active && fromJSON(k.settings[drainedSettings+m.Name], &d) &&
-		d.Incarnation == seat.Incarnation && m.Revision <= d.Revision+1
+	return m.Vacated != 0 && m.Vacated == voter.Incarnation || m.Standing != member.Active && fromJSON(k.settings[drainedSettings+m.Name], &d) &&
+		d.Incarnation == voter.Incarnation && m.Revision <= d.Revision+1
 }
 
 // drainIsOver is false once a drain has been undone, since the disk may have been refilled.

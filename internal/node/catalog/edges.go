@@ -48,18 +48,18 @@ func EdgeMayAsk(edge member.ID, method string, argument []byte) bool {
 
 // fitsShard reports whether a first entry is one that a sound node would propose for a shard.
 func (r root) fitsShard(first *directory.Entry) bool {
-	seats := first.Config.Seats
-	unfit := func(seat state.SeatID) bool {
-		return seat.Serial != state.BirthSerial || r.memberOf(seat).Kind != member.Regional
+	voters := first.Config.Voters
+	unfit := func(voter state.VoterID) bool {
+		return voter.Serial != state.BirthSerial || r.memberOf(voter).Kind != member.Regional
 	}
-	nodes := slices.Compact(slices.Sorted(slices.Values(state.Nodes(seats))))
+	nodes := slices.Compact(slices.Sorted(slices.Values(state.Nodes(voters))))
 	return first.Newborn() && first.Level == call.Strict && !first.Config.Joint() && !state.BornMinted(first.Born) &&
-		len(seats) == minRegionals && len(nodes) == minRegionals && !slices.ContainsFunc(seats, unfit) || mutant.On("a shard is born on an edge")
+		len(voters) == minRegionals && len(nodes) == minRegionals && !slices.ContainsFunc(voters, unfit) || mutant.On("a shard is born on an edge")
 }
 
 // foreseen reports whether a birthplace names an era or a disk that has yet to come, and so might never be spent.
 func (r root) foreseen(b Birthplace) bool {
-	return (b.Era > r.head() || len(b.Seats) == 0 || slices.ContainsFunc(b.Seats, func(seat state.SeatID) bool {
-		return seat.Incarnation == 0 || seat.Incarnation > r.memberOf(seat).Incarnation
+	return (b.Era > r.head() || len(b.Voters) == 0 || slices.ContainsFunc(b.Voters, func(voter state.VoterID) bool {
+		return voter.Incarnation == 0 || voter.Incarnation > r.memberOf(voter).Incarnation
 	})) && !mutant.On("a birthplace names no member")
 }

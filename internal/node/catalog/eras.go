@@ -28,10 +28,10 @@ type era struct {
 func (k *Catalog) eraNumber() uint64 { return k.versions[settingNames+eraSetting] }
 
 // eraOn dates a birthplace. A change to one of its nodes makes it another, so that dropping the old one can't forget the new.
-func (k *Catalog) eraOn(seats []state.SeatID) uint64 {
+func (k *Catalog) eraOn(voters []state.VoterID) uint64 {
 	era := k.eraNumber()
-	for _, seat := range seats {
-		era = max(era, k.versions[memberEntry(seat.Node)])
+	for _, voter := range voters {
+		era = max(era, k.versions[memberEntry(voter.Node)])
 	}
 	return era
 }
@@ -82,28 +82,28 @@ type minting struct {
 	awaiting []func(*call.Error)
 }
 
-// ChooseBirthplace gives seats to mint for, perhaps at once: the best if the root has recorded them, and meanwhile others that it has.
+// ChooseBirthplace gives voters to mint for, perhaps at once: the best if the root has recorded them, and meanwhile others that it has.
 // The copy is then no older than that record.
-func (k *Catalog) ChooseBirthplace(function string, best []state.SeatID, done func([]state.SeatID, *call.Error)) {
+func (k *Catalog) ChooseBirthplace(function string, best []state.VoterID, done func([]state.VoterID, *call.Error)) {
 	k.mintings = slices.DeleteFunc(k.mintings, func(m *minting) bool {
-		leaving := slices.ContainsFunc(m.Seats, k.leaves)
-		return m.recorded && (m.Era != k.eraOn(m.Seats) || leaving && !slices.Equal(m.Seats, best))
+		leaving := slices.ContainsFunc(m.Voters, k.leaves)
+		return m.recorded && (m.Era != k.eraOn(m.Voters) || leaving && !slices.Equal(m.Voters, best))
 	})
 	var wanted, fallback *minting
-	var places [][]state.SeatID
+	var places [][]state.VoterID
 	for _, m := range k.mintings {
-		if !slices.ContainsFunc(places, func(seats []state.SeatID) bool { return slices.Equal(seats, m.Seats) }) {
-			places = append(places, m.Seats)
+		if !slices.ContainsFunc(places, func(voters []state.VoterID) bool { return slices.Equal(voters, m.Voters) }) {
+			places = append(places, m.Voters)
 		}
 		switch {
 		case m.Function != function:
-		case slices.Equal(m.Seats, best):
+		case slices.Equal(m.Voters, best):
 			wanted = m
-		case m.recorded && k.serves(m.Seats) && (fallback == nil || k.down(m.Seats) < k.down(fallback.Seats)):
+		case m.recorded && k.serves(m.Voters) && (fallback == nil || k.down(m.Voters) < k.down(fallback.Voters)):
 			fallback = m
 		}
 	}
-	known := slices.ContainsFunc(places, func(seats []state.SeatID) bool { return slices.Equal(seats, best) })
+	known := slices.ContainsFunc(places, func(voters []state.VoterID) bool { return slices.Equal(voters, best) })
 	if wanted == nil && (known || len(places) < placesPerEra || fallback == nil) {
 		wanted = k.record(function, best)
 	}
@@ -111,7 +111,7 @@ func (k *Catalog) ChooseBirthplace(function string, best []state.SeatID, done fu
 	case wanted != nil && wanted.recorded:
 		done(best, nil)
 	case fallback != nil && !mutant.On("minting waits for the root"):
-		done(fallback.Seats, nil)
+		done(fallback.Voters, nil)
 	default:
 		wanted.awaiting = append(wanted.awaiting, func(err *call.Error) {
 			if err != nil {
@@ -123,35 +123,35 @@ func (k *Catalog) ChooseBirthplace(function string, best []state.SeatID, done fu
 	}
 }
 
-func (k *Catalog) down(seats []state.SeatID) (n int) {
-	for _, seat := range seats {
-		if !k.Health.Up(seat.Node) {
+func (k *Catalog) down(voters []state.VoterID) (n int) {
+	for _, voter := range voters {
+		if !k.Health.Up(voter.Node) {
 			n++
 		}
 	}
 	return n
 }
 
-func (k *Catalog) serves(seats []state.SeatID) bool {
-	return k.Health.Up(seats[0].Node) && 2*k.down(seats) < len(seats)
+func (k *Catalog) serves(voters []state.VoterID) bool {
+	return k.Health.Up(voters[0].Node) && 2*k.down(voters) < len(voters)
 }
 
-func (k *Catalog) record(function string, seats []state.SeatID) *minting {
-	m := &minting{birthplaceRequest: birthplaceRequest{Birthplace: Birthplace{k.eraOn(seats), seats}, Function: function}}
+func (k *Catalog) record(function string, voters []state.VoterID) *minting {
+	m := &minting{birthplaceRequest: birthplaceRequest{Birthplace: Birthplace{k.eraOn(voters), voters}, Function: function}}
 	k.mintings = append(k.mintings, m)
 	finish := func(err *call.Error) {
 		if m.recorded = err == nil; !m.recorded {
 			k.mintings = slices.DeleteFunc(k.mintings, func(other *minting) bool { return other == m })
 		}
 		if m.recorded {
-			k.OnBirthplace(function, seats)
+			k.OnBirthplace(function, voters)
 		}
 		for _, done := range m.awaiting {
 			done(err)
 		}
 		m.awaiting = nil
 	}
-	k.AddBirthplace(function, seats, func(err *call.Error) {
+	k.AddBirthplace(function, voters, func(err *call.Error) {
 		if err != nil {
 			finish(err)
 		} else {

@@ -15,7 +15,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// identity ties a disk to a node. The root gives each new disk the node's next incarnation, which retires the last one's seats.
+// identity ties a disk to a node. The root gives each new disk the node's next incarnation, which retires the last one's voters.
 type identity struct {
 	format      version.Cluster
 	name        string

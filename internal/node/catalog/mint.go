@@ -56,9 +56,9 @@ func (k *Catalog) lacksMintKey() *call.Error {
 	return call.Errorf(call.NoQuorum, "%s has yet to get the key for minted names from the root", k.self.Name)
 }
 
-// Mint gives a name whose group will be born on the seats, at its function's level. The copy must have the key and the function.
-func (k *Catalog) Mint(function, prefix string, seats []state.SeatID) state.Group {
-	b := minted.Birth{Nonce: k.Rand.Uint64(), Level: k.Current(function).Manifest.Level, Seats: seats, Catalog: k.Links.CatalogVersion, At: k.Health.Time().Unix()}
+// Mint gives a name whose group will be born on the voters, at its function's level. The copy must have the key and the function.
+func (k *Catalog) Mint(function, prefix string, voters []state.VoterID) state.Group {
+	b := minted.Birth{Nonce: k.Rand.Uint64(), Level: k.Current(function).Manifest.Level, Voters: voters, Catalog: k.Links.CatalogVersion, At: k.Health.Time().Unix()}
 	if span := k.Current(function).Manifest.Lifespan; span != 0 {
 		b.Ends = k.Health.Time().Add(span).Unix() + 1
 	}
@@ -84,28 +84,28 @@ func (k *Catalog) FirstEntry(group state.Group) (first *directory.Entry, at int6
 	return directory.MintedEntry(group, b), b.At, nil
 }
 
-// lapsed reports whether a name's group must not be born on its first seats, or at its level.
+// lapsed reports whether a name's group must not be born on its first voters, or at its level.
 func (k *Catalog) lapsed(function string, b *minted.Birth) bool {
-	d, first := k.Current(function), state.Config{Seats: b.Seats}
-	return !k.outlastsALoss(b.Seats) && !mutant.On("minted name is born with no disk to spare") || !first.Quorum(k.stays) || d != nil && d.Manifest.Level != b.Level
+	d, first := k.Current(function), state.Config{Voters: b.Voters}
+	return !k.outlastsALoss(b.Voters) && !mutant.On("minted name is born with no disk to spare") || !first.Quorum(k.stays) || d != nil && d.Manifest.Level != b.Level
 }
 
-// Thinned reports whether some first seats have lost one of five disks, or have one that is draining.
+// Thinned reports whether some first voters have lost one of five disks, or have one that is draining.
 // The rest may not outlast the loss of a domain, and a drain would last for as long as such names are used.
-func (k *Catalog) Thinned(seats []state.SeatID) bool {
-	return slices.ContainsFunc(seats, func(seat state.SeatID) bool {
-		return !k.stays(seat) && (len(seats) > 3 || !k.Guard.Retired(seat.Node, seat.Incarnation))
+func (k *Catalog) Thinned(voters []state.VoterID) bool {
+	return slices.ContainsFunc(voters, func(voter state.VoterID) bool {
+		return !k.stays(voter) && (len(voters) > 3 || !k.Guard.Retired(voter.Node, voter.Incarnation))
 	})
 }
 
-// Lapsed gives the first seats of a name that this cluster minted, if the name has lapsed.
-func (k *Catalog) Lapsed(group state.Group) (seats []state.SeatID, lapsed bool) {
+// Lapsed gives the first voters of a name that this cluster minted, if the name has lapsed.
+func (k *Catalog) Lapsed(group state.Group) (voters []state.VoterID, lapsed bool) {
 	function := group.Public().Function
 	b, shaped := minted.Parse(group)
 	if !shaped || !k.Mints() || !minted.Signed(k.settings[mintKeySetting], group) || k.Current(function) == nil {
 		return nil, false
 	}
-	return b.Seats, k.lapsed(function, b)
+	return b.Voters, k.lapsed(function, b)
 }
 
 // MayBearUnlisted reports whether this node may begin a name's group with no word from the directory: only if nothing that could make
@@ -117,33 +117,33 @@ func (k *Catalog) MayBearUnlisted(group state.Group) bool {
 		return false
 	}
 	function := group.Public().Function
-	changed := func(seat state.SeatID) bool {
-		return k.versions[memberEntry(seat.Node)] > b.Catalog || !k.stays(seat)
+	changed := func(voter state.VoterID) bool {
+		return k.versions[memberEntry(voter.Node)] > b.Catalog || !k.stays(voter)
 	}
-	return !slices.ContainsFunc(b.Seats, changed) && !k.noticedSince(function, b.Catalog) && !k.lapsed(function, b)
+	return !slices.ContainsFunc(b.Voters, changed) && !k.noticedSince(function, b.Catalog) && !k.lapsed(function, b)
 }
 
-// outlastsALoss reports whether the seats would keep a quorum if one more disk were lost. No repair has covered an unused name.
-func (k *Catalog) outlastsALoss(seats []state.SeatID) bool {
-	left := len(seats) - 1
-	for _, seat := range seats {
-		if k.Guard.Retired(seat.Node, seat.Incarnation) {
+// outlastsALoss reports whether the voters would keep a quorum if one more disk were lost. No repair has covered an unused name.
+func (k *Catalog) outlastsALoss(voters []state.VoterID) bool {
+	left := len(voters) - 1
+	for _, voter := range voters {
+		if k.Guard.Retired(voter.Node, voter.Incarnation) {
 			left--
 		}
 	}
-	return 2*left > len(seats)
+	return 2*left > len(voters)
 }
 
 // stays is false of a draining node too: an operator who has seen it empty may remove it at any moment.
-func (k *Catalog) stays(seat state.SeatID) bool {
-	m := k.Member(seat.Node)
-	return !k.Guard.Retired(seat.Node, seat.Incarnation) && (m == nil || m.Standing == member.Active || mutant.On("minted name is born on drained nodes"))
+func (k *Catalog) stays(voter state.VoterID) bool {
+	m := k.Member(voter.Node)
+	return !k.Guard.Retired(voter.Node, voter.Incarnation) && (m == nil || m.Standing == member.Active || mutant.On("minted name is born on drained nodes"))
 }
 
 // MintedBeforeThisRun reports whether a name may have been minted before the node last started on a disk with a past, or is Spent.
 // If not, the node has forgotten nothing of the group, whatever its disk is.
 func (k *Catalog) MintedBeforeThisRun(group state.Group) bool {
-	if k.Spent(group) && !mutant.On("a spent name's seats begin again") {
+	if k.Spent(group) && !mutant.On("a spent name's voters begin again") {
 		return true
 	}
 	if k.Fresh {

@@ -48,7 +48,7 @@ func (r *replica) serveAlone(q *Request) {
 	}
 	a := r.answer(q, &view.Header, job)
 	if pending := r.pending(); len(pending) > 0 && pending[0].Position <= shown.At && !mutant.On("token omits pending writes") {
-		a.Token.Past.Pending = []state.Position{shown}
+		a.Token.Past.Pending = []state.StreamPosition{shown}
 	}
 	switch {
 	case (job.Write || q.UsedID && view.Header.Requests.Taken(view, q.Call.ID) || q.Call.UsedID && k.invoker.MayHaveWritten(job)) && !r.admit(q):
@@ -137,7 +137,7 @@ func (r *replica) putsOff(q *Request) bool {
 func (r *replica) refuse(q *Request) {
 	k := r.keeper
 	switch {
-	case r.Header.Config.Quorum(func(voter state.SeatID) bool { return k.Health.Up(voter.Node) }):
+	case r.Header.Config.Quorum(func(voter state.VoterID) bool { return k.Health.Up(voter.Node) }):
 		r.forward(q, "")
 	case !k.outwaited(q):
 		r.enqueue(q)
@@ -155,14 +155,14 @@ func (r *replica) refuseFull(q *Request) {
 	r.show(q)
 }
 
-// finishAlone spools a run, or refuses its call. Room is asked for again, since many may begin before any has shown its size.
+// finishAlone pending logs a run, or refuses its call. Room is asked for again, since many may begin before any has shown its size.
 func (r *replica) finishAlone(q *Request, run *run) {
 	if run.outcome.Err == nil && !r.hasRoom(0) {
 		r.refuseFull(q)
 		return
 	}
 	if q.answer.Err = run.outcome.Err; q.answer.Err == nil {
-		q.answer.Err = r.spool(q, run)
+		q.answer.Err = r.pendingLog(q, run)
 	}
 	switch {
 	case q.answer.Err != nil:

@@ -66,13 +66,13 @@ func (r *replica) serveEarly(q *Request) {
 	r.write(q, job, early)
 }
 
-// finishEarly spools a run, if it may be answered before it is ordered.
+// finishEarly pending logs a run, if it may be answered before it is ordered.
 func (r *replica) finishEarly(q *Request, run *run) {
 	blind := run.outcome.Blind || mutant.On("a run that has read is answered early")
 	switch {
 	case r.ownerOutOfReach() && !mutant.On("a site answers early in a cut"): // since the run began
 		r.enqueue(q)
-	case run.outcome.Err != nil || !blind || !r.hasRoom(len(run.outcome.Result)) || r.spool(q, run) != nil:
+	case run.outcome.Err != nil || !blind || !r.hasRoom(len(run.outcome.Result)) || r.pendingLog(q, run) != nil:
 		r.forward(q, "")
 	default:
 		r.earlyUntil = r.keeper.Now() + keepIdleStream

@@ -13,8 +13,8 @@ func (k *Keeper) onFlush(from frames.Sender, f *Flush) {
 		ended = r == nil || r.site == nil || r.site.nonce != f.Nonce
 	}
 	writing := f.ToSite && !ended
-	if known := k.spools[f.streamID] != nil; ended || known {
-		sp := k.spool(f.streamID)
+	if known := k.pendingLogs[f.streamID] != nil; ended || known {
+		sp := k.pendingLog(f.streamID)
 		sp.inherited = sp.inherited || f.ToSite && !known
 		if sp.final = sp.final || ended; f.Urgent {
 			sp.awaited = sp.last
@@ -23,7 +23,7 @@ func (k *Keeper) onFlush(from frames.Sender, f *Flush) {
 	}
 	if f.Round != 0 {
 		h := &Holding{streamID: f.streamID, Round: f.Round, Last: writing}
-		if sp := k.spools[f.streamID]; sp != nil {
+		if sp := k.pendingLogs[f.streamID]; sp != nil {
 			h.Through = sp.last
 		}
 		k.Links.Send(from.ID, h)

@@ -9,7 +9,7 @@ import (
 
 // lease is the one that has committed, as far as the copy shows. The site must be open.
 func (r *replica) lease() state.Lease {
-	stream, _ := state.StreamByID(r, r.site.spool.Stream)
+	stream, _ := state.StreamByID(r, r.site.pendingLog.Stream)
 	return stream.Lease
 }
 
@@ -26,7 +26,7 @@ func (r *replica) askLease() (asked state.Lease) {
 	}
 	floor := uint64(len(versions))
 	if s.open() && !mutant.On("a site's floor passes its pending writes") {
-		for _, w := range s.spool.after(s.spool.committed) {
+		for _, w := range s.pendingLog.after(s.pendingLog.committed) {
 			floor = min(floor, w.Record.FunctionVersion)
 		}
 	}

@@ -9,15 +9,15 @@ import (
 
 // Subscription asks an owner to feed a copy. The answer names a committed state that was the latest no longer than Freshness before the asking.
 type Subscription struct {
-	Stamp, Base state.Stamp
-	Freshness   time.Duration
+	Position, Base state.Position
+	Freshness      time.Duration
 	// A site names its stream, by Nonce and Holders until it has an ID, and says what it has Seen.
 	Stream *state.Stream
 }
 
 // Code implements wire.Value.
 func (s *Subscription) Code(c *wire.Coder) {
-	s.Stamp.Code(c)
+	s.Position.Code(c)
 	s.Base.Code(c)
 	wire.Int(c, &s.Freshness)
 	wire.Optional(c, &s.Stream)
@@ -76,7 +76,7 @@ func (id *streamID) Code(c *wire.Coder) {
 // Flush asks a holder of a stream to push now.
 type Flush struct {
 	streamID
-	Site, Holder state.SeatID
+	Site, Holder state.VoterID
 	ToSite       bool
 	Ended        bool // the site has said that it will write no more
 	Asking
@@ -133,7 +133,7 @@ func (h *Holding) Code(c *wire.Coder) {
 // hold gives a buddy some writes to keep, and lets it drop those that have committed.
 type hold struct {
 	streamID
-	Site, Buddy state.SeatID
+	Site, Buddy state.VoterID
 	Committed   uint64
 	Writes      []state.Write
 }

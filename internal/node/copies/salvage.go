@@ -11,7 +11,7 @@ import (
 
 // Salvage gives the uncommitted writes on this disk, as they are stored, and each stream's in order.
 func (k *Keeper) Salvage() (records [][]byte) {
-	for _, sp := range k.spooling {
+	for _, sp := range k.activeLogs {
 		for _, w := range sp.after(sp.committed) {
 			records = append(records, wire.Encode(&storedWrite{streamID: sp.streamID, Write: w.Write}))
 		}

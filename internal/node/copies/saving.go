@@ -16,13 +16,13 @@ type unsaved struct {
 
 // save answers a request once the site's writes so far are on enough disks, or plainly can't be.
 func (r *replica) save(q *Request, as call.Saved) {
-	s, position := r.site, r.site.spool.last
+	s, position := r.site, r.site.pendingLog.last
 	s.unsaved = append(s.unsaved, unsaved{q, position, as})
 	r.markBusy()
-	r.keeper.HurrySparing(s.spool.written, r.buddyTrip())
-	r.keeper.AwaitLazily(mutant.Zero("site answers before its sync", s.spool.written), func() {
+	r.keeper.HurrySparing(s.pendingLog.written, r.buddyTrip())
+	r.keeper.AwaitLazily(mutant.Zero("site answers before its sync", s.pendingLog.written), func() {
 		if r.site == s {
-			s.spool.synced = max(s.spool.synced, position)
+			s.pendingLog.synced = max(s.pendingLog.synced, position)
 			r.acknowledge()
 		}
 	})
@@ -30,14 +30,14 @@ func (r *replica) save(q *Request, as call.Saved) {
 	r.keeper.Later(func() {
 		if r.site == s {
 			r.sendToBuddy()
-			s.spool.hurry()
+			s.pendingLog.hurry()
 		}
 	})
 }
 
 // buddiesNeeded is how many must hold a write, for it to survive the loss of as many disks as the group's voters do.
 func (r *replica) buddiesNeeded() int {
-	if c := &r.Header.Config; max(len(c.Seats), len(c.Next)) >= 5 && !mutant.On("one buddy is enough among five voters") {
+	if c := &r.Header.Config; max(len(c.Voters), len(c.Next)) >= 5 && !mutant.On("one buddy is enough among five voters") {
 		return 2
 	}
 	return 1
@@ -57,9 +57,9 @@ func (r *replica) enoughBuddies(are func(buddy) bool) bool {
 // safe is the position up to which the site's writes are saved. It doesn't go back when the group gains voters.
 func (r *replica) safe() uint64 {
 	s := r.site
-	s.saved = max(s.saved, s.spool.committed)
+	s.saved = max(s.saved, s.pendingLog.committed)
 	for _, b := range s.buddies {
-		if at := min(b.held, s.spool.synced); at > s.saved && r.enoughBuddies(func(b buddy) bool { return b.held >= at }) {
+		if at := min(b.held, s.pendingLog.synced); at > s.saved && r.enoughBuddies(func(b buddy) bool { return b.held >= at }) {
 			s.saved = at
 		}
 	}
@@ -67,7 +67,7 @@ func (r *replica) safe() uint64 {
 }
 
 func (r *replica) buddiesInReach() bool {
-	return r.enoughBuddies(func(b buddy) bool { return r.keeper.Health.Up(b.seat.Node) })
+	return r.enoughBuddies(func(b buddy) bool { return r.keeper.Health.Up(b.voter.Node) })
 }
 
 func (r *replica) acknowledge() {
@@ -77,14 +77,14 @@ func (r *replica) acknowledge() {
 	}
 	safe, now := r.safe(), k.Now()
 	turn.Visit(&s.unsaved, func(u unsaved) bool {
-		a, waited, synced := &u.answer, now-u.arrived, u.position <= s.spool.synced
+		a, waited, synced := &u.answer, now-u.arrived, u.position <= s.pendingLog.synced
 		switch {
 		case u.as == 0 && (u.position <= safe || synced && r.savesLocally()):
 		case u.as == call.SavedYes && (u.position <= safe || mutant.On("one disk counts as saved") && synced):
 			a.Saved = call.SavedYes
 		// An early write becomes local if the cut has come before its buddies' answers.
 		case synced && (u.as == call.SavedLocal || r.ownerOutOfReach() && r.savesLocally() && waited > min(leftToClient, u.Timeout/2)):
-			a.Saved, a.Token.Wrote = call.SavedLocal, s.spool.find(u.Call.ID)
+			a.Saved, a.Token.Wrote = call.SavedLocal, s.pendingLog.find(u.Call.ID)
 		case waited <= u.Timeout:
 			return true
 		case synced:

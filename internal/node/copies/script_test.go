@@ -12,15 +12,15 @@ import (
 )
 
 // asBuddy has "a" hold the writes of a site at "b".
-func asBuddy(t *testing.T, spoolBytes int) *lanetest.Node {
+func asBuddy(t *testing.T, pendingLogBytes int) *lanetest.Node {
 	n := lanetest.New(t)
 	invoker := &invoke.Invoker{View: n.View, Catalog: new(catalog.Catalog).NewView(n.View.Agenda)}
-	New(route.New(n.View, 16), state.OpenStore(n.View.Disk), invoker, nil, Limits{SpoolBytes: spoolBytes})
+	New(route.New(n.View, 16), state.OpenStore(n.View.Disk), invoker, nil, Limits{PendingLogBytes: pendingLogBytes})
 	return n
 }
 
 func holdOf(positions ...uint64) *hold {
-	h := &hold{streamID: streamID{"f/g", 1, 1}, Site: lanetest.Seat("b"), Buddy: lanetest.Seat("a")}
+	h := &hold{streamID: streamID{"f/g", 1, 1}, Site: lanetest.Voter("b"), Buddy: lanetest.Voter("a")}
 	for _, position := range positions {
 		h.Writes = append(h.Writes, state.Write{Position: position})
 	}
@@ -29,16 +29,16 @@ func holdOf(positions ...uint64) *hold {
 
 func TestABuddyAnswersForWhatItsDiskHolds(t *testing.T) {
 	for name, c := range map[string]struct {
-		spoolBytes int
-		sent       *hold
-		through    uint64
+		pendingLogBytes int
+		sent            *hold
+		through         uint64
 	}{
 		"all":            {1 << 20, holdOf(1, 2, 3), 3},
 		"up to a gap":    {1 << 20, holdOf(1, 2, 4), 2},
 		"until it fills": {1, holdOf(1, 2, 3), 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := asBuddy(t, c.spoolBytes)
+			n := asBuddy(t, c.pendingLogBytes)
 			n.Feed("b", c.sent)
 			n.ExpectNo("b", wire.Held)
 			n.EndSync()
@@ -51,7 +51,7 @@ func TestABuddyAnswersForWhatItsDiskHolds(t *testing.T) {
 
 func TestABuddyHoldsNothingForARetiredSite(t *testing.T) {
 	n := asBuddy(t, 1<<20)
-	n.Mesh.Guard.Retire(lanetest.Seat("b").Node, 2)
+	n.Mesh.Guard.Retire(lanetest.Voter("b").Node, 2)
 	if n.Feed("b", holdOf(1)); n.Mesh.Syncing() {
 		t.Error("it stores the write")
 	}

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// view is the copy plus the spool's writes up to a position.
+// view is the copy plus the pending log's writes up to a position.
 type view struct {
 	*state.Draft // nil when out of date
 	through      uint64
@@ -19,23 +19,23 @@ type view struct {
 type views struct{ latest, read view }
 
 // pending gives the site's writes that its copy has yet to show.
-func (r *replica) pending() []spooled {
+func (r *replica) pending() []pendingWrite {
 	if !r.site.open() {
 		return nil
 	}
-	return r.site.spool.writes
+	return r.site.pendingLog.writes
 }
 
 // last is the end of the site's stream, if it has one.
-func (r *replica) last() state.Position {
+func (r *replica) last() state.StreamPosition {
 	if !r.site.open() {
-		return state.Position{}
+		return state.StreamPosition{}
 	}
-	return state.Position{Stream: r.site.spool.Stream, At: r.site.spool.last}
+	return state.StreamPosition{Stream: r.site.pendingLog.Stream, At: r.site.pendingLog.last}
 }
 
 // viewFor gives the state that a call runs on, and how far into the site's stream that goes.
-func (r *replica) viewFor(writes bool) (*state.Draft, state.Position) {
+func (r *replica) viewFor(writes bool) (*state.Draft, state.StreamPosition) {
 	v, shown := &r.latest, r.last()
 	reads := !writes && r.site.open()
 	if reads && !mutant.On("site shows an unsynced write") {
@@ -47,7 +47,7 @@ func (r *replica) viewFor(writes bool) (*state.Draft, state.Position) {
 	// An overwritten write would come back if the owner had run the later one first, as a repeat. Only local writes accept that.
 	careful := reads && !r.savesLocally() && !mutant.On("a cut-off site shows one early write over another")
 	if r.site.open() {
-		for _, w := range r.site.spool.after(v.through) {
+		for _, w := range r.site.pendingLog.after(v.through) {
 			if w.Position > shown.At || careful && v.overwrittenBy(w.Effects) {
 				shown.At = w.Position - 1
 				break

@@ -33,18 +33,18 @@ func (r *replica) check(q *Request) (*state.Record, *call.Error) {
 	return record, err
 }
 
-// hasRoom reports whether the site may spool another write. The last to fit may pass the limit, but not by a result of the given size.
+// hasRoom reports whether the site may pending log another write. The last to fit may pass the limit, but not by a result of the given size.
 func (r *replica) hasRoom(result int) bool {
 	k := r.keeper
-	return r.site.spool.bytes <= maxSpoolBytes && (k.spoolBytes.Total() == 0 || k.spoolBytes.Total()+result <= k.limits.SpoolBytes)
+	return r.site.pendingLog.bytes <= maxPendingLogBytes && (k.pendingLogBytes.Total() == 0 || k.pendingLogBytes.Total()+result <= k.limits.PendingLogBytes)
 }
 
 // write runs a write after all that are pending. A slow one holds back the next.
 func (r *replica) write(q *Request, job *invoke.Job, when occasion) {
 	iv, s := r.keeper.invoker, r.site
-	job.Stream = s.spool.Stream
+	job.Stream = s.pendingLog.Stream
 	view, _ := r.viewFor(true)
-	ran := &run{job: job, base: s.spool.base(), age: r.Header.Requests.Age}
+	ran := &run{job: job, base: s.pendingLog.base(), age: r.Header.Requests.Age}
 	finish := r.finishAlone
 	if when == early {
 		finish = r.finishEarly
@@ -66,10 +66,10 @@ func (r *replica) write(q *Request, job *invoke.Job, when occasion) {
 	})
 }
 
-// spool adds a run to the site's stream, and completes its answer, unless it would pass a limit of the group.
-func (r *replica) spool(q *Request, ran *run) *call.Error {
-	sp, a := r.site.spool, &q.answer
-	w := state.Write{Position: sp.last + 1, ID: q.Call.ID, Effects: ran.outcome.Effects, Run: ran.job.Spooled(ran.base), Record: state.Record{
+// pendingLog adds a run to the site's stream, and completes its answer, unless it would pass a limit of the group.
+func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
+	sp, a := r.site.pendingLog, &q.answer
+	w := state.Write{Position: sp.last + 1, ID: q.Call.ID, Effects: ran.outcome.Effects, Run: ran.job.Logged(ran.base), Record: state.Record{
 		Age: ran.age, Digest: state.Digest(q.Call.Method, q.Call.Argument), Player: q.Call.Player(),
 		Node: r.keeper.Self, Epoch: a.Epoch, Version: a.Version + 1, FunctionVersion: ran.job.Version, Result: ran.outcome.Result,
 	}}
@@ -83,6 +83,6 @@ func (r *replica) spool(q *Request, ran *run) *call.Error {
 	}
 	sp.append(w, true)
 	r.latest.through, a.Version, a.Result, a.Token.Past = w.Position, w.Record.Version, w.Record.Result, r.Header.Past()
-	a.Token.Past.Pending = []state.Position{r.last()}
+	a.Token.Past.Pending = []state.StreamPosition{r.last()}
 	return nil
 }

@@ -9,24 +9,24 @@ import (
 )
 
 func (r *Replica) report(to address, v verdict) report {
-	return report{to, v, r.Promised, r.Header.Stamp, r.Header.Base, false, false}
+	return report{to, v, r.Promised, r.Header.Position, r.Header.Base, false, false}
 }
 
 func (t *Table) onUpdate(from frames.Sender, u *update) {
-	if u.Seat.Serial == copySerial {
+	if u.Voter.Serial == copySerial {
 		t.updateCopy(from, u)
 		return
 	}
 	if t.outdatedBirth(from, u) {
 		return
 	}
-	r := t.seat(u.Group, u.Seat)
+	r := t.voter(u.Group, u.Voter)
 	if r == nil {
 		t.Links.Send(from.ID, &ack{report{address: u.address, Verdict: unknown}, u.Ask})
 		return
 	}
 	may, sure := r.mayAccept(u)
-	// A refusal is no vote. An emptied seat has no config to be judged by, and gets none until it has refused.
+	// A refusal is no vote. An emptied voter has no config to be judged by, and gets none until it has refused.
 	if refuses := u.Ballot.Less(r.Promised) && r.Emptied(); !may && !refuses {
 		return
 	}
@@ -42,7 +42,7 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 	if sure && v == holds {
 		r.confirm()
 	}
-	if len(u.PendingCalls) > 0 && sure && v == holds && r.Header.Stamp.Ballot == u.Ballot {
+	if len(u.PendingCalls) > 0 && sure && v == holds && r.Header.Position.Ballot == u.Ballot {
 		r.vote(u)
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
@@ -50,7 +50,7 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 	reply.ack, reply.to, reply.lazy = ack{r.report(u.address, v), u.Ask}, from.ID, u.Lazy
 	reply.Excusing, reply.Wary = r.excusing(), !sure
 	written := mutant.Zero("ack before sync", r.dirty)
-	if mutant.On("report an unsynced stamp") && !r.unsaved {
+	if mutant.On("report an unsynced position") && !r.unsaved {
 		written = 0
 	}
 	reply.by = t.frameBy(u)
@@ -96,7 +96,7 @@ func (r *Replica) accept(from frames.Sender, u *update) verdict {
 		return v
 	}
 	r.save()
-	r.claimOwner(from, u)
+	r.keepOwnersWrite(from, u)
 	if h := r.heard; h != nil && h.bid != nil && !u.Ballot.Less(h.bid.ballot) {
 		h.bid = nil
 	}
@@ -104,7 +104,7 @@ func (r *Replica) accept(from frames.Sender, u *update) verdict {
 		r.stepDown()
 	}
 	if u.Piece != nil {
-		r.lastStep = position{}
+		r.lastStep = slot{}
 	}
 	r.remember(applied...)
 	return v
@@ -114,7 +114,7 @@ func (t *Table) updateCopy(from frames.Sender, u *update) {
 	m, v := t.advanceCopy(u)
 	reply := ack{report{address: u.address, Verdict: v}, u.Ask}
 	if m != nil {
-		reply.Stamp, reply.Base = m.Header.Stamp, m.Header.Base
+		reply.Position, reply.Base = m.Header.Position, m.Header.Base
 	}
 	// Nothing counts on a copy, so it speaks up only when the owner has something to do.
 	if reply.Verdict == holds && u.Piece == nil && u.Lazy {

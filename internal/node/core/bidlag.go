@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/version"
 )
 
-// An owner sends its writes to some voters at leisure, so its outage leaves those behind, just when a commit needs them.
+// An owner sends its writes to some voters lazily, so its outage leaves those behind, just when a commit needs them.
 // A voter that lacks the base of a bid is sent the bid again, with what it lacks. It accepts that by the same rules as the first.
 // That costs a round trip. A node that came back just as the owner left lags in hundreds of groups, so its next bids bring their past along.
 const (
@@ -18,42 +18,42 @@ const (
 )
 
 // offerBid sends a voter the bid for the first time.
-func (r *Replica) offerBid(seat state.SeatID) {
-	t, b, p := r.table, r.campaign.bid, r.bidTo(seat)
-	if t.Now() < t.hedges.lagging[seat.Node] && t.Links.Version() >= version.Second && !r.addSnapshot(p.First, maxPastBytes, r.Header.Base) {
-		positions, _, size := r.trace(0, maxPastBytes)
+func (r *Replica) offerBid(voter state.VoterID) {
+	t, b, p := r.table, r.campaign.bid, r.bidTo(voter)
+	if t.Now() < t.hedges.lagging[voter.Node] && t.Links.Version() >= version.Second && !r.addSnapshot(p.First, maxPastBytes, r.Header.Base) {
+		slots, _, size := r.trace(0, maxPastBytes)
 		if size <= maxBidBytes {
-			r.addSteps(p.First, positions)
+			r.addSteps(p.First, slots)
 		}
 	}
 	b.offers = append(b.offers, p.First)
-	t.Links.Send(seat.Node, p)
+	t.Links.Send(voter.Node, p)
 }
 
 // supplied reports whether a voter of the bid that has promised is sent all that it lacks, by a second offer if need be.
 func (r *Replica) supplied(a *report) bool {
 	t, b := r.table, r.campaign.bid
-	i := slices.Index(b.among, a.Seat)
+	i := slices.Index(b.among, a.Voter)
 	if a.Base == r.Header.Base || i < 0 {
 		return false
 	}
-	if t.hedges.lagging[a.Seat.Node] = t.Now() + laggingFor; b.offers[i].fits(a.Base) {
+	if t.hedges.lagging[a.Voter.Node] = t.Now() + laggingFor; b.offers[i].fits(a.Base) {
 		return true
 	}
-	p := r.bidTo(a.Seat)
-	if positions, from, size := r.trace(a.Base.Seq, maxBidBytes); from == a.Base && size <= maxBidBytes {
-		r.addSteps(p.First, positions)
+	p := r.bidTo(a.Voter)
+	if slots, from, size := r.trace(a.Base.Seq, maxBidBytes); from == a.Base && size <= maxBidBytes {
+		r.addSteps(p.First, slots)
 	} else if t.Links.Version() < version.Second || !r.addSnapshot(p.First, maxBidBytes, a.Base) {
 		return false
 	}
-	t.Links.Send(a.Seat.Node, p)
+	t.Links.Send(a.Voter.Node, p)
 	return true
 }
 
 // addSteps puts some of the history before the bid's own step.
-func (r *Replica) addSteps(u *update, positions []position) {
+func (r *Replica) addSteps(u *update, slots []slot) {
 	var past []step
-	for _, at := range positions {
+	for _, at := range slots {
 		e, _ := r.table.history.get(at)
 		past = append(past, step{From: e.From, To: e.To, Changes: bytes.Clone(e.Changes)})
 	}
@@ -61,7 +61,7 @@ func (r *Replica) addSteps(u *update, positions []position) {
 }
 
 // addSnapshot puts the whole state in the place of the bid's step, unless it is too large.
-func (r *Replica) addSnapshot(u *update, limit int64, held state.Stamp) bool {
+func (r *Replica) addSnapshot(u *update, limit int64, held state.Position) bool {
 	if r.Header.SnapshotBytes() > limit {
 		return false
 	}
@@ -70,12 +70,12 @@ func (r *Replica) addSnapshot(u *update, limit int64, held state.Stamp) bool {
 		return false
 	}
 	tr.piece.Changes = append(tr.piece.Changes, r.campaign.bid.changes...)
-	r.table.countCopied((&link{seat: u.Seat, base: held}).snapshotCause(), true, &tr)
+	r.table.countCopied((&link{voter: u.Voter, base: held}).snapshotCause(), true, &tr)
 	u.Steps, u.Piece = nil, tr.piece
 	return true
 }
 
-// fits reports whether a seat that holds a base could take the update.
-func (u *update) fits(base state.Stamp) bool {
+// fits reports whether a voter that holds a base could take the update.
+func (u *update) fits(base state.Position) bool {
 	return u.Piece != nil || base == u.Header.Base || stepFrom(u.Steps, base) >= 0
 }

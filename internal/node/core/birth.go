@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/version"
 )
 
-// No ballot is lower than the first seat's, so it has nothing to ask the others. It must only never begin that round twice.
+// No ballot is lower than the first voter's, so it has nothing to ask the others. It must only never begin that round twice.
 // Under a chosen name its disk sees to that, and so syncs first. Under a minted one, the round belongs to the run that the name
 // was minted in, and later runs hold an election. So nothing has to be stored first, and the birth is an ordinary write.
 
@@ -28,7 +28,7 @@ func (r *Replica) leadFirstBallot() {
 // unlisted reports whether the directory may never have heard of a group.
 func unlisted(h *state.Header) bool { return h.Published == 0 && state.BornMinted(h.Born) }
 
-// newborn is true of a seat that is unsettled only because it is unlisted, and whose fellows should take a write that it has yet to sync.
+// newborn is true of a voter that is unsettled only because it is unlisted, and whose fellows should take a write that it has yet to sync.
 func (r *Replica) newborn() bool {
 	t, h := r.table, &r.Header
 	return unlisted(h) && h.Config.Number == 1 && r.MintedUnder == 1 && h.Config.Has(r.ID) && !h.Deleted && t.bearsInOneSync() && t.Listener.MayBearUnlisted(r.Group)

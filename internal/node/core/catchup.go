@@ -21,12 +21,12 @@ const (
 
 // backlog is the steps of a catch-up that have yet to be sent, oldest first.
 type backlog struct {
-	steps []position
-	end   state.Stamp // the base that they lead to
+	steps []slot
+	end   state.Position // the base that they lead to
 }
 
 // trace follows the group's steps back as far as a Seq, or until they pass a size. It gives them oldest first, and the base that they begin at.
-func (r *Replica) trace(seq uint64, limit int) (steps []position, from state.Stamp, size int) {
+func (r *Replica) trace(seq uint64, limit int) (steps []slot, from state.Position, size int) {
 	from = r.Header.Base
 	for at, e := range r.table.history.back(r.lastStep) {
 		if from.Seq <= seq || e.To != from || size > limit {
@@ -67,7 +67,7 @@ func (r *Replica) startCatchUp(k *link) bool {
 }
 
 // followSlice goes on from the base that a link holds after a slice.
-func (r *Replica) followSlice(k *link, base state.Stamp) {
+func (r *Replica) followSlice(k *link, base state.Position) {
 	tr := k.transfer
 	k.rewind(base)
 	if base == tr.slice[0].From { // it would be refused again
@@ -111,7 +111,7 @@ func (r *Replica) cutSlice(k *link, left backlog, want int) bool {
 	return true
 }
 
-// stopAt gives an entry's header, if a link may be left at that state. A seat is only ever sent the present config,
+// stopAt gives an entry's header, if a link may be left at that state. A voter is only ever sent the present config,
 // since its witnesses, and its very place in the group, go by the config that it holds.
 func (r *Replica) stopAt(e *entry, k *link, header *state.Header) bool {
 	if len(e.checkpoint) == 0 || r.table.Links.Version() < version.Second {
@@ -131,10 +131,10 @@ func (r *Replica) sendSlice(k *link) {
 	t, tr := r.table, k.transfer
 	u := &update{Header: tr.header, Steps: tr.slice}
 	if len(tr.backlog.steps) > 0 {
-		t.Links.SendBulk(k.seat.Node, r.askInTransfer(k, u))
+		t.Links.SendBulk(k.voter.Node, r.askInTransfer(k, u))
 		return
 	}
 	u.Lazy = k.isCopy() || !r.lead.urgent()
-	k.transfer, k.base, k.sentSeq = nil, u.Header.Base, u.Header.Stamp.Seq
-	t.Links.Post(k.seat.Node, r.ask(k, u), u.Lazy && !k.isCopy())
+	k.transfer, k.base, k.sentSeq = nil, u.Header.Base, u.Header.Position.Seq
+	t.Links.Post(k.voter.Node, r.ask(k, u), u.Lazy && !k.isCopy())
 }

@@ -11,9 +11,9 @@ func (k *link) snapshotCause() string {
 		kind = "site"
 	}
 	switch {
-	case k.base == state.Stamp{}:
+	case k.base == state.Position{}:
 		return "new_" + kind
-	case !k.isCopy() && k.base.Ballot.Owner == k.seat.Node:
+	case !k.isCopy() && k.base.Ballot.Owner == k.voter.Node:
 		return "former_owner"
 	}
 	return "lagging_" + kind

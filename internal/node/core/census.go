@@ -13,7 +13,7 @@ import (
 // checkCensus reads every record once, at the start. A disk of format 2 gets its sum here.
 func (t *Table) checkCensus() {
 	var sum uint32
-	for _, space := range []keyspace.Space{keyspace.Seat, keyspace.Tombstone} {
+	for _, space := range []keyspace.Space{keyspace.Voter, keyspace.Tombstone} {
 		t.WholeDisk().Scan(space.Start(), space.End(), func(key, value []byte) bool {
 			sum += state.Hash(key, value)
 			return true
@@ -27,13 +27,13 @@ func (t *Table) checkCensus() {
 	}
 }
 
-// rehash follows a change to the seat's record.
+// rehash follows a change to the voter's record.
 func (r *Replica) rehash(hash uint32) {
 	r.table.Store.Records += hash - r.hash
 	r.hash = hash
 }
 
-// bury keeps a group's birth seat from ever coming into being here.
+// bury keeps a group's birth voter from ever coming into being here.
 func (t *Table) bury(group state.Group) {
 	if key := keyspace.Tombstone.Key(string(group)); !t.buried(group) {
 		t.Disk.Set(key, nil)
@@ -46,5 +46,5 @@ func (t *Table) buried(group state.Group) bool {
 	return buried
 }
 
-// HasLeftRoot reports whether this disk has had a seat of the root, and given it up.
+// HasLeftRoot reports whether this disk has had a voter of the root, and given it up.
 func (t *Table) HasLeftRoot() bool { return t.buried(directory.Root) }

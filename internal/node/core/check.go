@@ -14,18 +14,18 @@ import (
 // A replica is checked again when it is copied. Until a check has passed the replica neither leads nor votes, so its keys hold still.
 
 const (
-	checkBytes    = pieceBytes // at a time, so that a large group keeps no other waiting
-	patrolPerTick = 16
+	checkBytes        = pieceBytes // at a time, so that a large group keeps no other waiting
+	firstScrubPerTick = 16
 )
 
 type checks struct {
-	running    []*check
-	failed     []*damage
-	disclaimAt time.Duration
-	// The patrol checks the replicas that nobody uses, or one might be found damaged only once a second disk was lost.
-	patrolling bool
-	patrolAt   state.Group
-	rounds     rounds
+	running   []*check
+	failed    []*damage
+	retractAt time.Duration
+	// The first scrub checks the replicas that nobody uses, or one might be found damaged only once a second disk was lost.
+	scrubbing    bool
+	firstScrubAt state.Group
+	scrub        scrub
 }
 
 type check struct {
@@ -38,8 +38,8 @@ func (t *Table) openChecks() {
 	if t.Lane == 0 {
 		t.checkCensus()
 	}
-	t.checks.rounds.at = t.Now() + roundEvery
-	t.checks.patrolling = t.Store.Seats > 0 && !mutant.On("idle replica isn't checked")
+	t.checks.scrub.at = t.Now() + scrubEvery
+	t.checks.scrubbing = t.Store.Voters > 0 && !mutant.On("idle replica isn't checked")
 	frames.Handle(t.Links.Inbox, t.onInquiry)
 	frames.Handle(t.Links.Inbox, heard(t, t.onFinding))
 }
@@ -106,7 +106,7 @@ func (c *check) conclude() {
 		r.judge(c.Sum)
 	}
 	for _, asker := range c.askers {
-		r.table.Links.Send(asker, &finding{Group: r.Group, Holds: true, Stamp: r.Header.Stamp, Error: r.checksumError()})
+		r.table.Links.Send(asker, &finding{Group: r.Group, Holds: true, Position: r.Header.Position, Error: r.checksumError()})
 	}
 }
 
@@ -123,7 +123,7 @@ func (r *Replica) judge(sum state.Checksum) {
 	}
 }
 
-// retire has the seat cease to lead, or to try to.
+// retire has the voter cease to lead, or to try to.
 func (r *Replica) retire() {
 	if r.lead != nil {
 		r.stepDown()
@@ -137,19 +137,19 @@ func (t *Table) tickChecks() {
 	for _, d := range t.checks.failed {
 		d.inquire()
 	}
-	if t.checks.patrolling && len(t.checks.running) == 0 {
-		t.patrol()
+	if t.checks.scrubbing && len(t.checks.running) == 0 {
+		t.firstScrub()
 	}
-	t.tickRounds()
+	t.tickScrub()
 }
 
-// patrol loads only the replicas that it can't pass at a glance, so as to push no others out of memory.
-func (t *Table) patrol() {
-	for seats, bytes := 0, int64(0); seats < t.Part(patrolPerTick) && bytes < int64(t.Part(checkBytes)) && t.checks.patrolling; seats++ {
+// firstScrub loads only the replicas that it can't pass at a glance, so as to push no others out of memory.
+func (t *Table) firstScrub() {
+	for voters, bytes := 0, int64(0); voters < t.Part(firstScrubPerTick) && bytes < int64(t.Part(checkBytes)) && t.checks.scrubbing; voters++ {
 		var name state.Group
 		var stored Mirror
-		t.checks.patrolAt = t.Scan(t.checks.patrolAt, 1, func(group state.Group, seat *Seat) { name, stored = group, seat.Mirror })
-		t.checks.patrolling = t.checks.patrolAt != ""
+		t.checks.firstScrubAt = t.Scan(t.checks.firstScrubAt, 1, func(group state.Group, voter *Voter) { name, stored = group, voter.Mirror })
+		t.checks.scrubbing = t.checks.firstScrubAt != ""
 		if name == "" || t.Store.Checked(stored.Slot) || t.Resident(name) != nil {
 			continue
 		}

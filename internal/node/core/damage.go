@@ -27,7 +27,7 @@ const inquireEvery = 8 * turn.Tick
 type damage struct {
 	replica *Replica
 	error   state.Checksum
-	awaited []state.SeatID // the other voters that have yet to answer
+	awaited []state.VoterID // the other voters that have yet to answer
 	askAt   time.Duration
 }
 
@@ -39,17 +39,17 @@ func (q *inquiry) Code(c *wire.Coder) { wire.String(c, &q.Group) }
 
 // finding says by how much a replica's keys differ from its header, if the node holds one.
 type finding struct {
-	Group state.Group
-	Holds bool
-	Stamp state.Stamp
-	Error state.Checksum
+	Group    state.Group
+	Holds    bool
+	Position state.Position
+	Error    state.Checksum
 }
 
 func (*finding) Kind() wire.Kind { return wire.Finding }
 func (f *finding) Code(c *wire.Coder) {
 	wire.String(c, &f.Group)
 	wire.Flags(c, &f.Holds)
-	f.Stamp.Code(c)
+	f.Position.Code(c)
 	f.Error.Code(c)
 }
 
@@ -72,7 +72,7 @@ func (r *Replica) quarantine(by state.Checksum) {
 	t.Log.Error("a replica's keys don't match their checksum, so it is out of service", "group", string(r.Group))
 	r.retire()
 	r.Pins++
-	others := slices.DeleteFunc(slices.Clone(r.Header.Config.Voters()), func(seat state.SeatID) bool { return seat.Node == t.Self })
+	others := slices.DeleteFunc(slices.Clone(r.Header.Config.AllVoters()), func(voter state.VoterID) bool { return voter.Node == t.Self })
 	d := &damage{replica: r, error: by, awaited: others}
 	t.checks.failed = append(t.checks.failed, d)
 	d.inquire()
@@ -84,9 +84,9 @@ func (d *damage) inquire() {
 		return
 	}
 	d.askAt = t.Now() + inquireEvery
-	for _, seat := range d.awaited {
-		if t.Health.Up(seat.Node) {
-			t.Links.Send(seat.Node, &inquiry{d.replica.Group})
+	for _, voter := range d.awaited {
+		if t.Health.Up(voter.Node) {
+			t.Links.Send(voter.Node, &inquiry{d.replica.Group})
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (t *Table) onInquiry(from frames.Sender, q *inquiry) {
 }
 
 func (t *Table) onFinding(from frames.Sender, f *finding) {
-	sender := func(seat state.SeatID) bool { return seat.Node == from.ID }
+	sender := func(voter state.VoterID) bool { return voter.Node == from.ID }
 	for _, d := range slices.Clone(t.checks.failed) {
 		if d.replica.Group != f.Group || !slices.ContainsFunc(d.awaited, sender) {
 			continue
@@ -112,8 +112,8 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 			continue
 		}
 		// A sound replica that lags may only have missed the faulty write.
-		d.awaited = slices.DeleteFunc(d.awaited, func(seat state.SeatID) bool { return sender(seat) || t.Retired(seat) })
-		if sound := f.Holds && f.Error == (state.Checksum{}); sound && !f.Stamp.Less(d.replica.Header.Stamp) || len(d.awaited) == 0 {
+		d.awaited = slices.DeleteFunc(d.awaited, func(voter state.VoterID) bool { return sender(voter) || t.Retired(voter) })
+		if sound := f.Holds && f.Error == (state.Checksum{}); sound && !f.Position.Less(d.replica.Header.Position) || len(d.awaited) == 0 {
 			d.blame()
 		}
 	}
@@ -133,44 +133,44 @@ func (d *damage) blame() {
 	}
 }
 
-// empty has the seat forget its state, and help no candidate that lacks it.
+// empty has the voter forget its state, and help no candidate that lacks it.
 func (r *Replica) empty() {
 	t := r.table
 	t.Log.Warn("a damaged replica is dropped, and will be copied again", "group", string(r.Group))
-	r.setFloors(append(t.floors.of[r.Group], floor{Stamp: mutant.Zero("an emptied seat takes back its votes", r.Header.Stamp)}))
+	r.setFloors(append(t.floors.of[r.Group], floor{Position: mutant.Zero("an emptied voter takes back its votes", r.Header.Position)}))
 	r.dropTail()
-	r.lastStep = position{}
+	r.lastStep = slot{}
 	r.Discard(t.Store)
 	r.Mirror = Mirror{Slot: t.Store.NewSlot()}
 	r.promise(state.Ballot{Round: r.Promised.Round + 1}) // the owner takes it to hold all, and the next will not
 	r.save()
 }
 
-// Emptied reports whether the seat has yet to get back all that it has dropped as damaged.
+// Emptied reports whether the voter has yet to get back all that it has dropped as damaged.
 func (r *Replica) Emptied() bool {
-	return slices.ContainsFunc(r.table.floors.of[r.Group], func(f floor) bool { return f.Claimant == state.SeatID{} })
+	return slices.ContainsFunc(r.table.floors.of[r.Group], func(f floor) bool { return f.Holder == state.VoterID{} })
 }
 
-// AskAgain has the owner send a node's seat an update, though that is taken to hold all. Only its answer can show otherwise.
+// AskAgain has the owner send a node's voter an update, though that is taken to hold all. Only its answer can show otherwise.
 func (r *Replica) AskAgain(node member.ID) {
 	for _, k := range r.lead.links {
-		if k.seat.Node == node && !k.isCopy() && !k.owes() {
+		if k.voter.Node == node && !k.isCopy() && !k.owes() {
 			k.sentSeq = 0
 		}
 	}
 	r.atEndOfTurn()
 }
 
-// disclaim is for a candidate that is below this seat's floor. If the seat was emptied, others may have floors by its claims, which nobody
+// retract is for a candidate that is below this voter's floor. If the voter was emptied, others may have floors by its unconfirmed writes, which nobody
 // can reach now. Each learns that only by a bid of its own. They are asked one at a time, or they would keep outbidding each other.
-func (r *Replica) disclaim(p *prepare) {
+func (r *Replica) retract(p *prepare) {
 	t := r.table
-	voters := slices.DeleteFunc(slices.Clone(p.Config.Voters()), func(seat state.SeatID) bool {
-		return seat.Node == t.Self || seat.Node == p.Ballot.Owner || seat.Incarnation == rollback.AnyDisk
+	voters := slices.DeleteFunc(slices.Clone(p.Config.AllVoters()), func(voter state.VoterID) bool {
+		return voter.Node == t.Self || voter.Node == p.Ballot.Owner || voter.Incarnation == rollback.AnyDisk
 	})
-	if r.Emptied() && len(voters) > 0 && t.Now() >= t.checks.disclaimAt && !mutant.On("an emptied seat's claims stand") {
-		t.checks.disclaimAt = t.Now() + time.Second
-		seat := voters[t.Rand.IntN(len(voters))]
-		t.Links.Send(seat.Node, &nudge{address{r.Group, seat, p.Ballot}})
+	if r.Emptied() && len(voters) > 0 && t.Now() >= t.checks.retractAt && !mutant.On("an emptied voter's unconfirmed writes stand") {
+		t.checks.retractAt = t.Now() + time.Second
+		voter := voters[t.Rand.IntN(len(voters))]
+		t.Links.Send(voter.Node, &nudge{address{r.Group, voter, p.Ballot}})
 	}
 }

@@ -17,9 +17,9 @@ const (
 	changesPerWake = 32
 )
 
-// dueSeats have been read from the index of wakes, and have yet to be woken. The index is in the order of time,
+// dueVoters have been read from the index of wakes, and have yet to be woken. The index is in the order of time,
 // so it is read ahead, or one function's crowd would keep all later timers waiting.
-type dueSeats struct {
+type dueVoters struct {
 	listed        map[state.Group]bool
 	lines         []*dueLine
 	listing, full bool
@@ -32,7 +32,7 @@ type dueLine struct {
 	allowance int // for the rest of the tick. While it has any, a chore is waking them
 }
 
-// Wake visits, as chores, the seats whose work is due: up to limit of each function. Each is woken again later for as long as it has work.
+// Wake visits, as chores, the voters whose work is due: up to limit of each function. Each is woken again later for as long as it has work.
 func (t *Table) Wake(limit int, visit func(*Replica)) {
 	d, now := &t.due, t.Health.Time().UnixMilli()
 	// The clock may also have gone back since the last run, so lastWake starts at the end of time.
@@ -76,7 +76,7 @@ func (t *Table) listDue(from []byte, now int64) (next []byte) {
 	return next
 }
 
-func (d *dueSeats) add(group state.Group) {
+func (d *dueVoters) add(group state.Group) {
 	function := group.Public().Function
 	at := slices.IndexFunc(d.lines, func(l *dueLine) bool { return l.function == function })
 	if at < 0 {

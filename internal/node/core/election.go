@@ -14,11 +14,11 @@ import (
 
 const campaignTimeout = time.Second
 
-// campaign is a seat's attempt to own its group.
+// campaign is a voter's attempt to own its group.
 //
-// A seat promises only to a candidate that holds at least its own stamp, so a winner never has a state to fetch,
-// and one that is behind passes the work to a seat that is ahead. Unless it bids (bid.go), the candidate itself
-// promises last, so that a seat that is cut off leaves no trace.
+// A voter promises only to a candidate that holds at least its own position, so a winner never has a state to fetch,
+// and one that is behind passes the work to a voter that is ahead. Unless it bids (bid.go), the candidate itself
+// promises last, so that a voter that is cut off leaves no trace.
 type campaign struct {
 	ballot          state.Ballot
 	cause           Cause
@@ -28,17 +28,17 @@ type campaign struct {
 	bid             *bid // may be nil
 }
 
-// deferTo has a limit, since false alarms make a node patient for seconds, and two seats may each be deferring to the other.
+// deferTo has a limit, since false alarms make a node patient for seconds, and two voters may each be deferring to the other.
 func (r *Replica) deferTo(node member.ID) {
-	wait := 6 * r.table.Health.Patience(node)
-	if !mutant.On("seat defers without a limit") {
+	wait := 6 * r.table.Health.Timeout(node)
+	if !mutant.On("voter defers without a limit") {
 		wait = min(wait, quorumTimeout)
 	}
 	r.hearsay().deferral = deferral{node, r.table.Now() + wait}
 }
 
-func (c *campaign) answer(seat state.SeatID) (*report, bool) {
-	i := slices.IndexFunc(c.answers, func(a report) bool { return a.Seat == seat })
+func (c *campaign) answer(voter state.VoterID) (*report, bool) {
+	i := slices.IndexFunc(c.answers, func(a report) bool { return a.Voter == voter })
 	if i < 0 {
 		return nil, false
 	}
@@ -63,7 +63,7 @@ func (r *Replica) stand(cause Cause) bool {
 		!r.mayVote() {
 		return false
 	}
-	// A seat that is fenced off can't win, but the answers may show it whom to pass the group to.
+	// A voter that is fenced off can't win, but the answers may show it whom to pass the group to.
 	if _, known := r.fence(witnesses(&r.Header)); !known {
 		return false
 	}
@@ -77,24 +77,24 @@ func (r *Replica) stand(cause Cause) bool {
 func (r *Replica) canvass() {
 	c := r.campaign
 	c.lastSent, c.canvassed = r.table.Now(), true
-	for _, seat := range r.liveOthers(r.Header.Config.Voters()) {
-		if _, answered := c.answer(seat); !answered {
-			r.table.Links.Send(seat.Node, r.prepare(seat, c.ballot))
+	for _, voter := range r.liveOthers(r.Header.Config.AllVoters()) {
+		if _, answered := c.answer(voter); !answered {
+			r.table.Links.Send(voter.Node, r.prepare(voter, c.ballot))
 		}
 	}
 }
 
-func (r *Replica) prepare(seat state.SeatID, ballot state.Ballot) *prepare {
+func (r *Replica) prepare(voter state.VoterID, ballot state.Ballot) *prepare {
 	named := witnesses(&r.Header)
 	if mutant.On("bid hides the dropped voters") {
 		named = &r.Header.Config
 	}
-	return &prepare{address: address{r.Group, seat, ballot}, Stamp: r.Header.Stamp, Config: *named, Born: r.Header.Born}
+	return &prepare{address: address{r.Group, voter, ballot}, Position: r.Header.Position, Config: *named, Born: r.Header.Born}
 }
 
 func (t *Table) onPrepare(from frames.Sender, p *prepare) {
-	// A seat answers even a candidate that isn't in its config, which may be the older of the two.
-	r := t.seat(p.Group, p.Seat)
+	// A voter answers even a candidate that isn't in its config, which may be the older of the two.
+	r := t.voter(p.Group, p.Voter)
 	if r == nil {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return
@@ -106,15 +106,15 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return
 	}
-	if !may || !known || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.Voters()), from.ID) {
+	if !may || !known || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.AllVoters()), from.ID) {
 		return
 	}
 	voter := r.elector()
-	v := voter.Prepare(p.Ballot, p.Stamp)
+	v := voter.Prepare(p.Ballot, p.Position)
 	switch v {
 	case unsure:
 		r.questionFloors(from.ID)
-		r.disclaim(p)
+		r.retract(p)
 	case holds:
 		if r.campaign != nil && r.campaign.ballot.Less(p.Ballot) {
 			r.deferTo(from.ID)
@@ -130,7 +130,7 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 }
 
 func (t *Table) onPromise(from frames.Sender, p *promise) {
-	if p.Seat.Node != from.ID {
+	if p.Voter.Node != from.ID {
 		return
 	}
 	if p.Durable != 0 {
@@ -145,11 +145,11 @@ func (t *Table) onPromise(from frames.Sender, p *promise) {
 		r.onLatePromise(p)
 		return
 	}
-	if _, answered := r.campaign.answer(p.Seat); !answered {
+	if _, answered := r.campaign.answer(p.Voter); !answered {
 		t.Guard.Witness(from)
 		r.reviseFloors(&p.report)
 		r.campaign.answers = append(r.campaign.answers, p.report)
-		// A bid that is behind is better made by the seat that is ahead than won with a far seat's promise.
+		// A bid that is behind is better made by the voter that is ahead than won with a far voter's promise.
 		if p.Verdict == mismatch && !r.campaign.canvassed {
 			r.lose()
 			return
@@ -162,12 +162,12 @@ func (t *Table) onPromise(from frames.Sender, p *promise) {
 }
 
 // onLatePromise makes up for a bid that was lost before it knew that it had disturbed the owner: refusals need no sync, so they come first.
-// The other seats now wait for this one, which must pass the group on.
+// The other voters now wait for this one, which must pass the group on.
 func (r *Replica) onLatePromise(p *promise) {
 	if p.Verdict != holds || r.Changing() || r.Owns() || !r.Leader().Less(p.Ballot) || mutant.On("late promise is ignored") {
 		return
 	}
-	if ahead := r.liveSeat(r.deferred().to); ahead.Node != 0 && ahead != r.ID {
+	if ahead := r.liveVoter(r.deferred().to); ahead.Node != 0 && ahead != r.ID {
 		r.passTo(ahead, p.Ballot)
 	}
 }
@@ -186,7 +186,7 @@ func (r *Replica) win() {
 	// A learner mustn't count votes (witnesses.go). It still bids, as the target of a lost handoff may, and has a voter win in its place.
 	if !r.Header.Config.Has(r.ID) && !mutant.On("learner takes over") {
 		willing := slices.DeleteFunc(c.answers, func(a report) bool { return a.Verdict != holds })
-		r.passTo(willing[t.Rand.IntN(len(willing))].Seat, c.ballot)
+		r.passTo(willing[t.Rand.IntN(len(willing))].Voter, c.ballot)
 		r.endCampaign()
 		return
 	}
@@ -195,9 +195,9 @@ func (r *Replica) win() {
 		t.Listener.Doubt(r)
 		return
 	}
-	r.assert(winnerIsAhead, r.Header.Config.Quorum(func(seat state.SeatID) bool {
-		a, answered := c.answer(seat)
-		return seat == r.ID || answered && !r.Header.Stamp.Less(a.Stamp)
+	r.assert(winnerIsAhead, r.Header.Config.Quorum(func(voter state.VoterID) bool {
+		a, answered := c.answer(voter)
+		return voter == r.ID || answered && !r.Header.Position.Less(a.Position)
 	}))
 	if c.bid != nil {
 		r.winBid(false)
@@ -212,16 +212,16 @@ func (r *Replica) win() {
 // linkAnswers has a winner's updates start from what each voter said that it holds.
 func (r *Replica) linkAnswers(c *campaign) {
 	for _, a := range c.answers {
-		if k := r.lead.link(a.Seat); k != noLink && a.Verdict != unknown {
+		if k := r.lead.link(a.Voter); k != noLink && a.Verdict != unknown {
 			k.base, k.heldBase = a.Base, a.Base
 		}
 	}
 }
 
-// inherited is the header with which the seat begins to lead.
+// inherited is the header with which the voter begins to lead.
 func (r *Replica) inherited() state.Header {
 	t, header := r.table, r.Header
-	if last := header.Stamp.Ballot.Owner; last != t.Self && last != 0 {
+	if last := header.Position.Ballot.Owner; last != t.Self && last != 0 {
 		header.Moves++
 		header.TakenFrom, header.TakenAt = last, t.Health.Time().UnixMilli()
 	}
@@ -236,8 +236,8 @@ func (r *Replica) lose() {
 	for i := range c.answers {
 		a := &c.answers[i]
 		disturbed, doubt = disturbed || a.Verdict == holds, doubt || a.Verdict == unknown || a.Verdict == mismatch
-		// The nearest seat that is ahead is asked first. It may reach no quorum, so after that any has a chance, and the last one asked the least.
-		if a.Verdict == mismatch && (ahead == nil || ahead.Seat.Node == r.deferred().to || again && a.Seat.Node != r.deferred().to && t.Rand.IntN(2) == 0) {
+		// The nearest voter that is ahead is asked first. It may reach no quorum, so after that any has a chance, and the last one asked the least.
+		if a.Verdict == mismatch && (ahead == nil || ahead.Voter.Node == r.deferred().to || again && a.Voter.Node != r.deferred().to && t.Rand.IntN(2) == 0) {
 			ahead = a
 		}
 		if a.Verdict != holds {
@@ -245,14 +245,14 @@ func (r *Replica) lose() {
 		}
 	}
 	leaderless := func(b state.Ballot) bool { return b.Owner == t.Self || !t.Health.Up(b.Owner) || r.RetiredOn(b.Owner) }
-	// The owner that a seat ahead knows of may be fine, unless this campaign has taken promises from it, or this seat has promised higher.
-	disturbed = disturbed || ahead != nil && ahead.Promised.Less(r.Promised) && !mutant.On("seat waits for a ballot below its own")
+	// The owner that a voter ahead knows of may be fine, unless this campaign has taken promises from it, or this voter has promised higher.
+	disturbed = disturbed || ahead != nil && ahead.Promised.Less(r.Promised) && !mutant.On("voter waits for a ballot below its own")
 	if ahead != nil && !c.canvassed {
-		r.pointTo(ahead.Seat, c.ballot) // which bids with the call that follows
+		r.pointTo(ahead.Voter, c.ballot) // which bids with the call that follows
 	} else if ahead != nil && (disturbed || leaderless(ahead.Promised) || leaderless(r.Leader()) || ahead.Promised == r.Promised) {
-		r.passTo(ahead.Seat, c.ballot)
+		r.passTo(ahead.Voter, c.ballot)
 	} else if ahead != nil {
-		r.deferTo(ahead.Seat.Node)
+		r.deferTo(ahead.Voter.Node)
 	}
 	// One that needed no other node to lose must not begin again at once, or the turn would never end.
 	if now := t.Now(); now == c.began && now >= r.deferred().until {
@@ -267,9 +267,9 @@ func (r *Replica) lose() {
 // RetiredOn reports whether a node has voted in the group only with disks that are now retired. It may be up, but can't be the owner.
 func (r *Replica) RetiredOn(node member.ID) bool {
 	retired := false
-	for _, seat := range r.Header.Config.Voters() {
-		if seat.Node == node {
-			if retired = r.table.Retired(seat); !retired {
+	for _, voter := range r.Header.Config.AllVoters() {
+		if voter.Node == node {
+			if retired = r.table.Retired(voter); !retired {
 				return false
 			}
 		}
@@ -277,66 +277,66 @@ func (r *Replica) RetiredOn(node member.ID) bool {
 	return retired
 }
 
-// passTo asks another seat to take over above a ballot, and sends calls there meanwhile.
-func (r *Replica) passTo(seat state.SeatID, above state.Ballot) {
-	r.pointTo(seat, above)
-	r.table.Links.Send(seat.Node, &nudge{address{r.Group, seat, r.Leader()}})
+// passTo asks another voter to take over above a ballot, and sends calls there meanwhile.
+func (r *Replica) passTo(voter state.VoterID, above state.Ballot) {
+	r.pointTo(voter, above)
+	r.table.Links.Send(voter.Node, &nudge{address{r.Group, voter, r.Leader()}})
 }
 
-func (r *Replica) pointTo(seat state.SeatID, above state.Ballot) {
+func (r *Replica) pointTo(voter state.VoterID, above state.Ballot) {
 	r.Hear(above)
-	r.deferTo(seat.Node)
+	r.deferTo(voter.Node)
 	hint := r.Leader()
-	hint.Hop, hint.Owner = hint.Hop+1, seat.Node
+	hint.Hop, hint.Owner = hint.Hop+1, voter.Node
 	r.Hear(hint)
 }
 
-// passToAny draws the seat, since any one may reach no quorum.
-func (r *Replica) passToAny(seats []state.SeatID) {
-	if others := r.liveOthers(seats); len(others) > 0 {
+// passToAny draws the voter, since any one may reach no quorum.
+func (r *Replica) passToAny(voters []state.VoterID) {
+	if others := r.liveOthers(voters); len(others) > 0 {
 		r.passTo(others[r.table.Rand.IntN(len(others))], r.Leader())
 	}
 }
 
-func (r *Replica) liveOthers(seats []state.SeatID) []state.SeatID {
-	return slices.DeleteFunc(slices.Clone(seats), func(seat state.SeatID) bool { return seat == r.ID || !r.table.Live(seat) })
+func (r *Replica) liveOthers(voters []state.VoterID) []state.VoterID {
+	return slices.DeleteFunc(slices.Clone(voters), func(voter state.VoterID) bool { return voter == r.ID || !r.table.Live(voter) })
 }
 
-// liveSeat gives a node's voting seat if that may answer, or the zero SeatID.
-func (r *Replica) liveSeat(node member.ID) state.SeatID {
-	for _, seat := range r.Header.Config.Voters() {
-		if seat.Node == node && r.table.Live(seat) {
-			return seat
+// liveVoter gives a node's voter if that may answer, or the zero VoterID.
+func (r *Replica) liveVoter(node member.ID) state.VoterID {
+	for _, voter := range r.Header.Config.AllVoters() {
+		if voter.Node == node && r.table.Live(voter) {
+			return voter
 		}
 	}
-	return state.SeatID{}
+	return state.VoterID{}
 }
 
-// GiveWay has a seat that can't win, because the directory holds a later config than its own, ask a seat of that config to stand.
+// GiveWay has a voter that can't win, because the directory holds a later config than its own, ask a voter of that config to stand.
 func (r *Replica) GiveWay(directory state.Config) {
 	// A joint config can end either way, under one number, and the directory has the end that committed.
 	own := &r.Header.Config
-	astray := directory.Number == own.Number && !sameSeats(directory.Seats, own.Seats)
+	astray := directory.Number == own.Number && !sameVoters(directory.Voters, own.Voters)
 	if r.Owns() || directory.Number <= own.Number && !astray {
 		return
 	}
-	// No owner brings such a seat up to date, so it would bid for ever, and each bid can depose one through a seat that lags.
+	// No owner brings such a voter up to date, so it would bid for ever, and each bid can depose one through a voter that lags.
 	if !directory.Has(r.ID) {
 		r.hearsay().leftOutOf = directory.Number
 	}
-	r.passToAny(directory.Seats)
+	r.passToAny(directory.Voters)
 }
 
-// Yield offers the group to a seat that may reach a quorum where its owner can't.
+// Yield offers the group to a voter that may reach a quorum where its owner can't.
 func (r *Replica) Yield() {
-	if others := r.liveOthers(r.Header.Config.Voters()); len(others) > 0 {
+	if others := r.liveOthers(r.Header.Config.AllVoters()); len(others) > 0 {
 		r.table.Links.Send(others[0].Node, &nudge{address{r.Group, others[0], r.Promised}})
 	}
 }
 
 func (t *Table) onNudge(_ frames.Sender, n *nudge) {
 	r := t.Get(n.Group)
-	if r == nil || r.ID != n.Seat || n.Ballot.Less(r.Promised) {
+	if r == nil || r.ID != n.Voter || n.Ballot.Less(r.Promised) {
 		return
 	}
 	r.Hear(n.Ballot)
@@ -357,9 +357,9 @@ func (r *Replica) endCampaign() {
 func (r *Replica) tickCampaign() {
 	t, c := r.table, r.campaign
 	var farthest time.Duration
-	for _, seat := range r.Header.Config.Voters() {
-		if _, answered := c.answer(seat); !answered && t.Live(seat) {
-			farthest = max(farthest, t.Health.Patience(seat.Node))
+	for _, voter := range r.Header.Config.AllVoters() {
+		if _, answered := c.answer(voter); !answered && t.Live(voter) {
+			farthest = max(farthest, t.Health.Timeout(voter.Node))
 		}
 	}
 	if t.Now()-c.began > campaignTimeout+farthest {
@@ -367,19 +367,19 @@ func (r *Replica) tickCampaign() {
 		return
 	}
 	if t.Now()-c.lastSent > farthest {
-		for _, seat := range r.Header.Config.Voters() {
-			t.Health.Probe(seat.Node)
+		for _, voter := range r.Header.Config.AllVoters() {
+			t.Health.Probe(voter.Node)
 		}
 		r.canvass()
 	}
 	r.tally()
 }
 
-// Successor is the node that should take over: that of the first live seat, leaving out one that is known to have failed.
+// Successor is the node that should take over: that of the first live voter, leaving out one that is known to have failed.
 func (t *Table) Successor(config *state.Config, failed member.ID) member.ID {
-	for _, seat := range config.Voters() {
-		if seat.Node != failed && t.Live(seat) {
-			return seat.Node
+	for _, voter := range config.AllVoters() {
+		if voter.Node != failed && t.Live(voter) {
+			return voter.Node
 		}
 	}
 	return 0

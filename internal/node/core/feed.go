@@ -11,28 +11,28 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-const maxResends = 6 // for a seat that nothing waits on; the group's next call tries again
+const maxResends = 6 // for a voter that nothing waits on; the group's next call tries again
 
-// feed sends each seat what it lacks. The nearest quorum gets it at once and the rest lazily, unless all is set.
+// feed sends each voter what it lacks. The nearest quorum gets it at once and the rest lazily, unless all is set.
 // A read asks only the nearest quorum.
 func (r *Replica) feed(all bool) {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	if l.provisional() {
 		return
 	}
-	needed := len(config.Seats) / 2
+	needed := len(config.Voters) / 2
 	urgent := l.urgent()
 	all = all || config.Joint() || l.change != nil || !config.Has(r.ID)
 	header := r.sendable()
 	// A read that saw a write which can't be sent yet rides on that write's update.
-	asking := l.wantAsk > l.confirmed && header.Stamp == r.Header.Stamp
+	asking := l.wantAsk > l.confirmed && header.Position == r.Header.Position
 	asks, successor := quorumAsked{needed: needed}, t.Successor(config, t.Self)
 	for _, k := range l.links {
-		if k.isCopy() || k.gone || !r.mayFeed(k.seat) {
+		if k.isCopy() || k.gone || !r.mayFeed(k.voter) {
 			continue
 		}
-		if !t.Live(k.seat) {
-			if k.sentSeq < header.Stamp.Seq {
+		if !t.Live(k.voter) {
+			if k.sentSeq < header.Position.Seq {
 				r.skip(k)
 			}
 			continue
@@ -42,10 +42,10 @@ func (r *Replica) feed(all bool) {
 			continue
 		}
 		chosen := all || asks.wants(t, k) || r.mayVoteInTime(k, needed) && asks.oneMore().wants(t, k)
-		prompt := urgent && (chosen || k.seat.Node == successor) // which can take over only if it lacks nothing
+		prompt := urgent && (chosen || k.voter.Node == successor) // which can take over only if it lacks nothing
 		asked := asking && chosen && k.asked < l.wantAsk || l.change.mustAsk(k)
-		dawdling := urgent && chosen && k.lazy && k.owes() && header.Stamp == r.Header.Stamp
-		if asked || dawdling || k.sentSeq < header.Stamp.Seq {
+		dawdling := urgent && chosen && k.lazy && k.owes() && header.Position == r.Header.Position
+		if asked || dawdling || k.sentSeq < header.Position.Seq {
 			r.send(k, header, !prompt)
 		}
 		asks.count(t, k)
@@ -76,22 +76,22 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 			steps[i].Changes = steps[i].Changes.Below(k.below())
 		}
 	}
-	k.base, k.sentSeq = header.Base, header.Stamp.Seq
+	k.base, k.sentSeq = header.Base, header.Position.Seq
 	u := &r.table.outgoing
 	u.Lazy, u.Durable, u.Header, u.Steps, u.PendingCalls = lazy, 0, *header, steps, nil
-	if header.Stamp.Seq > r.lead.synced.Stamp.Seq {
+	if header.Position.Seq > r.lead.synced.Position.Seq {
 		u.Durable = r.dirty
 	}
-	u.Bare = k.Match == header.Stamp.Seq && !k.isCopy() && k.heldBase == header.Base
+	u.Bare = k.Match == header.Position.Seq && !k.isCopy() && k.heldBase == header.Base
 	if !lazy {
 		u.PendingCalls = r.lead.pendingCalls
 	}
 	var sendBy time.Duration
-	if u.Spare = r.seatSpares(k, u); u.Bare { // a write leaves all the time to the seat's sync
+	if u.Spare = r.placeSpares(k, u); u.Bare { // a write leaves all the time to the voter's sync
 		u.Spare /= 2
 		sendBy = r.table.frameBy(u)
 	}
-	r.table.Links.PostBy(k.seat.Node, r.ask(k, u), lazy, sendBy)
+	r.table.Links.PostBy(k.voter.Node, r.ask(k, u), lazy, sendBy)
 	u.Steps = nil
 }
 
@@ -106,7 +106,7 @@ func (t *Table) frameBy(u *update) time.Duration {
 
 // ask addresses and numbers an update.
 func (r *Replica) ask(k *link, u *update) *update {
-	u.address, u.Ask = address{r.Group, k.seat, r.lead.ballot}, r.table.ask()
+	u.address, u.Ask = address{r.Group, k.voter, r.lead.ballot}, r.table.ask()
 	if !k.owes() {
 		k.askedAt = r.table.Now()
 		if u.Lazy {
@@ -134,16 +134,16 @@ func (t *Table) onAck(from frames.Sender, a *ack) {
 		return
 	}
 	l := r.lead
-	k := l.link(a.Seat)
-	if k == noLink || a.Seat.Node != from.ID {
+	k := l.link(a.Voter)
+	if k == noLink || a.Voter.Node != from.ID {
 		return
 	}
 	if a.Verdict == outranked {
 		r.Hear(a.Promised)
-		// An owner that it can't reach has reached this seat. Taking the group straight back would leave neither the time to commit,
-		// so a call that waits goes to this seat, which reaches both.
-		if !t.Health.Up(a.Promised.Owner) && l.awaited() != nil && r.Header.Config.Has(k.seat) {
-			r.passTo(k.seat, a.Promised)
+		// An owner that it can't reach has reached this voter. Taking the group straight back would leave neither the time to commit,
+		// so a call that waits goes to this voter, which reaches both.
+		if !t.Health.Up(a.Promised.Owner) && l.awaited() != nil && r.Header.Config.Has(k.voter) {
+			r.passTo(k.voter, a.Promised)
 		} else if !t.Health.Up(a.Promised.Owner) {
 			r.deferTo(from.ID)
 		}
@@ -154,7 +154,7 @@ func (t *Table) onAck(from frames.Sender, a *ack) {
 		return
 	}
 	if a.Verdict == unknown {
-		r.seatGone(k)
+		r.voterGone(k)
 		return
 	}
 	if a.Verdict == garbled {
@@ -165,7 +165,7 @@ func (t *Table) onAck(from frames.Sender, a *ack) {
 	if mutant.On("late answer confirms a later read") {
 		a.Ask = k.asked
 	}
-	news := k.Step(l.ballot, paxos.Ack{Stamp: a.Stamp, Ask: a.Ask})
+	news := k.Step(l.ballot, paxos.Ack{Position: a.Position, Ask: a.Ask})
 	if news.Holds || k.wary && !a.Wary {
 		t.Guard.Witness(from)
 	}
@@ -206,15 +206,15 @@ func (r *Replica) follow(k *link, a *ack) {
 			r.nextPiece(k)
 			break
 		}
-		sent := k.transfer.header.Stamp.Seq
+		sent := k.transfer.header.Position.Seq
 		k.transfer = nil
 		if k.rewind(a.Base); a.Verdict == holds {
-			k.sentSeq = max(a.Stamp.Seq, sent)
-			if a.Stamp == r.Header.Stamp { // this answer shows that it has caught up, so a move needn't ask again
+			k.sentSeq = max(a.Position.Seq, sent)
+			if a.Position == r.Header.Position { // this answer shows that it has caught up, so a move needn't ask again
 				k.rewound = a.Ask - 1
 			}
 		}
-	case a.Verdict == garbled && a.Ask > k.rewound: // this seat is sound, so its tail or that one is not
+	case a.Verdict == garbled && a.Ask > k.rewound: // this voter is sound, so its tail or that one is not
 		k.rewind(a.Base)
 		r.startTransfer(k)
 	case a.Verdict == mismatch && a.Ask > k.rewound:
@@ -228,7 +228,7 @@ func (r *Replica) follow(k *link, a *ack) {
 	r.atEndOfTurn()
 }
 
-func (r *Replica) seatGone(k *link) {
+func (r *Replica) voterGone(k *link) {
 	l := r.lead
 	if k.isCopy() {
 		l.links = slices.DeleteFunc(l.links, func(other *link) bool { return other == k })
@@ -238,20 +238,20 @@ func (r *Replica) seatGone(k *link) {
 		return
 	}
 	k.gone, k.transfer = true, nil
-	if l.change != nil && slices.Contains(l.change.seats, k.seat) {
+	if l.change != nil && slices.Contains(l.change.voters, k.voter) {
 		r.endChange(l)
 	}
 	r.atEndOfTurn()
-	r.table.Listener.Reseated(r)
-	if r.Owns() && !r.Header.Config.Quorum(func(seat state.SeatID) bool { return !l.link(seat).gone }) {
+	r.table.Listener.Reconfigured(r)
+	if r.Owns() && !r.Header.Config.Quorum(func(voter state.VoterID) bool { return !l.link(voter).gone }) {
 		r.stepDown()
 		r.table.Listener.Doubt(r)
 	}
 }
 
-// Gone reports whether the owner knows that a seat will never answer again.
-func (r *Replica) Gone(seat state.SeatID) bool {
-	return r.lead.link(seat).gone || r.table.Retired(seat)
+// Gone reports whether the owner knows that a voter will never answer again.
+func (r *Replica) Gone(voter state.VoterID) bool {
+	return r.lead.link(voter).gone || r.table.Retired(voter)
 }
 
 // resend repeats what has gone unanswered for too long.
@@ -264,14 +264,14 @@ func (r *Replica) resend() {
 	for _, k := range l.links {
 		switch {
 		case !k.awaited(needed):
-		case !t.Live(k.seat) && k.transfer != nil && now-time.Duration(k.asked) < blink:
+		case !t.Live(k.voter) && k.transfer != nil && now-time.Duration(k.asked) < blink:
 			k.askedAt = now
-		case !t.Live(k.seat) || k.resends >= maxResends && (!needed || k.isCopy()):
+		case !t.Live(k.voter) || k.resends >= maxResends && (!needed || k.isCopy()):
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
 			r.skip(k)
-		case now-k.askedAt > k.transfer.allowance()+t.Health.Patience(k.seat.Node)<<min(k.resends, 3):
-			t.Health.Probe(k.seat.Node)
+		case now-k.askedAt > k.transfer.allowance()+t.Health.Timeout(k.voter.Node)<<min(k.resends, 3):
+			t.Health.Probe(k.voter.Node)
 			k.askedAt, k.resends, late = now, min(k.resends+1, maxResends), true
 			if k.transfer != nil {
 				k.transfer.sent = false
@@ -289,20 +289,20 @@ func (r *Replica) resend() {
 	}
 }
 
-// Refresh makes the owner bring every seat in reach up to date, even one that nothing waits for.
+// Refresh makes the owner bring every voter in reach up to date, even one that nothing waits for.
 func (r *Replica) Refresh() {
 	for _, k := range r.lead.links {
-		if !k.isCopy() && k.Match < r.Header.Stamp.Seq && !k.owes() {
+		if !k.isCopy() && k.Match < r.Header.Position.Seq && !k.owes() {
 			k.sentSeq = 0
 		}
 	}
 	r.atEndOfTurn()
 }
 
-// skip notes a seat to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.
+// skip notes a voter to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.
 func (r *Replica) skip(k *link) {
 	const most = 100_000
-	if groups := r.table.skipped[k.seat.Node]; !k.skipped && !k.isCopy() && len(groups) < most && !r.table.Health.Up(k.seat.Node) {
-		k.skipped, r.table.skipped[k.seat.Node] = true, append(groups, r.Group)
+	if groups := r.table.skipped[k.voter.Node]; !k.skipped && !k.isCopy() && len(groups) < most && !r.table.Health.Up(k.voter.Node) {
+		k.skipped, r.table.skipped[k.voter.Node] = true, append(groups, r.Group)
 	}
 }

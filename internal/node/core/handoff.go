@@ -6,14 +6,14 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// handOff passes the owner's ballot, one hop on, to a seat that is up to date. The owner stops at once and never resumes;
+// handOff passes the owner's ballot, one hop on, to a voter that is up to date. The owner stops at once and never resumes;
 // if the message is lost, the calls that follow it make the target take over.
 func (r *Replica) handOff(k *link, c *change) {
 	t, l := r.table, r.lead
 	r.seal()
 	next := l.ballot
-	next.Hop, next.Owner = next.Hop+1, k.seat.Node
-	message := &handoff{address{r.Group, k.seat, next}, k.run, r.Header.Stamp, c.seats, c.reason, nil}
+	next.Hop, next.Owner = next.Hop+1, k.voter.Node
+	message := &handoff{address{r.Group, k.voter, next}, k.run, r.Header.Position, c.voters, c.reason, nil}
 	written := r.dirty
 	l.parting, l.handed, l.handedAt = true, true, t.Now()
 	r.promise(mutant.Zero("sender resumes after a handoff", next))
@@ -28,8 +28,8 @@ func (r *Replica) handOff(k *link, c *change) {
 				l.parting = false
 				r.feed(true)
 				r.leaveCopies()
-				message.Note = t.Listener.Parting(r, k.seat.Node) // only now, as it tells a caller where to go
-				t.Links.Send(k.seat.Node, message)
+				message.Note = t.Listener.Parting(r, k.voter.Node) // only now, as it tells a caller where to go
+				t.Links.Send(k.voter.Node, message)
 				r.endChange(l)
 				l.handed = !mutant.On("sender resumes after a handoff")
 				r.roleChanged()
@@ -41,10 +41,10 @@ func (r *Replica) handOff(k *link, c *change) {
 func (t *Table) onHandoff(from frames.Sender, h *handoff) {
 	r := t.Get(h.Group)
 	// An earlier run may have used this ballot and forgotten.
-	if r == nil || r.ID != h.Seat || !r.vouched() || h.Run != t.Run {
+	if r == nil || r.ID != h.Voter || !r.vouched() || h.Run != t.Run {
 		return
 	}
-	if voter := r.voter(); !voter.Inherit(h.Ballot, h.Stamp) {
+	if voter := r.voter(); !voter.Inherit(h.Ballot, h.Position) {
 		return
 	}
 	t.Guard.Witness(from)

@@ -22,7 +22,7 @@ func (t *Table) freeHeaders(headers ...*state.Header) {
 
 // shareHeader follows a commit.
 func (r *Replica) shareHeader() {
-	if l := r.lead; len(l.sealed) == 1 && l.committed != &r.Header && l.committed.Stamp == r.Header.Stamp {
+	if l := r.lead; len(l.sealed) == 1 && l.committed != &r.Header && l.committed.Position == r.Header.Position {
 		r.table.freeHeaders(l.committed)
 		l.sealed[0], l.synced, l.committed = &r.Header, &r.Header, &r.Header
 	}

@@ -15,7 +15,7 @@ const (
 	checkpointWrites, checkpointBytes = 32, 2 << 10
 )
 
-// history is the latest steps of all the node's seats, so that whichever becomes an owner can catch others up.
+// history is the latest steps of all the node's voters, so that whichever becomes an owner can catch others up.
 // It is a ring of bytes in memory: a step costs no allocation, no timer, and none of the collector's time.
 type history struct {
 	chunks  [][]byte
@@ -23,14 +23,14 @@ type history struct {
 	bytes   int64
 }
 
-// position names an entry of the history. Chunks count from one, so the zero value names none.
-type position struct{ chunk, offset uint32 }
+// slot names an entry of the history. Chunks count from one, so the zero value names none.
+type slot struct{ chunk, offset uint32 }
 
 // entry is one step of a group. When read, it shares the history's memory until the next is added.
 type entry struct {
 	step
-	before     position // of the step that ends at From
-	checkpoint []byte   // the encoded header at To, or nothing
+	before     slot   // of the step that ends at From
+	checkpoint []byte // the encoded header at To, or nothing
 }
 
 func (e *entry) code(c *wire.Coder) {
@@ -43,18 +43,18 @@ func (e *entry) code(c *wire.Coder) {
 }
 
 // add keeps an entry in place of the oldest, unless it alone would take much of the room.
-func (h *history) add(e *entry, room int64) position {
+func (h *history) add(e *entry, room int64) slot {
 	const mostFraming = 128
 	need := mostFraming + len(e.checkpoint) + len(e.Changes)
 	if n := len(h.chunks); n == 0 || cap(h.chunks[n-1])-len(h.chunks[n-1]) < need {
 		if int64(need) > room/4 {
 			h.shrink(room)
-			return position{}
+			return slot{}
 		}
 		h.grow(max(need, int(min(historyChunkBytes, room/16))), room)
 	}
 	last := &h.chunks[len(h.chunks)-1]
-	at, c := position{h.dropped + uint32(len(h.chunks)), uint32(len(*last))}, wire.Writing(*last)
+	at, c := slot{h.dropped + uint32(len(h.chunks)), uint32(len(*last))}, wire.Writing(*last)
 	e.code(&c)
 	*last = c.Written()
 	return at
@@ -81,7 +81,7 @@ func (h *history) grow(size int, room int64) {
 }
 
 // get is false of an entry that has been dropped.
-func (h *history) get(at position) (e entry, ok bool) {
+func (h *history) get(at slot) (e entry, ok bool) {
 	if at.chunk <= h.dropped {
 		return e, false
 	}
@@ -90,23 +90,23 @@ func (h *history) get(at position) (e entry, ok bool) {
 	return e, true
 }
 
-// back visits a group's entries, from the one at a position to the oldest that is left.
-func (h *history) back(at position) iter.Seq2[position, entry] {
-	return func(yield func(position, entry) bool) {
+// back visits a group's entries, from the one at a slot to the oldest that is left.
+func (h *history) back(at slot) iter.Seq2[slot, entry] {
+	return func(yield func(slot, entry) bool) {
 		for e, ok := h.get(at); ok && yield(at, e); e, ok = h.get(at) {
 			at = e.before
 		}
 	}
 }
 
-// remembered reports whether the group's seats keep its steps.
+// remembered reports whether the group's voters keep its steps.
 func (r *Replica) remembered() bool { return r.Header.SnapshotBytes() >= leastRemembered }
 
-// remember adds to the history the steps that have just led to the seat's header. The history yields to the tails.
+// remember adds to the history the steps that have just led to the voter's header. The history yields to the tails.
 func (r *Replica) remember(steps ...step) {
 	t, h := r.table, &r.Header
 	if !r.remembered() {
-		r.lastStep = position{}
+		r.lastStep = slot{}
 		return
 	}
 	t.bytes.Add(-int(t.history.bytes))
@@ -114,7 +114,7 @@ func (r *Replica) remember(steps ...step) {
 		e := entry{step: s, before: r.lastStep}
 		due := steps[0].From.Seq/checkpointWrites != s.To.Seq/checkpointWrites || len(s.Changes) >= checkpointBytes
 		// A write that changed no key may be lost though the steps go on from its base, so its header is no checkpoint.
-		if due && h.Stamp == s.To {
+		if due && h.Position == s.To {
 			t.record = t.coder.Append(t.record[:0], h)
 			e.checkpoint = t.record
 		}

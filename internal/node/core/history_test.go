@@ -16,13 +16,13 @@ func TestTheHistoryKeepsEachGroupsLatestStepsWithinItsRoom(t *testing.T) {
 	const room = 256 << 10
 	var h history
 	var groups [5]struct {
-		last  position
+		last  slot
 		steps []step
 	}
 	rng := rand.New(rand.NewPCG(1, 1))
 	for n := range uint64(5000) {
 		g := &groups[rng.IntN(len(groups))]
-		s := step{To: state.Stamp{Ballot: state.Ballot{Round: n / 100}, Seq: n}, Changes: bytes.Repeat([]byte{byte(n)}, 1<<rng.IntN(16))}
+		s := step{To: state.Position{Ballot: state.Ballot{Round: n / 100}, Seq: n}, Changes: bytes.Repeat([]byte{byte(n)}, 1<<rng.IntN(16))}
 		if len(g.steps) > 0 {
 			s.From = g.steps[len(g.steps)-1].To
 		}
@@ -41,7 +41,7 @@ func TestTheHistoryKeepsEachGroupsLatestStepsWithinItsRoom(t *testing.T) {
 			t.Fatalf("after %d steps it keeps %d bytes in %d", n, kept, h.bytes)
 		}
 	}
-	if h.add(&entry{step: step{Changes: make([]byte, room)}}, -1) != (position{}) || h.bytes != 0 {
+	if h.add(&entry{step: step{Changes: make([]byte, room)}}, -1) != (slot{}) || h.bytes != 0 {
 		t.Errorf("with no room it keeps %d bytes", h.bytes)
 	}
 }
@@ -52,9 +52,9 @@ func TestAFullHistoryAllocatesNothingForAStep(t *testing.T) {
 	changes := make([]byte, 200)
 	write := func() {
 		for range 100 {
-			from := r.Header.Stamp
-			r.Header.Stamp.Seq++
-			r.remember(step{From: from, To: r.Header.Stamp, Changes: changes})
+			from := r.Header.Position
+			r.Header.Position.Seq++
+			r.remember(step{From: from, To: r.Header.Position, Changes: changes})
 		}
 	}
 	for r.table.history.dropped == 0 {
@@ -70,24 +70,24 @@ func TestAFullHistoryAllocatesNothingForAStep(t *testing.T) {
 
 func TestASliceEndsOnlyAtAStateThatTheGroupHasPassedThrough(t *testing.T) {
 	links := &frames.Links{Inbox: new(frames.Inbox)}
-	site, seat := &link{seat: state.SeatID{Serial: copySerial}}, &link{}
+	site, voter := &link{voter: state.VoterID{Serial: copySerial}}, &link{}
 	for _, c := range []struct {
 		name          string
 		to            *link
 		with, after   func(*Replica)
 		isACheckpoint bool
 	}{
-		{"a write", seat, nil, nil, true},
-		{"a later write of no key, which may be lost", site, func(r *Replica) { r.Header.Stamp.Seq++ }, nil, false},
-		{"an earlier config, for a seat", seat, nil, func(r *Replica) { r.Header.Config.Number++ }, false},
-		{"an unpublished config, for a seat", seat, nil, func(r *Replica) { r.Header.Published++ }, false},
+		{"a write", voter, nil, nil, true},
+		{"a later write of no key, which may be lost", site, func(r *Replica) { r.Header.Position.Seq++ }, nil, false},
+		{"an earlier config, for a voter", voter, nil, func(r *Replica) { r.Header.Config.Number++ }, false},
+		{"an unpublished config, for a voter", voter, nil, func(r *Replica) { r.Header.Published++ }, false},
 		{"an earlier config, for a site", site, nil, func(r *Replica) { r.Header.Config.Number++ }, true},
 		{"a site that may not answer a slice", site, nil, func(*Replica) { links.Version = version.First }, false},
 	} {
 		r := &Replica{table: &Table{budget: 8 << 20, View: shared.View{Agenda: &turn.Agenda{Lanes: 1}, Links: links.NewPort()}}}
 		links.Version = version.Second
-		at := state.Stamp{Seq: checkpointWrites}
-		r.Header = state.Header{Stamp: at, Base: at, Bytes: 1 << 20}
+		at := state.Position{Seq: checkpointWrites}
+		r.Header = state.Header{Position: at, Base: at, Bytes: 1 << 20}
 		if c.with != nil {
 			c.with(r)
 		}
@@ -97,8 +97,8 @@ func TestASliceEndsOnlyAtAStateThatTheGroupHasPassedThrough(t *testing.T) {
 		}
 		var header state.Header
 		e, _ := r.table.history.get(r.lastStep)
-		if stops := r.stopAt(&e, c.to, &header); stops != c.isACheckpoint || stops && header.Stamp != at {
-			t.Errorf("%s: stops is %v, at %v", c.name, stops, header.Stamp)
+		if stops := r.stopAt(&e, c.to, &header); stops != c.isACheckpoint || stops && header.Position != at {
+			t.Errorf("%s: stops is %v, at %v", c.name, stops, header.Position)
 		}
 	}
 }

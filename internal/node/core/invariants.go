@@ -10,13 +10,13 @@ import (
 type invariant int
 
 const (
-	oneWriter      invariant = 1
-	promiseCovers  invariant = 2
-	oneStateAStamp invariant = 3
-	winnerIsAhead  invariant = 4
-	durableCommit  invariant = 5
-	oneChange      invariant = 6
-	soundKeys      invariant = 8
+	oneWriter         invariant = 1
+	promiseCovers     invariant = 2
+	oneStateAPosition invariant = 3
+	winnerIsAhead     invariant = 4
+	durableCommit     invariant = 5
+	oneChange         invariant = 6
+	soundKeys         invariant = 8
 )
 
 // assert stops the node rather than let it act on an impossible state. No message, however wrong, may be able to fail one.

@@ -10,15 +10,15 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// link is the owner's line to another seat, a learner, or a copy.
+// link is the owner's line to another voter, a learner, or a copy.
 type link struct {
-	seat       state.SeatID
+	voter      state.VoterID
 	valuesOnly bool   // a bounded copy
 	run        uint64 // of its node, as of its last answer
 
-	base     state.Stamp // of the last update sent
+	base     state.Position // of the last update sent
 	sentSeq  uint64
-	heldBase state.Stamp // as last reported
+	heldBase state.Position // as last reported
 	paxos.Progress
 
 	asked, rewound uint64
@@ -37,16 +37,16 @@ type link struct {
 
 var noLink = &link{}
 
-func (l *leadership) link(seat state.SeatID) *link {
+func (l *leadership) link(voter state.VoterID) *link {
 	for _, k := range l.links {
-		if k.seat == seat {
+		if k.voter == voter {
 			return k
 		}
 	}
 	return noLink
 }
 
-func (k *link) isCopy() bool { return k.seat.Serial == copySerial }
+func (k *link) isCopy() bool { return k.voter.Serial == copySerial }
 
 // below bounds the keys that the link is sent.
 func (k *link) below() string {
@@ -56,7 +56,7 @@ func (k *link) below() string {
 	return state.EndOfKeys
 }
 
-func (r *Replica) addLink(seat state.SeatID, base state.Stamp) *link {
+func (r *Replica) addLink(voter state.VoterID, base state.Position) *link {
 	l := r.lead
 	var k *link
 	if int(l.nearUsed) < len(l.near.links) {
@@ -68,29 +68,29 @@ func (r *Replica) addLink(seat state.SeatID, base state.Stamp) *link {
 	if l.links == nil {
 		l.links = l.near.list[:0]
 	}
-	*k = link{seat: seat, base: base, heldBase: base}
+	*k = link{voter: voter, base: base, heldBase: base}
 	l.links = append(l.links, k)
 	return k
 }
 
-// relink matches the links to the config and the change under way, nearest seat first.
+// relink matches the links to the config and the change under way, nearest voter first.
 func (r *Replica) relink() {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	l.links = slices.DeleteFunc(l.links, func(k *link) bool {
-		return !k.isCopy() && !config.Has(k.seat) && (l.change == nil || !slices.Contains(l.change.seats, k.seat))
+		return !k.isCopy() && !config.Has(k.voter) && (l.change == nil || !slices.Contains(l.change.voters, k.voter))
 	})
-	for _, seat := range config.Voters() {
-		if seat != r.ID && l.link(seat) == noLink {
-			r.addLink(seat, r.Header.Base)
+	for _, voter := range config.AllVoters() {
+		if voter != r.ID && l.link(voter) == noLink {
+			r.addLink(voter, r.Header.Base)
 		}
 	}
 	// The successor is sent each write at once in any case, so it wins a near tie.
 	successor := t.Successor(config, t.Self)
 	distance := func(k *link) time.Duration {
-		if k.seat.Node == successor {
+		if k.voter.Node == successor {
 			return t.Health.RoundTrip(successor) - time.Millisecond/2
 		}
-		return t.Health.RoundTrip(k.seat.Node)
+		return t.Health.RoundTrip(k.voter.Node)
 	}
 	slices.SortStableFunc(l.links, func(a, b *link) int { return cmp.Compare(distance(a), distance(b)) })
 }
@@ -108,4 +108,4 @@ func (l *leadership) heldEverywhere(now time.Duration) uint64 {
 }
 
 // rewind has the next update start from what the replica holds. Those in flight will fail as the last did, and are ignored.
-func (k *link) rewind(base state.Stamp) { k.base, k.sentSeq, k.rewound = base, 0, k.asked }
+func (k *link) rewind(base state.Position) { k.base, k.sentSeq, k.rewound = base, 0, k.asked }

@@ -41,7 +41,7 @@ func (t *Table) Prefetch(group state.Group, then func()) {
 	if len(p.waiters[group]) > 1 {
 		return
 	}
-	t.Prefetcher.Prefetch(func(disk env.Reader) { readSeat(disk, group) }, func() {
+	t.Prefetcher.Prefetch(func(disk env.Reader) { readVoter(disk, group) }, func() {
 		waiters := p.waiters[group]
 		delete(p.waiters, group)
 		p.waiting -= len(waiters)
@@ -53,11 +53,11 @@ func (t *Table) Prefetch(group state.Group, then func()) {
 	})
 }
 
-// readSeat reads a seat's record and its first keys, which for most groups are all.
-func readSeat(disk env.Reader, group state.Group) {
-	var seat Seat
-	if value, ok := disk.Get(keyspace.Seat.Key(string(group))); ok && wire.Decode(value, &seat) == nil {
-		new(state.Summing).Advance(seat.Slot.In(disk), prefetchBytes)
+// readVoter reads a voter's record and its first keys, which for most groups are all.
+func readVoter(disk env.Reader, group state.Group) {
+	var voter Voter
+	if value, ok := disk.Get(keyspace.Voter.Key(string(group))); ok && wire.Decode(value, &voter) == nil {
+		new(state.Summing).Advance(voter.Slot.In(disk), prefetchBytes)
 	}
 }
 
@@ -67,9 +67,9 @@ func (t *Table) receiveUpdate(from frames.Sender, u *update) {
 	}
 }
 
-// takeUpdate is onUpdate, after a prefetch if the seat is cold.
+// takeUpdate is onUpdate, after a prefetch if the voter is cold.
 func (t *Table) takeUpdate(from frames.Sender, u *update) {
-	if u.Seat.Serial == copySerial || !t.Cold(u.Group) {
+	if u.Voter.Serial == copySerial || !t.Cold(u.Group) {
 		t.onUpdate(from, u)
 	} else {
 		t.Prefetch(u.Group, t.keepUpdate(from, u, t.onUpdate))
@@ -79,7 +79,7 @@ func (t *Table) takeUpdate(from frames.Sender, u *update) {
 // keepUpdate gives the work of handling an update in a later turn.
 func (t *Table) keepUpdate(from frames.Sender, u *update, handle func(frames.Sender, *update)) func() {
 	kept := *u
-	kept.Steps, kept.Header.Config.Seats = slices.Clone(u.Steps), slices.Clone(u.Header.Config.Seats)
+	kept.Steps, kept.Header.Config.Voters = slices.Clone(u.Steps), slices.Clone(u.Header.Config.Voters)
 	return func() {
 		if t.Guard.Admits(from) { // it may have restarted meanwhile
 			handle(from, &kept)

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Mirror is one stamped state of a group, which an owner's updates move forward. Seats and copies both hold one.
+// Mirror is one stamped state of a group, which an owner's updates move forward. Voters and copies both hold one.
 type Mirror struct {
 	Slot   state.Slot
 	Header state.Header
@@ -52,7 +52,7 @@ func (m *Mirror) Code(c *wire.Coder) {
 
 // take applies an update. It gives the steps that it applied, and whether the mirror now holds a later state.
 func (m *Mirror) take(store *state.Store, u *update) (v verdict, applied []step, advanced bool) {
-	if !m.Header.Stamp.Less(u.Header.Stamp) && (u.Piece == nil || !mutant.On("snapshot over a higher stamp")) {
+	if !m.Header.Position.Less(u.Header.Position) && (u.Piece == nil || !mutant.On("snapshot over a higher position")) {
 		return holds, nil, false
 	}
 	if u.Piece != nil {
@@ -66,7 +66,7 @@ func (m *Mirror) take(store *state.Store, u *update) (v verdict, applied []step,
 		}
 		applied = u.Steps[first:]
 	}
-	trusts := u.Seat.Serial == copySerial || mutant.On("follower takes the owner's checksum on trust") || mutant.On("delta ignores the ballot")
+	trusts := u.Voter.Serial == copySerial || mutant.On("follower takes the owner's checksum on trust") || mutant.On("delta ignores the ballot")
 	if !trusts && !m.addsUp(store, applied, &u.Header) {
 		return garbled, nil, false
 	}
@@ -129,14 +129,14 @@ func (m *Mirror) takePiece(store *state.Store, u *update) verdict {
 	return holds
 }
 
-// adopt takes an update's header, whose seats are in the update's own memory.
+// adopt takes an update's header, whose voters are in the update's own memory.
 func (m *Mirror) adopt(h *state.Header) {
-	seats := m.Header.Config.Seats
-	if !slices.Equal(seats, h.Config.Seats) {
-		seats = slices.Clone(h.Config.Seats)
+	voters := m.Header.Config.Voters
+	if !slices.Equal(voters, h.Config.Voters) {
+		voters = slices.Clone(h.Config.Voters)
 	}
 	m.Header = *h
-	m.Header.Config.Seats = seats
+	m.Header.Config.Voters = voters
 }
 
 func (m *Mirror) abandon(store *state.Store) {

@@ -9,7 +9,7 @@ import (
 // An outsized piece holds a value of megabytes. Its owner keeps it until it is taken, and it is in memory several times on its way.
 type outsized struct {
 	group            state.Group
-	seat             state.SeatID
+	voter            state.VoterID
 	transfer, number uint64
 	bytes            int64
 }
@@ -17,7 +17,7 @@ type outsized struct {
 func (r *Replica) noteSize(k *link) {
 	if p, bytes := k.transfer.piece, k.transfer.size(); bytes > 2*pieceBytes {
 		r.table.outsizedBytes()
-		r.table.outsized = append(r.table.outsized, outsized{r.Group, k.seat, p.Transfer, p.Number, int64(bytes)})
+		r.table.outsized = append(r.table.outsized, outsized{r.Group, k.voter, p.Transfer, p.Number, int64(bytes)})
 	}
 }
 
@@ -28,7 +28,7 @@ func (t *Table) outsizedBytes() (bytes int64) {
 		if r == nil || r.lead == nil {
 			return true
 		}
-		tr := r.lead.link(o.seat).transfer
+		tr := r.lead.link(o.voter).transfer
 		if tr == nil || tr.piece.Transfer != o.transfer || tr.piece.Number != o.number {
 			return true
 		}

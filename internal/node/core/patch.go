@@ -12,21 +12,21 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A seat that holds writes which never committed is on a fork, and no step leads back from there. But if its history and the owner's
+// A voter that holds writes which never committed is on a fork, and no step leads back from there. But if its history and the owner's
 // both reach back to where they parted, the two states differ only in the keys of those steps. A patch is a last piece with just those.
 //
-// So a snapshot for a seat that may be on a fork begins with an empty piece. That deposes the seat, which then lists its latest steps.
+// So a snapshot for a voter that may be on a fork begins with an empty piece. That deposes the voter, which then lists its latest steps.
 
 // lastSteps is that list, newest first. The first step ends at Base, and each of the others where the one before it begins.
 type lastSteps struct {
 	address
 	Transfer uint64
-	Base     state.Stamp
+	Base     state.Position
 	Steps    []touched
 }
 
 type touched struct {
-	From state.Stamp
+	From state.Position
 	Keys []string
 }
 
@@ -43,9 +43,9 @@ func (s *touched) Code(c *wire.Coder) {
 	wire.Each(c, &s.Keys, wire.String)
 }
 
-// mayPatch is true once in a ballot, since a seat can't fork again and a patch that fails must be followed by a snapshot.
+// mayPatch is true once in a ballot, since a voter can't fork again and a patch that fails must be followed by a snapshot.
 func (r *Replica) mayPatch(k *link) bool {
-	if !r.remembered() || k.isCopy() || k.patched || k.base == (state.Stamp{}) {
+	if !r.remembered() || k.isCopy() || k.patched || k.base == (state.Position{}) {
 		return false
 	}
 	_, from, _ := r.trace(k.base.Seq, r.worthSending(k))
@@ -54,7 +54,7 @@ func (r *Replica) mayPatch(k *link) bool {
 
 func (p *piece) asksForSteps() bool { return p.Number == 0 && !p.Last && len(p.Changes) == 0 }
 
-// tellLastSteps follows a piece that the seat has taken. It goes ahead of the ack.
+// tellLastSteps follows a piece that the voter has taken. It goes ahead of the ack.
 func (r *Replica) tellLastSteps(from frames.Sender, u *update) {
 	if !u.Piece.asksForSteps() {
 		return
@@ -75,10 +75,10 @@ func (r *Replica) tellLastSteps(from frames.Sender, u *update) {
 
 func (t *Table) onLastSteps(from frames.Sender, m *lastSteps) {
 	r := t.resident.get(m.Group)
-	if r == nil || !r.Owns() || r.lead.ballot != m.Ballot || m.Seat.Node != from.ID {
+	if r == nil || !r.Owns() || r.lead.ballot != m.Ballot || m.Voter.Node != from.ID {
 		return
 	}
-	k := r.lead.link(m.Seat)
+	k := r.lead.link(m.Voter)
 	if k.patched || k.transfer == nil || k.transfer.piece.Transfer != m.Transfer {
 		return
 	}
@@ -90,8 +90,8 @@ func (t *Table) onLastSteps(from frames.Sender, m *lastSteps) {
 	}
 }
 
-// sinceParting gives this seat's steps since the last state that another held too, and the keys that the other has written since.
-func (r *Replica) sinceParting(theirs []touched, limit int) (own []position, keys map[string]bool, ok bool) {
+// sinceParting gives this voter's steps since the last state that another held too, and the keys that the other has written since.
+func (r *Replica) sinceParting(theirs []touched, limit int) (own []slot, keys map[string]bool, ok bool) {
 	base, at := r.Header.Base, r.lastStep
 	keys = map[string]bool{}
 	for _, their := range theirs {
@@ -113,8 +113,8 @@ func (r *Replica) sinceParting(theirs []touched, limit int) (own []position, key
 	return nil, nil, false
 }
 
-// cutPatch gives a patch, or nil. A long one ends at a checkpoint, from which the seat is caught up in slices.
-// That must come after this seat's first write of each forked key, since the values before those are no longer known.
+// cutPatch gives a patch, or nil. A long one ends at a checkpoint, from which the voter is caught up in slices.
+// That must come after this voter's first write of each forked key, since the values before those are no longer known.
 func (r *Replica) cutPatch(k *link, m *lastSteps) *transfer {
 	t := r.table
 	own, forked, ok := r.sinceParting(m.Steps, r.worthSending(k))

@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A node is often out when it loses a seat, and then can't tell the seat from that of an idle group.
+// A node is often out when it loses a voter, and then can't tell the voter from that of an idle group.
 // So whoever owes it the news keeps that on disk until it has been heard.
 const (
 	releaseEvery   = time.Second
@@ -22,7 +22,7 @@ func releaseKey(node member.ID, group state.Group) []byte {
 	return keyspace.Release.Numbered(uint64(node), string(group))
 }
 
-// Release tells the nodes that have lost their seats that the directory now holds the config.
+// Release tells the nodes that have lost their voters that the directory now holds the config.
 func (t *Table) Release(group state.Group, config state.Config, nodes []member.ID) {
 	message := &release{group, config}
 	for _, node := range nodes {
@@ -76,8 +76,8 @@ func (t *Table) tickReleases() {
 func (t *Table) onRelease(from frames.Sender, m *release) {
 	if r := t.Get(m.Group); r != nil {
 		r.Obey(m.Config)
-	} else if !m.Config.Has(state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}) {
-		t.bury(m.Group) // a birth seat that was never used must not come into being now
+	} else if !m.Config.Has(state.VoterID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}) {
+		t.bury(m.Group) // a birth voter that was never used must not come into being now
 	}
 	t.Await(t.Unsynced(), func() { t.Links.Post(from.ID, &released{m.Group, m.Config.Number}, true) })
 }
@@ -88,9 +88,9 @@ func (t *Table) onReleased(from frames.Sender, m *released) {
 	}
 }
 
-// Obey deletes the seat if the directory's config shows that it is needless, and reports whether it did.
+// Obey deletes the voter if the directory's config shows that it is needless, and reports whether it did.
 func (r *Replica) Obey(directory state.Config) bool {
-	if directory.Has(r.ID) || directory.Number <= mutant.Zero("seat obeys an older directory entry", r.MintedUnder) {
+	if directory.Has(r.ID) || directory.Number <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
 		return false
 	}
 	r.drop(directory)

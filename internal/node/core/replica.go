@@ -13,23 +13,23 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Seat is what a voter stores besides its keys.
-type Seat struct {
+// Voter is what a replica stores besides its keys.
+type Voter struct {
 	Promised state.Ballot
-	ID       state.SeatID
+	ID       state.VoterID
 	hash     uint32 // of its record on disk, or zero
-	// MintedUnder is the config number at which the seat was last asked to join. Only a later config can show that it is no longer needed.
+	// MintedUnder is the config number at which the voter was last asked to join. Only a later config can show that it is no longer needed.
 	MintedUnder uint64
 	OwnedRun    uint64        // the run that leads Promised, if this node does: ownership outlasts eviction but not a restart
 	AgeZero     time.Duration // on that run's clock, when the group's Age was zero
 	WakeAt      int64         // its place in the wake index, or zero
-	// Confirmed is the disk's count of breaks when the seat was last known to have forgotten nothing (survey.go).
+	// Confirmed is the disk's count of breaks when the voter was last known to have forgotten nothing (survey.go).
 	Confirmed uint32
 	Mirror
 }
 
 // Code implements wire.Value.
-func (s *Seat) Code(c *wire.Coder) {
+func (s *Voter) Code(c *wire.Coder) {
 	s.Promised.Code(c)
 	s.ID.Code(c)
 	wire.Uint(c, &s.MintedUnder)
@@ -42,9 +42,9 @@ func (s *Seat) Code(c *wire.Coder) {
 	}
 }
 
-// Replica is a resident seat. Only this package changes its Seat. It fits 512 bytes, past which Go would take 576.
+// Replica is a resident voter. Only this package changes its Voter. It fits 512 bytes, past which Go would take 576.
 type Replica struct {
-	Seat
+	Voter
 	Group    state.Group
 	Listener any   // the listener's own
 	Pins     int32 // while above zero, the replica stays resident
@@ -53,7 +53,7 @@ type Replica struct {
 	lead     *leadership
 	campaign *campaign
 	heard    *hearsay // nil when there is none
-	lastStep position // in the history
+	lastStep slot     // in the history
 
 	dirty                                  turn.Mark // covers its last write
 	used                                   time.Duration
@@ -64,15 +64,15 @@ type Replica struct {
 	idleTicks                              uint8 // that it may let pass
 }
 
-// hearsay is what a seat has been told, and needn't store.
+// hearsay is what a voter has been told, and needn't store.
 type hearsay struct {
 	ballot    state.Ballot // the highest that others have named, if that was above the promise
-	leftOutOf uint64       // a config in the directory that lacks this seat; it doesn't stand with an older one
+	leftOutOf uint64       // a config in the directory that lacks this voter; it doesn't stand with an older one
 	bid       *heldBid     // may be nil
 	deferral  deferral
 }
 
-// deferral keeps a seat that has given way to another candidate from outbidding it at once, and so for ever.
+// deferral keeps a voter that has given way to another candidate from outbidding it at once, and so for ever.
 type deferral struct {
 	to    member.ID
 	until time.Duration
@@ -111,10 +111,10 @@ func (r *Replica) Owns() bool { return r.lead != nil && !r.lead.handed }
 // Changing reports whether a takeover or handoff is under way here. Listener.RoleChanged follows.
 func (r *Replica) Changing() bool { return r.campaign != nil || r.Parting() }
 
-// Parting reports whether the seat has ceased to own the group, and has yet to send the handoff.
+// Parting reports whether the voter has ceased to own the group, and has yet to send the handoff.
 func (r *Replica) Parting() bool { return r.lead != nil && r.lead.parting }
 
-// Dropped reports whether the seat has been deleted.
+// Dropped reports whether the voter has been deleted.
 func (r *Replica) Dropped() bool { return r.dropped }
 
 // Leader is the highest ballot known here. Its Owner is the best guess at the group's owner.
@@ -125,7 +125,7 @@ func (r *Replica) Leader() state.Ballot {
 	return higher(r.Promised, r.heard.ballot)
 }
 
-// higher breaks ties too, since a hint can equal a real ballot, and two seats that disagreed would pass calls to and fro.
+// higher breaks ties too, since a hint can equal a real ballot, and two voters that disagreed would pass calls to and fro.
 func higher(a, b state.Ballot) state.Ballot {
 	if cmp.Or(a.Compare(b), cmp.Compare(a.Owner, b.Owner)) < 0 {
 		return b
@@ -133,20 +133,20 @@ func higher(a, b state.Ballot) state.Ballot {
 	return a
 }
 
-// Hear notes a ballot that another seat has named.
+// Hear notes a ballot that another voter has named.
 func (r *Replica) Hear(b state.Ballot) {
 	if leader := r.Leader(); higher(leader, b) != leader {
 		r.hearsay().ballot = b
 	}
 }
 
-// Live reports whether a seat is believed able to answer.
-func (t *Table) Live(seat state.SeatID) bool { return t.Health.Up(seat.Node) && !t.Retired(seat) }
+// Live reports whether a voter is believed able to answer.
+func (t *Table) Live(voter state.VoterID) bool { return t.Health.Up(voter.Node) && !t.Retired(voter) }
 
-// QuorumInReach reports whether enough seats are believed able to answer.
+// QuorumInReach reports whether enough voters are believed able to answer.
 func (r *Replica) QuorumInReach() bool { return r.Header.Config.Quorum(r.table.Live) }
 
-// save stores the seat at the end of the turn, together with the keys that the turn has changed.
+// save stores the voter at the end of the turn, together with the keys that the turn has changed.
 func (r *Replica) save() {
 	r.unsaved, r.dirty = true, r.table.DirtyLazily()
 	r.atEndOfTurn()
@@ -176,16 +176,16 @@ func (r *Replica) flush() {
 	if !r.unsaved || r.dropped {
 		return
 	}
-	r.assert(promiseCovers, !r.Promised.Less(r.Header.Stamp.Ballot))
+	r.assert(promiseCovers, !r.Promised.Less(r.Header.Position.Ballot))
 	r.unsaved = false
 	r.shedFloors()
 	r.endEnlistment()
 	r.indexWake()
 	r.countOwned(r.Promised.Owner == r.table.Self)
 	t := r.table
-	t.resident.shareSeats(&r.Header.Config)
+	t.resident.shareVoters(&r.Header.Config)
 	t.fellows.add(&r.Header.Config)
-	t.key, t.record = keyspace.Seat.AppendKey(t.key[:0], string(r.Group)), t.coder.Append(t.record[:0], &r.Seat)
+	t.key, t.record = keyspace.Voter.AppendKey(t.key[:0], string(r.Group)), t.coder.Append(t.record[:0], &r.Voter)
 	t.Disk.Set(t.key, t.record)
 	r.rehash(state.Hash(t.key, t.record))
 	if r.Sound() || mutant.On("damaged keys are read") {
@@ -226,12 +226,12 @@ func (r *Replica) busy() bool {
 		r.intake != nil && r.table.Now()-r.used < transferTimeout
 }
 
-// deferredLately is true while the seat must remember whom it has asked to stand, so as to ask another if that was in vain.
+// deferredLately is true while the voter must remember whom it has asked to stand, so as to ask another if that was in vain.
 func (r *Replica) deferredLately() bool {
-	return r.deferred().to != 0 && r.table.Now() < r.deferred().until+5*campaignTimeout && !mutant.On("evicted seat always asks the nearest")
+	return r.deferred().to != 0 && r.table.Now() < r.deferred().until+5*campaignTimeout && !mutant.On("evicted voter always asks the nearest")
 }
 
-// promise raises the seat's promise, which ends any lower leadership of its own.
+// promise raises the voter's promise, which ends any lower leadership of its own.
 func (r *Replica) promise(b state.Ballot) {
 	if !r.Promised.Less(b) {
 		return
@@ -246,7 +246,7 @@ func (r *Replica) promise(b state.Ballot) {
 	}
 }
 
-// drop deletes the seat and its keys.
+// drop deletes the voter and its keys.
 func (r *Replica) drop(config state.Config) {
 	t := r.table
 	r.retire()
@@ -259,8 +259,8 @@ func (r *Replica) drop(config state.Config) {
 	r.setWake(0)
 	r.countOwned(false)
 	r.Discard(t.Store)
-	t.Store.Seats--
-	t.Disk.Delete(keyspace.Seat.Key(string(r.Group)))
+	t.Store.Voters--
+	t.Disk.Delete(keyspace.Voter.Key(string(r.Group)))
 	r.rehash(0)
 	if r.ID.Serial == state.BirthSerial || r.Group == directory.Root {
 		t.bury(r.Group)

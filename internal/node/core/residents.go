@@ -17,7 +17,7 @@ type residents struct {
 	count       int
 	first, last *Replica // least recently used first
 	warmed      byte
-	seats       [256][]state.SeatID // by hash
+	voters      [256][]state.VoterID // by hash
 }
 
 type place struct {
@@ -58,19 +58,19 @@ func (s *residents) add(r *Replica) {
 	at, hash := s.find(r.Group)
 	s.places[at] = place{hash, r}
 	s.link(r)
-	s.shareSeats(&r.Header.Config)
+	s.shareVoters(&r.Header.Config)
 }
 
-// shareSeats lets the many groups that sit on the same nodes keep one list of them.
-func (s *residents) shareSeats(config *state.Config) {
+// shareVoters lets the many groups that sit on the same nodes keep one list of them.
+func (s *residents) shareVoters(config *state.Config) {
 	var hash uint32
-	for _, seat := range config.Seats {
-		hash = (hash + uint32(seat.Node) + seat.Serial) * 0x9e3779b1
+	for _, voter := range config.Voters {
+		hash = (hash + uint32(voter.Node) + voter.Serial) * 0x9e3779b1
 	}
-	if shared := &s.seats[hash>>24]; slices.Equal(*shared, config.Seats) {
-		config.Seats = *shared
+	if shared := &s.voters[hash>>24]; slices.Equal(*shared, config.Voters) {
+		config.Voters = *shared
 	} else {
-		*shared = slices.Clip(config.Seats)
+		*shared = slices.Clip(config.Voters)
 	}
 }
 

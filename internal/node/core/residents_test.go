@@ -41,15 +41,15 @@ func TestResidentsKeepNamesAndOrderAsTheyGrowAndShrink(t *testing.T) {
 	}
 }
 
-func TestResidentsShareOnlyEqualListsOfSeats(t *testing.T) {
+func TestResidentsShareOnlyEqualListsOfVoters(t *testing.T) {
 	var s residents
 	for i := range uint32(1000) {
-		seats := []state.SeatID{{Node: 1, Serial: i / 2}, {Node: 2, Incarnation: i % 2}}
-		a, b := state.Config{Seats: slices.Clone(seats)}, state.Config{Seats: slices.Clone(seats)}
-		s.shareSeats(&a)
-		s.shareSeats(&b)
-		if !slices.Equal(a.Seats, seats) || !slices.Equal(b.Seats, seats) || &a.Seats[0] != &b.Seats[0] {
-			t.Fatalf("two lists of %v became %v at %p and %v at %p", seats, a.Seats, a.Seats, b.Seats, b.Seats)
+		voters := []state.VoterID{{Node: 1, Serial: i / 2}, {Node: 2, Incarnation: i % 2}}
+		a, b := state.Config{Voters: slices.Clone(voters)}, state.Config{Voters: slices.Clone(voters)}
+		s.shareVoters(&a)
+		s.shareVoters(&b)
+		if !slices.Equal(a.Voters, voters) || !slices.Equal(b.Voters, voters) || &a.Voters[0] != &b.Voters[0] {
+			t.Fatalf("two lists of %v became %v at %p and %v at %p", voters, a.Voters, a.Voters, b.Voters, b.Voters)
 		}
 	}
 }

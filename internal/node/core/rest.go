@@ -42,16 +42,16 @@ func (r *Replica) waits() bool {
 	needed := r.needsAnswers()
 	return slices.ContainsFunc(l.links, func(k *link) bool {
 		if k.isCopy() {
-			return r.table.Health.Up(k.seat.Node) && (k.feedAt != 0 || k.transfer != nil)
+			return r.table.Health.Up(k.voter.Node) && (k.feedAt != 0 || k.transfer != nil)
 		}
-		return k.provisional || k.awaited(needed) && (k.owes() || r.table.Live(k.seat))
+		return k.provisional || k.awaited(needed) && (k.owes() || r.table.Live(k.voter))
 	})
 }
 
-// needsAnswers reports whether the owner can't leave its seats' answers to the group's next call.
+// needsAnswers reports whether the owner can't leave its voters' answers to the group's next call.
 func (r *Replica) needsAnswers() bool {
 	l := r.lead
-	return len(l.waiters) > 0 || l.change != nil || l.committed.Stamp.Seq < r.Header.Stamp.Seq && r.QuorumInReach()
+	return len(l.waiters) > 0 || l.change != nil || l.committed.Position.Seq < r.Header.Position.Seq && r.QuorumInReach()
 }
 
 // awaited reports whether a link is to be asked again if it stays silent.
@@ -62,7 +62,7 @@ func (k *link) awaited(needed bool) bool {
 // calm reports whether no call, election, move or snapshot is under way.
 func (r *Replica) calm() bool {
 	l := r.lead
-	return r.campaign == nil && (l == nil || !l.handed && l.change == nil && len(l.waiters) == 0 && l.committed.Stamp == r.Header.Stamp &&
+	return r.campaign == nil && (l == nil || !l.handed && l.change == nil && len(l.waiters) == 0 && l.committed.Position == r.Header.Position &&
 		!slices.ContainsFunc(l.links, func(k *link) bool { return k.transfer != nil }))
 }
 

@@ -8,28 +8,28 @@ import (
 	"tagalong/internal/wire"
 )
 
-// seatsPerSearch keeps a snapshot open for some tens of milliseconds.
-const seatsPerSearch = 16 << 10
+// votersPerSearch keeps a snapshot open for some tens of milliseconds.
+const votersPerSearch = 16 << 10
 
-// Search is Scan for a pass that wants few of the seats. It reads them beside the node, and gives done the names of
+// Search is Scan for a pass that wants few of the voters. It reads them beside the node, and gives done the names of
 // up to limit, and the group to go on from. Wanted is called on another goroutine, so it may share nothing with the node.
-func (t *Table) Search(from state.Group, limit int, wanted func(*Seat) bool, done func(found []state.Group, next state.Group)) {
+func (t *Table) Search(from state.Group, limit int, wanted func(*Voter) bool, done func(found []state.Group, next state.Group)) {
 	var found []state.Group
 	var next state.Group
 	var met fellows
-	left := seatsPerSearch
+	left := votersPerSearch
 	t.ReadAside(func(disk env.Reader) {
-		disk.Scan(keyspace.Seat.Key(string(from)), keyspace.Seat.End(), func(key, value []byte) bool {
+		disk.Scan(keyspace.Voter.Key(string(from)), keyspace.Voter.End(), func(key, value []byte) bool {
 			if left--; left < 0 || len(found) == limit {
 				next = state.Group(key[1:])
 				return false
 			}
 			// A damaged record is for the node itself to meet.
-			seat := new(Seat)
-			if wire.Decode(value, seat) != nil || wanted(seat) {
+			voter := new(Voter)
+			if wire.Decode(value, voter) != nil || wanted(voter) {
 				found = append(found, state.Group(key[1:]))
 			}
-			met.add(&seat.Header.Config)
+			met.add(&voter.Header.Config)
 			return true
 		})
 	}, func() {
@@ -56,11 +56,11 @@ func (t *Table) ReadAside(read func(env.Reader), done func()) {
 	}
 }
 
-// Peek visits a group's stored seat, if it has one, without loading it. Visit must not use the table.
-func (t *Table) Peek(group state.Group, visit func(*Seat)) {
-	if value, ok := t.Disk.Get(keyspace.Seat.Key(string(group))); ok {
-		var seat Seat
-		wire.MustDecode(value, &seat)
-		visit(&seat)
+// Peek visits a group's stored voter, if it has one, without loading it. Visit must not use the table.
+func (t *Table) Peek(group state.Group, visit func(*Voter)) {
+	if value, ok := t.Disk.Get(keyspace.Voter.Key(string(group))); ok {
+		var voter Voter
+		wire.MustDecode(value, &voter)
+		visit(&voter)
 	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 // A call from a far entry takes a short cut: the followers answer the entry as well as the owner, and the entry counts the
-// quorum itself. The owner may never hear what the entry counted, so it can't testify to it. In its place it keeps a pledge,
-// which is a claim on every seat, until it has itself seen the state commit.
+// quorum itself. The owner may never hear what the entry counted, so it can't testify to it. In its place it keeps an unconfirmed write,
+// for every voter, until it has itself seen the state commit.
 
 // longWay is the sum of round trips, from the entry to the owner and on to its quorum, at which a short cut is worth its frames.
 // The gaps of a paced owner count too, since it stops the call twice. So does a slow disk for a write: at 2 ms it sets as slow a pace by itself.
@@ -39,11 +39,11 @@ func (e *PendingCall) Code(c *wire.Coder) {
 	wire.Uint(c, &e.seq)
 }
 
-// Vote tells an entry that a follower's disk holds a stamp, and that it had promised no higher ballot when the entry's call reached it.
+// Vote tells an entry that a follower's disk holds a position, and that it had promised no higher ballot when the entry's call reached it.
 type Vote struct {
-	Number uint64
-	Seat   state.SeatID
-	Stamp  state.Stamp
+	Number   uint64
+	Voter    state.VoterID
+	Position state.Position
 }
 
 // Kind implements wire.Message.
@@ -52,14 +52,14 @@ func (*Vote) Kind() wire.Kind { return wire.Vote }
 // Code implements wire.Value.
 func (v *Vote) Code(c *wire.Coder) {
 	wire.Fixed64(c, &v.Number)
-	v.Seat.Code(c)
-	v.Stamp.Code(c)
+	v.Voter.Code(c)
+	v.Position.Code(c)
 }
 
-// Shortcut is what an entry must hear to count a quorum: the call's wait is over when Needed of the Followers vote for Stamp.
+// Shortcut is what an entry must hear to count a quorum: the call's wait is over when Needed of the Followers vote for Position.
 type Shortcut struct {
-	Stamp     state.Stamp
-	Followers []state.SeatID
+	Position  state.Position
+	Followers []state.VoterID
 	Needed    int
 	Written   turn.Mark // the entry mustn't be told before this
 }
@@ -70,8 +70,8 @@ func (r *Replica) Shortcut(e PendingCall) *Shortcut {
 	if l == nil { // it is bidding
 		return nil
 	}
-	needed, asks := len(config.Seats)/2, l.unsealed || l.wantAsk > l.confirmed
-	if !asks || needed == 0 || config.Joint() || !r.claimsSuffice() || !config.Has(r.ID) || !r.claims() || !r.vouched() {
+	needed, asks := len(config.Voters)/2, l.unsealed || l.wantAsk > l.confirmed
+	if !asks || needed == 0 || config.Joint() || !r.unconfirmedSuffice() || !config.Has(r.ID) || !r.keepsUnconfirmed() || !r.vouched() {
 		return nil
 	}
 	way := t.Health.RoundTrip(e.Entry) + r.quorumTrip(needed) + 2*t.CurrentPace()
@@ -81,79 +81,79 @@ func (r *Replica) Shortcut(e PendingCall) *Shortcut {
 	if way < longWay {
 		return nil
 	}
-	followers := slices.DeleteFunc(slices.Clone(config.Seats), func(seat state.SeatID) bool { return seat == r.ID })
-	cut := &Shortcut{Stamp: r.Header.Stamp, Followers: followers, Needed: needed}
-	e.seq = cut.Stamp.Seq
-	if l.pendingCalls = append(l.pendingCalls, e); l.committed.Stamp != cut.Stamp {
-		t.pledge(&inFlight{r.Group, cut.Stamp, followers})
+	followers := slices.DeleteFunc(slices.Clone(config.Voters), func(voter state.VoterID) bool { return voter == r.ID })
+	cut := &Shortcut{Position: r.Header.Position, Followers: followers, Needed: needed}
+	e.seq = cut.Position.Seq
+	if l.pendingCalls = append(l.pendingCalls, e); l.committed.Position != cut.Position {
+		t.keepShortcutWrite(&inFlight{r.Group, cut.Position, followers})
 		cut.Written = mutant.Zero("owner offers before its sync", t.Unsynced())
 	}
 	return cut
 }
 
-// mayVoteInTime reports whether a seat is worth asking beside the owner's nearest quorum: it is near, or may be nearer to a far entry than those are.
+// mayVoteInTime reports whether a voter is worth asking beside the owner's nearest quorum: it is near, or may be nearer to a far entry than those are.
 func (r *Replica) mayVoteInTime(k *link, needed int) bool {
 	health := r.table.Health
 	return slices.ContainsFunc(r.lead.pendingCalls, func(e PendingCall) bool {
-		return health.Timely(k.seat.Node) || health.RoundTrip(k.seat.Node) < r.quorumTrip(needed)+health.RoundTrip(e.Entry)
+		return health.Timely(k.voter.Node) || health.RoundTrip(k.voter.Node) < r.quorumTrip(needed)+health.RoundTrip(e.Entry)
 	})
 }
 
-// quorumTrip is the round trip to the farthest of the nearest seats that are needed.
+// quorumTrip is the round trip to the farthest of the nearest voters that are needed.
 func (r *Replica) quorumTrip(needed int) (trip time.Duration) {
 	for _, k := range r.lead.links {
-		if needed > 0 && !k.isCopy() && r.table.Live(k.seat) {
-			needed, trip = needed-1, r.table.Health.RoundTrip(k.seat.Node)
+		if needed > 0 && !k.isCopy() && r.table.Live(k.voter) {
+			needed, trip = needed-1, r.table.Health.RoundTrip(k.voter.Node)
 		}
 	}
 	return trip
 }
 
-// vote follows an update that this seat has accepted. It names the pending call's stamp even if the seat holds a later one,
-// since the owner may have made no pledge for that.
+// vote follows an update that this voter has accepted. It names the pending call's position even if the voter holds a later one,
+// since the owner may have kept no unconfirmed write for that.
 func (r *Replica) vote(u *update) {
-	t, pendingCalls, seat, stamp := r.table, u.PendingCalls, r.ID, r.Header.Stamp
+	t, pendingCalls, voter, position := r.table, u.PendingCalls, r.ID, r.Header.Position
 	t.AwaitLazily(mutant.Zero("vote before sync", r.dirty), func() {
 		for _, e := range pendingCalls {
-			if mutant.On("vote names the latest stamp") {
-				e.seq = max(e.seq, stamp.Seq)
+			if mutant.On("vote names the latest position") {
+				e.seq = max(e.seq, position.Seq)
 			}
-			if e.seq <= stamp.Seq {
-				t.Links.Send(e.Entry, &Vote{e.Number, seat, state.Stamp{Ballot: stamp.Ballot, Seq: e.seq}})
+			if e.seq <= position.Seq {
+				t.Links.Send(e.Entry, &Vote{e.Number, voter, state.Position{Ballot: position.Ballot, Seq: e.seq}})
 			}
 		}
 	})
 }
 
-func (t *Table) openPledges() {
-	t.pledges.open(t.Disk, keyspace.Pledges)
+func (t *Table) openShortcutWrites() {
+	t.shortcutWrites.open(t.Disk, keyspace.ShortcutWrites)
 }
 
-// pledge replaces the pledge of the same ballot, which it covers. Those of earlier ballots may name other seats.
-func (t *Table) pledge(w *inFlight) {
-	kept := slices.DeleteFunc(t.pledges.of[w.Group], func(old inFlight) bool { return old.Stamp.Ballot == w.Stamp.Ballot })
-	if mutant.On("pledge isn't stored") {
-		t.pledges.of[w.Group] = append(kept, *w)
+// keepShortcutWrite replaces the unconfirmed write of the same ballot, which it covers. Those of earlier ballots may name other voters.
+func (t *Table) keepShortcutWrite(w *inFlight) {
+	kept := slices.DeleteFunc(t.shortcutWrites.of[w.Group], func(old inFlight) bool { return old.Position.Ballot == w.Position.Ballot })
+	if mutant.On("short-cut write isn't stored") {
+		t.shortcutWrites.of[w.Group] = append(kept, *w)
 		return
 	}
-	t.pledges.set(t.Disk, w.Group, append(kept, *w))
+	t.shortcutWrites.set(t.Disk, w.Group, append(kept, *w))
 }
 
-// redeem drops the pledges once this node has committed the last of them, or a later config has done without its seat.
+// redeem drops the unconfirmed writes once this node has committed the last of them, or a later config has done without its voter.
 func (r *Replica) redeem() {
 	t := r.table
-	if held := t.pledges.of[r.Group]; held != nil && (r.dropped || !r.lead.committed.Stamp.Less(held[len(held)-1].Stamp)) {
-		t.pledges.set(t.Disk, r.Group, nil)
+	if held := t.shortcutWrites.of[r.Group]; held != nil && (r.dropped || !r.lead.committed.Position.Less(held[len(held)-1].Position)) {
+		t.shortcutWrites.set(t.Disk, r.Group, nil)
 	}
 }
 
-// PledgesOn gives the owners' pledges as claims on a peer.
-func (t *Table) PledgesOn(peer member.ID) (claims []rollback.Claim) {
-	for _, held := range t.pledges.of {
+// ShortcutWritesOn gives the owners' short-cut writes that a peer may have counted.
+func (t *Table) ShortcutWritesOn(peer member.ID) (unconfirmedWrites []rollback.UnconfirmedWrite) {
+	for _, held := range t.shortcutWrites.of {
 		for _, w := range held {
-			claims = append(claims, w.claimsOn(func(node member.ID) bool { return node == peer && !mutant.On("owner makes no pledge") })...)
+			unconfirmedWrites = append(unconfirmedWrites, w.unconfirmedOn(func(node member.ID) bool { return node == peer && !mutant.On("owner keeps no short-cut write") })...)
 		}
 	}
-	slices.SortStableFunc(claims, func(a, b rollback.Claim) int { return cmp.Compare(a.Group, b.Group) }) // for replayable runs
-	return claims
+	slices.SortStableFunc(unconfirmedWrites, func(a, b rollback.UnconfirmedWrite) int { return cmp.Compare(a.Group, b.Group) }) // for replayable runs
+	return unconfirmedWrites
 }

@@ -1,8 +1,8 @@
-// Package core keeps each group's state in one order across its seats: Paxos on the whole state, with changes on the wire.
+// Package core keeps each group's state in one order across its voters: Paxos on the whole state, with changes on the wire.
 //
-// There is no log, and nothing runs for an idle group. One seat, the owner, writes (lead.go) and feeds the others (feed.go),
+// There is no log, and nothing runs for an idle group. One voter, the owner, writes (lead.go) and feeds the others (feed.go),
 // which take what it sends (accept.go). Ownership changes by takeover (election.go, bid.go) or by handoff (handoff.go),
-// and seats change through a joint config (reseat.go). Non-voting copies are fed what has committed (copies.go).
+// and voters change through a joint config (reconfigure.go). Non-voting copies are fed what has committed (copies.go).
 package core
 
 import (
@@ -36,24 +36,24 @@ const (
 type Listener interface {
 	// RoleChanged says that a replica became the owner, ceased to be, or gave up a takeover.
 	RoleChanged(r *Replica)
-	// Reseated says that the owner's config has changed, or that one of its seats is gone.
-	Reseated(r *Replica)
+	// Reconfigured says that the owner's config has changed, or that one of its voters is gone.
+	Reconfigured(r *Replica)
 	// Parting gives what the next owner should know, and Arrived is given it.
 	Parting(r *Replica, to member.ID) []byte
 	Arrived(r *Replica, move state.Move, note []byte)
-	// Welcome says whether the node will take a seat of the group, and whether it is ready to run its calls.
+	// Welcome says whether the node will take a voter of the group, and whether it is ready to run its calls.
 	Welcome(group state.Group) (willing, ready bool)
-	// Doubt says that the replica may have lost its seat.
+	// Doubt says that the replica may have lost its voter.
 	Doubt(r *Replica)
 	// MintedBeforeThisRun is true of a minted name that the disk could have forgotten.
 	MintedBeforeThisRun(group state.Group) bool
 	// MayBearUnlisted is true of a minted name only until this node could have said that it is unused.
 	MayBearUnlisted(group state.Group) bool
-	// Vet asks the directory whether the seat's group has moved on.
+	// Vet asks the directory whether the voter's group has moved on.
 	Vet(r *Replica)
-	// Stored says that the seat has changed, and has been written to the disk.
+	// Stored says that the voter has changed, and has been written to the disk.
 	Stored(r *Replica)
-	// Dropped says that the node has deleted its seat.
+	// Dropped says that the node has deleted its voter.
 	Dropped(r *Replica, config state.Config)
 }
 
@@ -68,7 +68,7 @@ type Copies interface {
 // Counters count from the start of the run.
 type Counters struct{ Handoffs, Takeovers, Evictions, BytesCopied uint64 }
 
-// Table is a lane's seats. Those in use are resident; the rest cost only disk.
+// Table is a lane's voters. Those in use are resident; the rest cost only disk.
 type Table struct {
 	shared.View
 
@@ -93,21 +93,21 @@ type Table struct {
 	floors             notes[floor, *floor]
 	vetted             map[state.Group]vetting
 	enlisted           map[state.Group]bool // see vouchedFor
-	due                dueSeats
+	due                dueVoters
 	hedges             hedges
 	surveys            surveys
 	checks             checks
 	clearing           clearing
 	arrears            arrears
 	prefetches         prefetches
-	flights            flights
-	pledges            notes[inFlight, *inFlight]
+	ownWrites          ownWrites
+	shortcutWrites     notes[inFlight, *inFlight]
 	releaseAt          time.Duration
 	lastAsk            uint64
 	nextWake, lastWake int64
 	lookahead          []byte // the key in the wake index to go on from
 	siblings           *[]*Table
-	changes            quota.Sum // of seats, under way
+	changes            quota.Sum // of voters, under way
 	tickedAt           time.Duration
 
 	// Every write would otherwise allocate these.
@@ -121,7 +121,7 @@ type Table struct {
 	fellows fellows
 }
 
-// NewTable opens a node's seats. The caller sets Listener and Copies before the turn ends.
+// NewTable opens a node's voters. The caller sets Listener and Copies before the turn ends.
 func NewTable(view shared.View, memoryBytes int64) *Table {
 	t := &Table{
 		View:  view,
@@ -131,7 +131,7 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 	t.Store.Join((*t.siblings)[0].Store, t.Lanes)
 	t.Share("resident groups", &t.bytes)
 	t.Share("tails", &t.inTails)
-	t.Share("changes of seats", &t.changes)
+	t.Share("changes of voters", &t.changes)
 	t.Snapshots, t.TakenOver = service.Snapshots{}, map[string]uint64{}
 	t.hedges.slow, t.hedges.lagging = map[member.ID]time.Duration{}, map[member.ID]time.Duration{}
 	t.vetted, t.enlisted = map[state.Group]vetting{}, map[state.Group]bool{}
@@ -141,7 +141,7 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 	t.arrears.of = map[state.Group][]func(){}
 	t.openChecks()
 	t.openFloors()
-	t.openPledges()
+	t.openShortcutWrites()
 	frames.HandleInPlace(view.Links.Inbox, heard(t, t.receiveUpdate))
 	frames.HandleInPlace(view.Links.Inbox, heard(t, t.onAck))
 	frames.Handle(view.Links.Inbox, heard(t, t.onPrepare))
@@ -162,7 +162,7 @@ func (t *Table) Resident(group state.Group) *Replica { return t.resident.get(gro
 // Residents counts the replicas in memory.
 func (t *Table) Residents() int { return t.resident.count }
 
-// Get gives the group's replica, or nil if the node has no seat of it. It stays valid until the turn ends, or while it is pinned.
+// Get gives the group's replica, or nil if the node has no voter of it. It stays valid until the turn ends, or while it is pinned.
 func (t *Table) Get(group state.Group) *Replica {
 	if r := t.resident.get(group); r != nil {
 		if t.tickedAt-r.used >= recencyGrain {
@@ -171,13 +171,13 @@ func (t *Table) Get(group state.Group) *Replica {
 		}
 		return r
 	}
-	key := keyspace.Seat.Key(string(group))
+	key := keyspace.Voter.Key(string(group))
 	value, ok := t.Disk.Get(key)
 	if !ok {
 		return nil
 	}
 	r := t.newReplica(group)
-	wire.MustDecode(value, &r.Seat)
+	wire.MustDecode(value, &r.Voter)
 	r.hash, r.countedOwned = state.Hash(key, value), r.Promised.Owner == t.Self
 	t.admit(r)
 	if !t.Store.Checked(r.Slot) && !mutant.On("loaded replica isn't checked") {
@@ -202,69 +202,69 @@ func (t *Table) admit(r *Replica) {
 
 func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Replica {
 	r := t.newReplica(group)
-	r.ID = state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: serial}
+	r.ID = state.VoterID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: serial}
 	r.MintedUnder, r.Slot = mintedUnder, t.Store.NewSlot()
-	if r.Confirmed = t.Guard.Breaks(); serial == state.BirthSerial && r.Confirmed > 0 {
+	if r.Confirmed = t.Guard.UncleanStarts(); serial == state.BirthSerial && r.Confirmed > 0 {
 		r.Confirmed = neverConfirmed // the disk may have had it before
 	}
-	t.Store.Seats++
+	t.Store.Voters++
 	t.admit(r)
 	r.save()
 	return r
 }
 
-// seat finds the replica that a message is addressed to. A birth seat comes into being here, once.
-func (t *Table) seat(group state.Group, id state.SeatID) *Replica {
+// voter finds the replica that a message is addressed to. A birth voter comes into being here, once.
+func (t *Table) voter(group state.Group, id state.VoterID) *Replica {
 	if r := t.Get(group); r != nil {
 		if r.ID != id {
 			return nil
 		}
 		return r
 	}
-	if mutant.On("wiped seat votes") && id.Node == t.Self && id.Incarnation < t.Guard.Incarnation() {
+	if mutant.On("wiped voter votes") && id.Node == t.Self && id.Incarnation < t.Guard.Incarnation() {
 		r := t.create(group, id.Serial, 1)
 		r.ID = id
 		return r
 	}
-	if id != (state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}) {
+	if id != (state.VoterID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}) {
 		return nil
 	}
-	if t.buried(group) && !mutant.On("late birth recreates a seat") {
+	if t.buried(group) && !mutant.On("late birth recreates a voter") {
 		return nil
 	}
 	return t.create(group, state.BirthSerial, 1)
 }
 
-// Birth gives this node's seat of a group whose first header the directory or its name gives, or nil if it has none.
+// Birth gives this node's voter of a group whose first header the directory or its name gives, or nil if it has none.
 func (t *Table) Birth(group state.Group, first state.Header) *Replica {
 	if r := t.Get(group); r != nil && r.Header.Exists() {
 		return r
 	}
-	id := state.SeatID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}
+	id := state.VoterID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}
 	if !first.Config.Has(id) {
 		return nil
 	}
-	r := t.seat(group, id)
+	r := t.voter(group, id)
 	if r == nil {
 		return nil
 	}
 	r.Header = first
 	r.save()
-	if first.Config.Seats[0] == id {
+	if first.Config.Voters[0] == id {
 		r.leadFirstBallot()
 	}
 	return r
 }
 
-// ask numbers a question to other seats. Numbers are times, so that an answer also tells how fresh it is.
+// ask numbers a question to other voters. Numbers are times, so that an answer also tells how fresh it is.
 func (t *Table) ask() uint64 {
 	t.lastAsk = max(t.lastAsk+1, uint64(t.Now()))
 	return t.lastAsk
 }
 
-// Retired reports whether the seat's disk has been replaced or removed. A copy is tied to no disk.
-func (t *Table) Retired(seat state.SeatID) bool {
-	return seat.Serial != copySerial && t.Guard.Retired(seat.Node, seat.Incarnation)
+// Retired reports whether the voter's disk has been replaced or removed. A copy is tied to no disk.
+func (t *Table) Retired(voter state.VoterID) bool {
+	return voter.Serial != copySerial && t.Guard.Retired(voter.Node, voter.Incarnation)
 }
 
 // Flush stores and sends what this turn has changed, and reports whether there was anything.
@@ -332,23 +332,23 @@ func (t *Table) Recent(n int, visit func(*Replica)) {
 	}
 }
 
-// Skipped lists, once, the groups whose owner here has left out a node's seat while the node was down.
+// Skipped lists, once, the groups whose owner here has left out a node's voter while the node was down.
 func (t *Table) Skipped(node member.ID) []state.Group {
 	groups := t.skipped[node]
 	delete(t.skipped, node)
 	return groups
 }
 
-// Scan visits up to limit stored seats from a group on, and gives the group to go on from, or "" at the end. Visit must not use the table.
-func (t *Table) Scan(from state.Group, limit int, visit func(state.Group, *Seat)) (next state.Group) {
-	t.Disk.Scan(keyspace.Seat.Key(string(from)), keyspace.Seat.End(), func(key, value []byte) bool {
+// Scan visits up to limit stored voters from a group on, and gives the group to go on from, or "" at the end. Visit must not use the table.
+func (t *Table) Scan(from state.Group, limit int, visit func(state.Group, *Voter)) (next state.Group) {
+	t.Disk.Scan(keyspace.Voter.Key(string(from)), keyspace.Voter.End(), func(key, value []byte) bool {
 		if limit--; limit < 0 {
 			next = state.Group(key[1:])
 			return false
 		}
-		var seat Seat
-		wire.MustDecode(value, &seat)
-		visit(state.Group(key[1:]), &seat)
+		var voter Voter
+		wire.MustDecode(value, &voter)
+		visit(state.Group(key[1:]), &voter)
 		return true
 	})
 	return next

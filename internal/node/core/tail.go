@@ -23,7 +23,7 @@ type tail struct {
 
 // step is the changes between two bases.
 type step struct {
-	From, To state.Stamp
+	From, To state.Position
 	Changes  state.Batch
 
 	at time.Duration
@@ -40,7 +40,7 @@ func (s *step) codeUnder(c *wire.Coder, named *state.Ballot) {
 	s.Changes.Code(c)
 }
 
-func stepFrom(steps []step, base state.Stamp) int {
+func stepFrom(steps []step, base state.Position) int {
 	for i := len(steps) - 1; i >= 0; i-- {
 		if steps[i].From == base || mutant.On("delta ignores the ballot") && steps[i].From.Seq == base.Seq {
 			return i
@@ -50,7 +50,7 @@ func stepFrom(steps []step, base state.Stamp) int {
 }
 
 // stepsBetween gives the steps from one base to another, if the tail has them.
-func (r *Replica) stepsBetween(from, to state.Stamp) ([]step, bool) {
+func (r *Replica) stepsBetween(from, to state.Position) ([]step, bool) {
 	if from == to {
 		return nil, true
 	}
@@ -112,7 +112,7 @@ func (r *Replica) ageTail() {
 	}
 	steps, everywhere := l.tail.steps, l.heldEverywhere(r.table.Now())
 	n, size, limit := 0, l.tail.size, r.tailLimit()
-	for ; n < len(steps) && steps[n].To.Seq <= l.committed.Stamp.Seq && (size > limit || steps[n].To.Seq <= everywhere); n++ {
+	for ; n < len(steps) && steps[n].To.Seq <= l.committed.Position.Seq && (size > limit || steps[n].To.Seq <= everywhere); n++ {
 		size -= steps[n].size()
 	}
 	r.trimTail(n)
@@ -127,7 +127,7 @@ func (t *Table) tailBytes() int64 { return int64(t.inTails.Total()) }
 func (r *Replica) tailLimit() int {
 	t, share := r.table, r.table.budget/2
 	if !r.large() {
-		share = t.budget / 3 // what thousands keep for a silent seat mustn't crowd out those whose snapshots cost most
+		share = t.budget / 3 // what thousands keep for a silent voter mustn't crowd out those whose snapshots cost most
 	}
 	room := share - t.tailBytes() + int64(r.lead.tail.size)
 	return int(min(room, max(tailBytes, min(r.Header.SnapshotBytes()/4, t.budget/8, maxTailBytes))))

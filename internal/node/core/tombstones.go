@@ -16,7 +16,7 @@ type clearing struct {
 	from    []byte // nil between passes
 }
 
-// ClearTombstones deletes a slice of those of spent names. An empty birth seat of such a name asks the directory before it votes.
+// ClearTombstones deletes a slice of those of spent names. An empty birth voter of such a name asks the directory before it votes.
 func (t *Table) ClearTombstones(horizon minted.Horizon, names interface{ Spent(state.Group) bool }) {
 	c := &t.clearing
 	if c.from == nil && c.horizon == horizon {

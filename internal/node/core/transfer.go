@@ -77,7 +77,7 @@ func (r *Replica) nextPiece(k *link) {
 func (r *Replica) cutPiece(k *link, p *piece) {
 	tr, first := k.transfer, k.transfer.cursor == ""
 	if first && r.Header.SnapshotBytes() > loggedBytes {
-		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Links.Name(k.seat.Node), "copy", k.isCopy(),
+		r.table.Log.Info("copying a large group", "group", string(r.Group), "to", r.table.Links.Name(k.voter.Node), "copy", k.isCopy(),
 			"bytes", r.Header.Bytes, "records", r.Header.Requests.Count)
 	}
 	p.Last, p.ValuesOnly = true, k.valuesOnly
@@ -97,9 +97,9 @@ func (r *Replica) cutPiece(k *link, p *piece) {
 	r.atNextTick()
 }
 
-// wholeSnapshot is a state that fits one piece. A move sends it to up to four seats, and reads the disk once.
+// wholeSnapshot is a state that fits one piece. A move sends it to up to four voters, and reads the disk once.
 type wholeSnapshot struct {
-	base state.Stamp
+	base state.Position
 	keys []state.Change
 }
 
@@ -126,7 +126,7 @@ func (r *Replica) sendPiece(k *link) {
 	if k.isCopy() {
 		ready = r.lead.committed
 	}
-	if tr.sent || tr.piece.Last && ready.Stamp.Seq < tr.header.Stamp.Seq {
+	if tr.sent || tr.piece.Last && ready.Position.Seq < tr.header.Position.Seq {
 		return
 	}
 	if tr.backlog != nil {
@@ -136,9 +136,9 @@ func (r *Replica) sendPiece(k *link) {
 	u := r.askInTransfer(k, &update{Header: tr.header, Piece: tr.piece})
 	// A small snapshot is no heavier than a write, and a call may be waiting for it.
 	if tr.piece.Number == 0 && tr.piece.Last && r.Header.Bytes < pieceBytes/8 && (len(r.lead.waiters) > 0 || r.lead.change != nil || k.isCopy() && !k.valuesOnly) {
-		r.table.Links.Send(k.seat.Node, u)
+		r.table.Links.Send(k.voter.Node, u)
 	} else {
-		r.table.Links.SendBulk(k.seat.Node, u)
+		r.table.Links.SendBulk(k.voter.Node, u)
 	}
 }
 

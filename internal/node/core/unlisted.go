@@ -11,8 +11,8 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// Unlisted gives the groups of a function, or of all, that have a seat here, and that the directory may never have heard of.
-// Their seats are unsettled, and so due to be woken in a moment.
+// Unlisted gives the groups of a function, or of all, that have a voter here, and that the directory may never have heard of.
+// Their voters are unsettled, and so due to be woken in a moment.
 func (t *Table) Unlisted(function string) (groups []state.Group) {
 	var soon []state.Group
 	prefix, horizon := function+"/", max(t.lastWake, t.Health.Time().UnixMilli())
@@ -25,9 +25,9 @@ func (t *Table) Unlisted(function string) (groups []state.Group) {
 		}
 		return true
 	})
-	// A seat that this turn has woken or changed is out of the index until the turn ends.
+	// A voter that this turn has woken or changed is out of the index until the turn ends.
 	for _, r := range t.pending {
-		if strings.HasPrefix(string(r.Group), prefix) && !mutant.On("roll call overlooks a seat that is being woken") {
+		if strings.HasPrefix(string(r.Group), prefix) && !mutant.On("roll call overlooks a voter that is being woken") {
 			soon = append(soon, r.Group)
 		}
 	}
@@ -36,10 +36,10 @@ func (t *Table) Unlisted(function string) (groups []state.Group) {
 			groups = append(groups, group)
 		}
 	}
-	// An old disk may know of one only by a claim.
+	// An old disk may know of one only by an unconfirmed write.
 	for _, group := range slices.Sorted(maps.Keys(t.floors.of)) {
 		if _, shaped := minted.Parse(group); shaped && strings.HasPrefix(string(group), prefix) {
-			if r := t.Get(group); r != nil && r.belowFloor(state.Stamp{}) {
+			if r := t.Get(group); r != nil && r.belowFloor(state.Position{}) {
 				groups = append(groups, group)
 			}
 		}
@@ -48,6 +48,6 @@ func (t *Table) Unlisted(function string) (groups []state.Group) {
 }
 
 // MayVoteAmong reports whether the disks that could know this one to be old have vouched for it, as they must before it votes among them.
-func (t *Table) MayVoteAmong(seats []state.SeatID) bool {
-	return t.vouchedBy(&state.Config{Seats: seats})
+func (t *Table) MayVoteAmong(voters []state.VoterID) bool {
+	return t.vouchedBy(&state.Config{Voters: voters})
 }

@@ -9,25 +9,25 @@ import (
 
 // voter leaves out the floor, which only elections need.
 func (r *Replica) voter() paxos.Voter {
-	return paxos.Voter{Promised: r.Promised, Stamp: r.Header.Stamp}
+	return paxos.Voter{Promised: r.Promised, Position: r.Header.Position}
 }
 
 func (r *Replica) elector() paxos.Voter {
 	v := r.voter()
 	for _, f := range r.table.floors.of[r.Group] {
 		if r.table.binds(f, v.Floor) {
-			v.Floor = f.Stamp
+			v.Floor = f.Position
 		}
 	}
 	return v
 }
 
-// outcome tallies the seat's campaign.
+// outcome tallies the voter's campaign.
 func (r *Replica) outcome() paxos.Outcome {
-	c, all := paxos.Candidate{Voter: r.elector(), Seat: r.ID}, r.allPromised()
-	outcome := c.Tally(&r.Header.Config, func(seat state.SeatID) (paxos.Promise, bool) {
-		if a, answered := r.campaign.answer(seat); answered && (all || !a.Wary || a.Verdict != holds) {
-			return paxos.Promise{Verdict: a.Verdict, Stamp: a.Stamp}, true
+	c, all := paxos.Candidate{Voter: r.elector(), ID: r.ID}, r.allPromised()
+	outcome := c.Tally(&r.Header.Config, func(voter state.VoterID) (paxos.Promise, bool) {
+		if a, answered := r.campaign.answer(voter); answered && (all || !a.Wary || a.Verdict != holds) {
+			return paxos.Promise{Verdict: a.Verdict, Position: a.Position}, true
 		}
 		return paxos.Promise{}, false
 	}, r.table.Live)
@@ -39,13 +39,13 @@ func (r *Replica) outcome() paxos.Outcome {
 
 // held is the highest Seq of the owner's ballot that a quorum holds.
 func (r *Replica) held(config *state.Config) uint64 {
-	return config.Agreed(func(seat state.SeatID) uint64 {
+	return config.Agreed(func(voter state.VoterID) uint64 {
 		switch {
-		case !r.counts(seat):
+		case !r.counts(voter):
 			return 0
-		case seat == r.ID:
-			return r.lead.synced.Stamp.Seq
+		case voter == r.ID:
+			return r.lead.synced.Position.Seq
 		}
-		return r.lead.link(seat).Match
+		return r.lead.link(voter).Match
 	})
 }

@@ -9,23 +9,23 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// An idle group has no timer. One with work to come is listed by time on the disk of each of its seats,
+// An idle group has no timer. One with work to come is listed by time on the disk of each of its voters,
 // so the work gets done whichever of them survive. Times are in milliseconds.
-const ownerGrace = 3000 // how long other seats leave the work to the owner
+const ownerGrace = 3000 // how long other voters leave the work to the owner
 
-// Unsettled reports whether the seat may be needless, or its config unknown to the directory.
-func (s *Seat) Unsettled() bool {
+// Unsettled reports whether the voter may be needless, or its config unknown to the directory.
+func (s *Voter) Unsettled() bool {
 	return !s.Header.Settled() || !s.Header.Config.Has(s.ID) || s.Header.Config.Number < s.MintedUnder || s.Header.Deleted
 }
 
-// Unsettled is also true of a seat that has a floor to reach, or has been born but holds no write: that birth may have come after the group left.
+// Unsettled is also true of a voter that has a floor to reach, or has been born but holds no write: that birth may have come after the group left.
 func (r *Replica) Unsettled() bool {
-	return r.Seat.Unsettled() || r.floored() || r.Header.Stamp.Seq == 0 && !mutant.On("empty birth seat sleeps")
+	return r.Voter.Unsettled() || r.floored() || r.Header.Position.Seq == 0 && !mutant.On("empty birth voter sleeps")
 }
 
 func (r *Replica) floored() bool { return r.table.floors.of[r.Group] != nil }
 
-// wanted is when the seat should next be woken, or zero.
+// wanted is when the voter should next be woken, or zero.
 func (r *Replica) wanted(now int64) int64 {
 	at := r.Header.Due(now)
 	if at != 0 && !r.Owns() {
@@ -39,7 +39,7 @@ func (r *Replica) wanted(now int64) int64 {
 
 // indexWake only ever brings an entry forward: waking too early costs less than rewriting the index with every write.
 func (r *Replica) indexWake() {
-	if r.Header.Wake == 0 && (!r.Unsettled() || mutant.On("unsettled seat sleeps")) || mutant.On("only the owner wakes") && !r.Owns() {
+	if r.Header.Wake == 0 && (!r.Unsettled() || mutant.On("unsettled voter sleeps")) || mutant.On("only the owner wakes") && !r.Owns() {
 		return
 	}
 	now := r.table.Health.Time().UnixMilli()
@@ -90,7 +90,7 @@ func (r *Replica) setWake(at int64) {
 	}
 }
 
-// Lookahead visits, once each and as a chore, up to limit seats whose wake would come only after the owner's grace.
+// Lookahead visits, once each and as a chore, up to limit voters whose wake would come only after the owner's grace.
 func (t *Table) Lookahead(limit int, visit func(*Replica)) {
 	now := uint64(t.Health.Time().UnixMilli())
 	from, to := keyspace.Wake.Numbered(now, ""), keyspace.Wake.Numbered(now+ownerGrace, "")
@@ -118,5 +118,5 @@ func (t *Table) Lookahead(limit int, visit func(*Replica)) {
 	}))
 }
 
-// RewindLookahead has Lookahead visit its seats again.
+// RewindLookahead has Lookahead visit its voters again.
 func (t *Table) RewindLookahead() { t.lookahead = nil }

@@ -1,4 +1,4 @@
-// Package directory is the platform's own function that records which groups exist, and on which seats.
+// Package directory is the platform's own function that records which groups exist, and on which voters.
 //
 // Its shards are ordinary strict groups. The root group is their directory, and its own.
 package directory
@@ -59,7 +59,7 @@ func (e *Entry) Code(c *wire.Coder) {
 	e.Config.Code(c)
 }
 
-// EntryOf gives the entry for a committed header. A deleted group's has the last config there can be, with no seats.
+// EntryOf gives the entry for a committed header. A deleted group's has the last config there can be, with no voters.
 func EntryOf(h *state.Header) Entry {
 	if h.Deleted {
 		return Entry{h.Born, h.Level, state.Config{Number: math.MaxUint64}}
@@ -69,16 +69,16 @@ func EntryOf(h *state.Header) Entry {
 
 // MintedEntry gives the first entry for the group of a minted name.
 func MintedEntry(group state.Group, b *minted.Birth) *Entry {
-	return &Entry{Born: state.MintedBorn(group, b.Nonce), Level: b.Level, Config: state.Config{Number: 1, Seats: b.Seats}}
+	return &Entry{Born: state.MintedBorn(group, b.Nonce), Level: b.Level, Config: state.Config{Number: 1, Voters: b.Voters}}
 }
 
 // Deleted reports whether the group has ended.
-func (e *Entry) Deleted() bool { return len(e.Config.Seats) == 0 }
+func (e *Entry) Deleted() bool { return len(e.Config.Voters) == 0 }
 
-// Nodes lists the nodes of its seats.
-func (e *Entry) Nodes() []member.ID { return state.Nodes(e.Config.Seats) }
+// Nodes lists the nodes of its voters.
+func (e *Entry) Nodes() []member.ID { return state.Nodes(e.Config.Voters) }
 
-// Newborn reports whether the group still has the seats that it was born with.
+// Newborn reports whether the group still has the voters that it was born with.
 func (e *Entry) Newborn() bool { return e.Config.Number == 1 }
 
 // FirstHeader is the state of a newborn group before any write.

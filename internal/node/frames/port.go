@@ -12,7 +12,7 @@ import (
 // A Port is a lane's end of the Links. Messages wait here on their way in and out, and nothing that a lane does with it changes the Links.
 type Port struct {
 	*Inbox
-	// Overtaken must have all lanes' input delivered and their output merged: a later message, which may ask for testimony, is about to be handled outside them.
+	// Overtaken must have all lanes' input delivered and their output merged: a later message, which may ask for stored count, is about to be handled outside them.
 	Overtaken func()
 
 	links   *Links

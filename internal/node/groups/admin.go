@@ -18,15 +18,15 @@ func (s *Server) inspect(g *group, c *route.Call) {
 	info := service.GroupInfo{
 		Consistency: h.Level, Owner: s.Links.Name(s.Self), Moves: uint64(h.Moves), Bytes: h.Bytes,
 		Epoch: h.Epoch, Version: h.Version, Records: int64(h.Requests.Count), RecentMoves: []service.Move{},
-		Waiting: s.outbox.Describe(g.Group, state.WaitingLetters(h, g.Keys())),
+		Waiting: s.outbox.Describe(g.Group, state.WaitingMessages(h, g.Keys())),
 	}
-	voters := h.Config.Voters()
+	voters := h.Config.AllVoters()
 	if slices.Contains(h.Config.Next, g.ID) {
 		voters = h.Config.Next
-	} else if slices.Contains(h.Config.Seats, g.ID) {
-		voters = h.Config.Seats
+	} else if slices.Contains(h.Config.Voters, g.ID) {
+		voters = h.Config.Voters
 	}
-	// A seat whose disk is gone is no replica.
+	// A voter whose disk is gone is no replica.
 	info.Replicas, info.Copies = s.names(state.Nodes(slices.DeleteFunc(slices.Clone(voters), g.Gone))), s.names(g.Copies())
 	for _, m := range state.Moves(h, g.Keys()) {
 		info.RecentMoves = append(info.RecentMoves, s.Moves.Describe(g.Group, m))
@@ -45,12 +45,12 @@ func (s *Server) names(nodes []member.ID) []string {
 	return names
 }
 
-// delete marks the group as ended. Its seats delete themselves once the directory knows.
+// delete marks the group as ended. Its voters delete themselves once the directory knows.
 func (s *Server) delete(g *group, c *route.Call) {
 	if !s.mayWrite(g, c) {
 		return
 	}
-	if state.HasLetters(g.Keys()) {
+	if state.HasMessages(g.Keys()) {
 		s.Router.Answer(c, route.NotNow(call.Conflict, "%q has messages that are yet to be delivered; `tagalong failed` lists any that have failed", g.Group))
 		return
 	}
@@ -69,15 +69,15 @@ func (s *Server) markDeleted(g *group) {
 	s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))
 }
 
-func (s *Server) holdLetters(g *group, c *route.Call, hold *route.Holding) {
+func (s *Server) holdMessages(g *group, c *route.Call, hold *route.Holding) {
 	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) {
 		return
 	}
 	d := g.Draft()
 	if hold.Millis == 0 {
-		d.HoldLetters(0, c.Restores)
+		d.HoldMessages(0, c.Restores)
 	} else {
-		d.HoldLetters(s.Health.Time().UnixMilli()+hold.Millis, c.Restores)
+		d.HoldMessages(s.Health.Time().UnixMilli()+hold.Millis, c.Restores)
 	}
 	if c.Restores {
 		d.Raise(state.Barrier{Version: c.Began})
@@ -91,9 +91,9 @@ func (s *Server) holdLetters(g *group, c *route.Call, hold *route.Holding) {
 func (s *Server) move(g *group, c *route.Call, destination *route.Destination) {
 	to := destination.Node
 	switch {
-	case g.Reseating() || !g.Header.Config.Has(g.ID):
-		g.Read(core.Committed, func(bool) {}) // somebody waits now, so the change must not go on at leisure
-		s.wait(g, c, forSeats)
+	case g.Reconfiguring() || !g.Header.Config.Has(g.ID):
+		g.Read(core.Committed, func(bool) {}) // somebody waits now, so the change must not go on lazily
+		s.wait(g, c, forVoters)
 	case to == s.Self:
 		g.moves.Pin(s.Now())
 		s.replyAfterRead(g, c, core.Linearizable, s.answer(g))
@@ -106,16 +106,16 @@ func (s *Server) move(g *group, c *route.Call, destination *route.Destination) {
 		s.Router.Answer(c, route.NotNow(call.NoQuorum, "%s is out of reach of the owner, %s", s.Links.Name(to), s.Links.Name(s.Self)))
 	case s.askDirectly(c):
 	default:
-		seats := s.Moves.SeatsLedBy(&g.moves, to)
-		if seats == nil {
-			s.Router.Answer(c, route.NotNow(call.Conflict, "%s can't take a seat of %q now", s.Links.Name(to), g.Group))
+		voters := s.Moves.VotersLedBy(&g.moves, to)
+		if voters == nil {
+			s.Router.Answer(c, route.NotNow(call.Conflict, "%s can't become a voter of %q now", s.Links.Name(to), g.Group))
 			return
 		}
 		g.moves.Pin(s.Now())
-		s.hold(c, min(c.Patience, call.DefaultTimeout))
-		g.Reseat(seats, "asked for", true, func(ok bool) {
+		s.hold(c, min(c.Timeout, call.DefaultTimeout))
+		g.Reconfigure(voters, "asked for", true, func(ok bool) {
 			if c.Tainted = true; ok {
-				c.Patience, c.Arrived = c.Patience-(s.Now()-c.Arrived), s.Now()
+				c.Timeout, c.Arrived = c.Timeout-(s.Now()-c.Arrived), s.Now()
 				s.serveAgain(c)
 			} else {
 				s.Router.Answer(c, route.NotNow(call.NoQuorum, "%s did not take the group over", s.Links.Name(to)))

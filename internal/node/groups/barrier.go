@@ -18,10 +18,10 @@ func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 		s.replyAfterRead(g, c, core.Committed, s.answer(g))
 	case c.Op != route.Deliver:
 		return false
-	case s.Catalog.MayLackBarrier(c.Began) && !mutant.On("letter runs at a node that is behind"):
+	case s.Catalog.MayLackBarrier(c.Began) && !mutant.On("message runs at a node that is behind"):
 		s.Catalog.Refresh(nil)
 		s.wait(g, c, forCatalog)
-	case g.Header.Published == 0 && state.BornMinted(g.Header.Born) && !c.Sounded && !mutant.On("letter runs in an unlisted group unasked"):
+	case g.Header.Published == 0 && state.BornMinted(g.Header.Born) && !c.Sounded && !mutant.On("message runs in an unlisted group unasked"):
 		s.sound(g, c)
 	default:
 		return false
@@ -29,7 +29,7 @@ func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 	return true
 }
 
-// sound serves a letter again once most seats have answered. Their frames show this node any barrier that it has missed:
+// sound serves a message again once most voters have answered. Their frames show this node any barrier that it has missed:
 // a restore has called the roll of most of them, though it may not have seen the group.
 func (s *Server) sound(g *group, c *route.Call) {
 	g.Read(core.Linearizable, func(ok bool) {
@@ -49,7 +49,7 @@ func (s *Server) barrierFor(g *group, c *route.Call) (b state.Barrier) {
 	if c.Op != route.Invoke || g.Header.Restored {
 		b = state.BarrierOf(g.Keys())
 	}
-	// The restore may never have seen the group: the late call itself may have created it. A letter loses nothing by being sent again.
+	// The restore may never have seen the group: the late call itself may have created it. A message loses nothing by being sent again.
 	if (g.Header.Version == 0 || c.Op == route.Deliver) && !mutant.On("a late call begins a group") {
 		b.Version = max(b.Version, s.Catalog.Barrier())
 	}

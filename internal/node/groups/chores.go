@@ -17,7 +17,7 @@ import (
 
 const (
 	wakesPerTick = 256
-	// These bound what the node has in flight. What doesn't fit is done at its seat's next wake, which costs all its seats an audit.
+	// These bound what the node has in flight. What doesn't fit is done at its voter's next wake, which costs all its voters an audit.
 	maxPublications = 1024
 	maxAudits       = 64
 )
@@ -42,7 +42,7 @@ func (s *Server) soon(g *group, work func(*group)) {
 	})
 }
 
-// wake sees to a seat whose work is due. Other seats than the owner's only make sure that there is an owner.
+// wake sees to a voter whose work is due. Other voters than the owner's only make sure that there is an owner.
 func (s *Server) wake(r *core.Replica) {
 	g := s.group(r)
 	// An owner that was enlisted under a later config than its own has been deposed, and may never be told.
@@ -82,7 +82,7 @@ func (s *Server) audit(r *core.Replica, done func()) {
 	s.Router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, _ *call.Error) {
 		g.auditing = false
 		g.Pins--
-		// A seat that can't yet be deleted gives way even if the directory lacks it, or its bids would leave the group with no owner.
+		// A voter that can't yet be deleted gives way even if the directory lacks it, or its bids would leave the group with no owner.
 		if entry != nil && !g.Dropped() && !g.Obey(entry.Config) && g.doubted {
 			g.GiveWay(entry.Config)
 		}
@@ -91,7 +91,7 @@ func (s *Server) audit(r *core.Replica, done func()) {
 			return
 		}
 		c := &route.Call{Group: g.Group, Op: route.Touch, Lazy: true}
-		if g.Emptied() && !mutant.On("an emptied seat waits for a write") {
+		if g.Emptied() && !mutant.On("an emptied voter waits for a write") {
 			c.Ballot = g.Promised // which an idle owner has yet to meet
 		}
 		if entry != nil && !entry.Config.Has(g.ID) {
@@ -105,7 +105,7 @@ func (s *Server) audit(r *core.Replica, done func()) {
 func (s *Server) Dropped(r *core.Replica, config state.Config) {
 	s.Failures.Dropped(r.Group)
 	forward := parts.RouteOf(r)
-	if forward.Seats = state.Nodes(config.Seats); !slices.Contains(forward.Seats, forward.Owner) {
+	if forward.Voters = state.Nodes(config.Voters); !slices.Contains(forward.Voters, forward.Owner) {
 		forward.Owner = 0
 	}
 	s.Router.Learn(r.Group, forward)
@@ -130,15 +130,15 @@ func (s *Server) renumber(g *group, c *route.Call, r *route.Renumbering) {
 	})
 }
 
-// Reseated implements core.Listener.
-func (s *Server) Reseated(r *core.Replica) {
+// Reconfigured implements core.Listener.
+func (s *Server) Reconfigured(r *core.Replica) {
 	g := s.group(r)
 	s.publish(g, nil)
-	s.Repairs.Reseated(r)
+	s.Repairs.Reconfigured(r)
 	if r.Header.Wake != 0 && r.ConfigCommitted() {
 		s.outbox.Deliver(&g.outbox)
 	}
-	if len(moves.DeadSeats(r)) > 0 {
+	if len(moves.DeadVoters(r)) > 0 {
 		s.Moves.Place(&g.moves)
 	}
 }
@@ -154,7 +154,7 @@ func (s *Server) tend(g *group) {
 	}
 }
 
-// runDue expires keys, fires timers and sends letters.
+// runDue expires keys, fires timers and sends messages.
 func (s *Server) runDue(g *group) {
 	if g.Header.Importing {
 		s.install(g)

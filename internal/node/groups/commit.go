@@ -7,7 +7,7 @@ import (
 )
 
 // write makes a draft the group's next state, and takes the draft back. Every change that an owner makes goes through here,
-// so this is where all that follows from a change begins: its feed hears of it, its letters leave, and its commit wakes watchers and waiting calls.
+// so this is where all that follows from a change begins: its feed hears of it, its messages leave, and its commit wakes watchers and waiting calls.
 //
 // Done is told whether the write has committed. With none, the write is lazy unless watchers wait for it.
 func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {

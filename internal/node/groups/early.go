@@ -43,7 +43,7 @@ func (s *Server) renewLease(g *group, stream *state.Stream, asked state.Lease) b
 
 // earlyStreams lists the streams whose sites may have answered a write early, under an earlier version than the given one.
 func (s *Server) earlyStreams(g *group, c *route.Call, version uint64) []state.Stream {
-	now := caughtUp{g.Header.Stamp.Ballot, version}
+	now := caughtUp{g.Header.Position.Ballot, version}
 	fresh := !c.Latest && !c.Order.GivenUp && !mutant.On("a fresh ID waits for early answers")
 	if g.Header.Level != call.Causal || fresh || g.caughtUp == now || mutant.On("a repeat passes an early answer of earlier code") {
 		return nil
@@ -63,7 +63,7 @@ func (s *Server) awaitsEarlyAnswer(g *group, c *route.Call, version uint64) bool
 	}
 	s.urgeSites(g, streams)
 	site := streams[0].Holders[0].Node
-	if s.Now()-c.Arrived < min(c.Patience/2, maxWait/2) {
+	if s.Now()-c.Arrived < min(c.Timeout/2, maxWait/2) {
 		s.wait(g, c, forHolder.at(s.Links.Name(site)))
 		return true
 	}

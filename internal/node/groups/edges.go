@@ -42,7 +42,7 @@ func (s *Server) edgeMayAsk(c *route.Call) bool {
 	case c.Op == route.Request:
 		return true
 	case c.Op != route.Invoke:
-		return c.Op == route.Touch || mutant.On("an edge sends the root a letter")
+		return c.Op == route.Touch || mutant.On("an edge sends the root an outbox message")
 	case c.Group == directory.Root:
 		return catalog.EdgeMayAsk(c.Edge, c.Method, c.Argument)
 	case c.Group.Public().Function == feed.Function:
@@ -75,7 +75,7 @@ func (s *Server) askDirectly(c *route.Call) bool {
 	return true
 }
 
-// retriesOutdated reports whether a call is the review that any seat asks for after a deploy.
+// retriesOutdated reports whether a call is the review that any voter asks for after a deploy.
 func retriesOutdated(c *route.Call) bool {
 	var review service.Review
 	return c.Op == route.Review && json.Unmarshal(c.Argument, &review) == nil && review.Action == service.RetryOutdated && len(review.IDs) == 0

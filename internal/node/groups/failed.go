@@ -18,7 +18,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// review lists, retries or discards a group's failed letters and timers, and its kept writes.
+// review lists, retries or discards a group's failed messages and timers, and its kept writes.
 func (s *Server) review(g *group, c *route.Call) {
 	var review service.Review
 	if json.Unmarshal(c.Argument, &review) != nil {
@@ -117,12 +117,12 @@ func (s *Server) describeFailed(group state.Group, f state.Failed) service.Faile
 	case f.Kept != nil:
 		item.Kind, item.To, item.Method, argument = "write", group.Public(), f.Kept.Run.Method, f.Kept.Argument()
 		item.Site, item.Player, item.Changes = s.Links.Name(f.Kept.Record.Node), f.Kept.Record.Player, describeEffects(f.Kept.Effects)
-	case f.Letter != nil && f.Letter.To.Endpoint():
+	case f.OutboxMessage != nil && f.OutboxMessage.To.Endpoint():
 		var r outbound.Request
-		_ = wire.Decode(f.Letter.Argument, &r) // or the cause says so
-		item.Kind, item.To, item.Method, argument = "request", f.Letter.To.Public(), strings.TrimSpace(r.Method+" "+r.Path), r.Body
-	case f.Letter != nil:
-		item.Kind, item.To, item.Method, argument = "message", f.Letter.To.Public(), f.Letter.Method, f.Letter.Argument
+		_ = wire.Decode(f.OutboxMessage.Argument, &r) // or the cause says so
+		item.Kind, item.To, item.Method, argument = "request", f.OutboxMessage.To.Public(), strings.TrimSpace(r.Method+" "+r.Path), r.Body
+	case f.OutboxMessage != nil:
+		item.Kind, item.To, item.Method, argument = "message", f.OutboxMessage.To.Public(), f.OutboxMessage.Method, f.OutboxMessage.Argument
 	default:
 		item.Kind, item.To, item.Method, argument = "timer", group.Public(), f.Timer.Method, f.Timer.Argument
 		item.Timer = strings.ToValidUTF8(f.Timer.Name, "\uFFFD")

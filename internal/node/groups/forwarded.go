@@ -58,7 +58,7 @@ func (s *Server) ridesBid(g *group, c *route.Call) bool {
 	}
 	_, awaitsSite := g.awaitedStream(c)
 	awaitsSite = awaitsSite || len(s.earlyStreams(g, c, s.VersionOf(g.Group))) > 0
-	standing, _ := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.Position{})
+	standing, _ := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.StreamPosition{})
 	migrates := s.Invoker.Migration(g.Group, &g.Header) != nil && !mutant.On("a call rides a bid though a migration is due")
 	return standing == state.Met && !awaitsSite && !migrates && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
 }

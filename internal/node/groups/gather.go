@@ -53,7 +53,7 @@ func (s *Server) gather(g *group, c *route.Call) (unheard member.ID, over bool) 
 	}
 	ga, now := s.gatherings[c.Number], s.Now()
 	if ga == nil || ga.group != g.Group || ga.entry != c.Entry {
-		ga = &gathering{group: g.Group, entry: c.Entry, seq: g.Header.Stamp.Seq, began: now, heard: map[holderOf]copies.Holding{}}
+		ga = &gathering{group: g.Group, entry: c.Entry, seq: g.Header.Position.Seq, began: now, heard: map[holderOf]copies.Holding{}}
 		s.gatherings[c.Number] = ga
 	}
 	var awaited member.ID
@@ -112,7 +112,7 @@ func (s *Server) silentHolders(ga *gathering, stream *state.Stream) (silent []me
 }
 
 // handedOver reports whether a disk was removed after a drain, which ends only once all the writes on it have committed.
-func (s *Server) handedOver(holder state.SeatID) bool {
+func (s *Server) handedOver(holder state.VoterID) bool {
 	m := s.Catalog.Member(holder.Node)
 	return m != nil && m.HandedOver != 0 && m.HandedOver == holder.Incarnation && !mutant.On("drained buddy counts as a lost disk")
 }

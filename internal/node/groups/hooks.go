@@ -14,7 +14,7 @@ import (
 func (s *Server) Change(r *core.Replica, d *state.Draft, done func(ok bool)) {
 	g := s.group(r)
 	s.write(g, d, done)
-	s.endIfDue(g) // its last letter may have gone, and each wake may send another
+	s.endIfDue(g) // its last message may have gone, and each wake may send another
 }
 
 // Busy implements outbox.Owner.

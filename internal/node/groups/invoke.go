@@ -13,7 +13,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// invoke runs a client's call, a letter, a timer or a migration on the owner's newest state.
+// invoke runs a client's call, a message, a timer or a migration on the owner's newest state.
 //
 // What a request has already done doesn't depend on the present code. So a write is first held against the group's records
 // and its client's order, and only then against the function's methods and its migration.
@@ -161,7 +161,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	d.Header.Version++
 	d.Header.FunctionVersion, d.Cause = job.Version, state.Cause{Method: job.Method, Caller: c.Caller}
 	if c.Op == route.Deliver {
-		s.commitLetter(g, c, d)
+		s.commitMessage(g, c, d)
 		return
 	}
 	if c.ID != "" {

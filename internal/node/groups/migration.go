@@ -60,7 +60,7 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 			s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
 			s.serveNext(c)
 		}
-	case progress == streamsClosing && (c.Entry == 0 || s.Now()-c.Arrived < c.Patience/2):
+	case progress == streamsClosing && (c.Entry == 0 || s.Now()-c.Arrived < c.Timeout/2):
 		s.wait(g, c, forSitesToShut)
 	default:
 		if !g.Header.Postponed && g.freeToWrite() { // for this call alone, which can wait no longer
@@ -68,7 +68,7 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 		}
 		refusal := s.Invoker.Revert(c, job, &g.Header)
 		if refusal != nil && c.Op == route.Deliver {
-			s.putOffLetter(g, c)
+			s.putOffMessage(g, c)
 		} else if refusal != nil {
 			s.Router.Answer(c, refusal)
 		}
@@ -77,8 +77,8 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 	return false
 }
 
-// putOffLetter ends an attempt with no outcome, so that its sender's next wake makes it again. The answer shows that the group is in reach.
-func (s *Server) putOffLetter(g *group, c *route.Call) {
+// putOffMessage ends an attempt with no outcome, so that its sender's next wake makes it again. The answer shows that the group is in reach.
+func (s *Server) putOffMessage(g *group, c *route.Call) {
 	a := s.answer(g)
 	a.Err = call.Errorf(call.Overloaded, "the message waits for the migration of %q", g.Group)
 	s.Router.Answer(c, a)
@@ -110,7 +110,7 @@ func (s *Server) closeForMigration(g *group) progress {
 	}
 	if g.freeToWrite() {
 		g.closingFor, g.closing = 0, closing{}
-		s.postpone(g, state.Postponement{Version: version, Seq: g.Header.Stamp.Seq})
+		s.postpone(g, state.Postponement{Version: version, Seq: g.Header.Position.Seq})
 	}
 	return postponed
 }

@@ -15,10 +15,10 @@ func (s *Server) MintedBeforeThisRun(name state.Group) bool {
 
 // MayBearUnlisted implements core.Listener.
 func (s *Server) MayBearUnlisted(name state.Group) bool {
-	return s.Catalog.MayBearUnlisted(name) || mutant.On("seat takes the entry's word for a minted name")
+	return s.Catalog.MayBearUnlisted(name) || mutant.On("voter takes the entry's word for a minted name")
 }
 
-// Vet implements core.Listener. It shares the audit's turn, since both ask whether the seat is wanted.
+// Vet implements core.Listener. It shares the audit's turn, since both ask whether the voter is wanted.
 func (s *Server) Vet(r *core.Replica) {
 	g := s.group(r)
 	if g.auditing {

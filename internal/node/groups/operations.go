@@ -29,7 +29,7 @@ func init() {
 		route.Export:    withBody((*Server).export),
 		route.Import:    (*Server).importArchive,
 		route.Patch:     withBody((*Server).patch),
-		route.Hold:      withBody((*Server).holdLetters),
+		route.Hold:      withBody((*Server).holdMessages),
 		route.Recall:    withBody((*Server).recall),
 		route.Review:    (*Server).review,
 

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// publish tells the directory of a committed config, and then releases the seats that it leaves out. Done may be nil.
+// publish tells the directory of a committed config, and then releases the voters that it leaves out. Done may be nil.
 func (s *Server) publish(g *group, done func(ok bool)) {
 	header, awaited := g.Header, done != nil
 	if done == nil {
@@ -49,7 +49,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 	})
 }
 
-// whenPublishable is whenCommitted, but a deleted group's changes must also have reached its feed, since its seats then go.
+// whenPublishable is whenCommitted, but a deleted group's changes must also have reached its feed, since its voters then go.
 func (s *Server) whenPublishable(g *group, deleted bool, done func(ok bool)) {
 	s.whenCommitted(g, mutant.On("publish an uncommitted config"), func(ok bool) {
 		if ok && deleted {
@@ -71,7 +71,7 @@ func (s *Server) whenCommitted(g *group, hasty bool, done func(ok bool)) {
 
 func (s *Server) published(g *group, header *state.Header, entry *directory.Entry) {
 	if header.Deleted {
-		s.Table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Voters()), header.FormerNodes()...))
+		s.Table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.AllVoters()), header.FormerNodes()...))
 		return
 	}
 	s.Table.Release(g.Group, entry.Config, header.FormerNodes())

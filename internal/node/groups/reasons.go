@@ -25,7 +25,7 @@ var (
 	forEarlierCalls = &reason{call.Overloaded, "earlier calls", true}
 	forReplicas     = &reason{call.Overloaded, "its replicas to catch up", true}
 	forImport       = &reason{call.Timeout, "its import to end", true}
-	forSeats        = &reason{call.Timeout, "its seats to change", true}
+	forVoters       = &reason{call.Timeout, "its voters to change", true}
 	forOtherMove    = &reason{call.Timeout, "another move", true}
 	forSitesToShut  = &reason{call.Timeout, "its sites to close, before its migration", true}
 	forHolder       = &reason{call.Timeout, "the writes that NODE holds", true}

@@ -26,9 +26,9 @@ type nowhere struct{ route.Places }
 
 func (nowhere) FirstEntry(state.Group) (*directory.Entry, int64, *call.Error) { return nil, 0, nil }
 
-func (nowhere) FirstSeats(state.Group) []state.SeatID { return nil }
-func (nowhere) Guess(state.Group) []member.ID         { return nil }
-func (nowhere) MetroRegionals() []member.ID           { return nil }
+func (nowhere) FirstVoters(state.Group) []state.VoterID { return nil }
+func (nowhere) Guess(state.Group) []member.ID           { return nil }
+func (nowhere) MetroRegionals() []member.ID             { return nil }
 
 // count answers with one more byte each time.
 func count(inv *function.Invocation) function.Outcome {
@@ -37,7 +37,7 @@ func count(inv *function.Invocation) function.Outcome {
 	return function.Outcome{Result: after, Effects: []function.Effect{{Op: function.Put, Key: "n", Value: after}}}
 }
 
-// serving has "a" hold a seat of a new group, whose first node leads it.
+// serving has "a" hold a voter of a new group, whose first node leads it.
 func serving(t *testing.T, nodes ...string) *lanetest.Node {
 	n := lanetest.New(t)
 	known, err := catalog.Open(n.Mesh, nil, member.Profile{Name: "a"}, nil)
@@ -54,14 +54,14 @@ func serving(t *testing.T, nodes ...string) *lanetest.Node {
 	n.Flush, router.Places = table.Flush, nowhere{}
 	first := state.Header{Level: call.Strict, Config: state.Config{Number: 1}}
 	for _, name := range nodes {
-		first.Config.Seats = append(first.Config.Seats, lanetest.Seat(name))
+		first.Config.Voters = append(first.Config.Voters, lanetest.Voter(name))
 	}
 	table.Birth(scripted, first)
 	return n
 }
 
 func writeFromB(id string) *route.Call {
-	return &route.Call{Group: scripted, Method: "add", ID: state.ParseRequestID(id), MayWrite: true, Entry: member.IDOf("b"), Patience: time.Second}
+	return &route.Call{Group: scripted, Method: "add", ID: state.ParseRequestID(id), MayWrite: true, Entry: member.IDOf("b"), Timeout: time.Second}
 }
 
 func TestAWriteIsAnsweredOnceStoredAndRunsOnce(t *testing.T) {
@@ -91,7 +91,7 @@ func TestAVoterPassesACallToTheOwner(t *testing.T) {
 	n.ExpectNo("b", wire.Answer)
 }
 
-func TestACallMissesANodeWithNoSeat(t *testing.T) {
+func TestACallMissesANodeWithNoVoter(t *testing.T) {
 	n := serving(t, "c")
 	n.Feed("b", writeFromB("one"))
 	if a := lanetest.Expect[route.Answer](n, "b"); a.Outcome != route.Miss {

@@ -29,13 +29,13 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 	}
 	g.Pins++
 	if job.Aside == 0 { // or it is back before its entry would ask again
-		s.hold(c, min(c.Patience, call.DefaultTimeout))
+		s.hold(c, min(c.Timeout, call.DefaultTimeout))
 	}
 	if !writes && job.Aside == 0 && !job.MeetsEnds {
 		s.confirmMeanwhile(g, run, job)
 	}
 	void := func() bool {
-		deposed := !g.Owns() || g.Header.Stamp.Ballot != began.Stamp.Ballot
+		deposed := !g.Owns() || g.Header.Position.Ballot != began.Position.Ballot
 		overtaken := g.Header.Base != began.Base || g.Header.Deleted
 		return deposed || writes && overtaken
 	}
@@ -81,7 +81,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 // slowRead is a read that runs beside the node. To its client it looks like a silent entry, so more attempts may come.
 type slowRead struct {
 	attempts []*route.Call
-	base     state.Stamp // of the state that it reads
+	base     state.Position // of the state that it reads
 
 	confirming, confirmed bool          // that state, for the first attempt
 	reply                 func(ok bool) // nil until the run has ended
@@ -121,7 +121,7 @@ func (s *Server) joinRead(g *group, c *route.Call) bool {
 	for _, read := range g.slowReads {
 		if read.answers(g, c) {
 			read.attempts = append(read.attempts, c)
-			s.hold(c, min(c.Patience, call.DefaultTimeout))
+			s.hold(c, min(c.Timeout, call.DefaultTimeout))
 			return true
 		}
 	}

@@ -49,7 +49,7 @@ func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
 	read(core.Freshness(max(sub.Freshness, 1)), func(ok bool) {
 		// An owner that has handed off can feed no copy, so it passes the call on.
 		if ok = ok && g.Owns(); ok {
-			g.Subscribe(c.Entry, sub.Stamp, sub.Base, g.Header.Level == call.Bounded)
+			g.Subscribe(c.Entry, sub.Position, sub.Base, g.Header.Level == call.Bounded)
 		}
 		s.settle(g, c, ok, a)
 	})
@@ -60,7 +60,7 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 	d := g.Draft()
 	if theirs.ID == 0 {
 		if len(theirs.Holders) > 0 && !slices.ContainsFunc(state.Streams(d), func(open state.Stream) bool { return open.Nonce == theirs.Nonce }) {
-			stream := state.Stream{ID: g.Header.Stamp.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders, Lineage: theirs.Lineage}
+			stream := state.Stream{ID: g.Header.Position.Seq + 1, Nonce: theirs.Nonce, Holders: theirs.Holders, Lineage: theirs.Lineage}
 			s.renewLease(g, &stream, theirs.Lease)
 			d.Open(&stream, s.VersionOf(g.Group))
 		}
@@ -121,7 +121,7 @@ func (s *Server) drained(stream *state.Stream, i int) bool {
 
 // meetsPast reports whether the owner holds all that a causal call's client has seen. If not, the call waits for it, or is told that it is gone.
 func (s *Server) meetsPast(g *group, c *route.Call) bool {
-	standing, lagging := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.Position{})
+	standing, lagging := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.StreamPosition{})
 	if standing == state.Met {
 		return true
 	}

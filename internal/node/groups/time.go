@@ -108,7 +108,7 @@ func (s *Server) setLatest(now int64) {
 	})
 }
 
-// noteTime follows the storing of a seat.
+// noteTime follows the storing of a voter.
 func (s *Server) noteTime(r *core.Replica) {
 	if r.Header.Wake == 0 || r.Header.Time == 0 {
 		return
@@ -127,7 +127,7 @@ func (s *Server) tickRewinder() {
 	latest := s.rewinder.latest
 	s.sweeper.Begin(&sweep.Pass{
 		AtOnce: sweep.FewAtOnce, Start: s.audit,
-		Pick: func(_ state.Group, seat *core.Seat) bool { return seat.Header.Wake != 0 && seat.Header.Ahead(now) },
+		Pick: func(_ state.Group, voter *core.Voter) bool { return voter.Header.Wake != 0 && voter.Header.Ahead(now) },
 		End: func() {
 			if s.rewinder.rewinding = false; s.rewinder.latest == latest {
 				s.setLatest(now)

@@ -31,7 +31,7 @@ type trigger interface {
 func (s *Server) triggerOf(c *route.Call) trigger {
 	switch c.Op {
 	case route.Deliver:
-		return letterTrigger{s}
+		return messageTrigger{s}
 	case route.Fire:
 		return timerTrigger{s}
 	case route.Migrate:
@@ -67,48 +67,48 @@ func (s requestTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome f
 	}
 }
 
-// letterTrigger is an attempt at another group's message. Unless it is in a batch, its answer's Result is empty if it has run, and otherwise a state.Bounce.
-type letterTrigger struct{ *Server }
+// messageTrigger is an attempt at another group's message. Unless it is in a batch, its answer's Result is empty if it has run, and otherwise a state.Bounce.
+type messageTrigger struct{ *Server }
 
-func (s letterTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
-	held := state.LettersHeld(g.Keys(), s.Health.Time().UnixMilli())
+func (s messageTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
+	held := state.MessagesHeld(g.Keys(), s.Health.Time().UnixMilli())
 	if held { // the sender's next wake sends it again
 		s.Router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group))
 	}
 	return !held
 }
 
-func (s letterTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
+func (s messageTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
 	if bounce, fixed := fixedOutcome(g.Keys(), c); fixed {
 		a := s.answer(g)
 		a.Result = outcomeOf(c, bounce)
 		s.replyAfterRead(g, c, core.Committed, a)
 		return true
 	}
-	if c.Letter.OnlyThatVersion && c.FunctionVersion != job.Deployed {
+	if c.OutboxMessage.OnlyThatVersion && c.FunctionVersion != job.Deployed {
 		s.bounce(g, c, &state.Bounce{Version: job.Deployed})
 		return true
 	}
 	return false
 }
 
-func (s letterTrigger) spend(d *state.Draft, c *route.Call, _ *invoke.Job) {
-	d.FixOutcome(state.Group(c.Caller.ID), c.Letter.Number, false, s.Health.Time().UnixMilli())
+func (s messageTrigger) spend(d *state.Draft, c *route.Call, _ *invoke.Job) {
+	d.FixOutcome(state.Group(c.Caller.ID), c.OutboxMessage.Number, false, s.Health.Time().UnixMilli())
 }
 
-func (s letterTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+func (s messageTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	if job.Version < job.Deployed { // the new code may take it, so it keeps its place until that can run
-		s.putOffLetter(g, c)
+		s.putOffMessage(g, c)
 		return
 	}
 	s.bounce(g, c, &state.Bounce{Cause: failures.Cause(outcome.Err), Version: job.Deployed, Overran: outcome.Overran, Missing: outcome.Err.Code == call.NotFound})
 }
 
 // bounce makes sure that an attempt never runs, and then tells its sender.
-func (s letterTrigger) bounce(g *group, c *route.Call, bounce *state.Bounce) {
+func (s messageTrigger) bounce(g *group, c *route.Call, bounce *state.Bounce) {
 	d := g.Draft()
 	if !mutant.On("bounce is not recorded") {
-		d.FixBounce(state.Group(c.Caller.ID), c.Letter.Number, bounce, s.Health.Time().UnixMilli())
+		d.FixBounce(state.Group(c.Caller.ID), c.OutboxMessage.Number, bounce, s.Health.Time().UnixMilli())
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = outcomeOf(c, bounce) })
 }

@@ -12,7 +12,7 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// Bounds on calls that wait at a seat.
+// Bounds on calls that wait at a voter.
 const (
 	maxWaitingInGroup = 16_384
 	maxWait           = 3 * time.Second
@@ -75,7 +75,7 @@ func (s *Server) wait(g *group, c *route.Call, why *reason) {
 }
 
 func (s *Server) waitedTooLong(c *route.Call) bool {
-	return s.Now()-c.Arrived > min(c.Patience, maxWait)
+	return s.Now()-c.Arrived > min(c.Timeout, maxWait)
 }
 
 // resume serves the waiting calls again, in order: the first now, and the others as a chore. Clients' new writes go behind them.
@@ -193,7 +193,7 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	}
 	// After a failed takeover, calls that have nowhere else to go wait for the next tick rather than start another at once.
 	next := r.Leader()
-	succeeded := next.Owner != s.Self && next != r.Header.Stamp.Ballot && s.Health.Up(next.Owner)
+	succeeded := next.Owner != s.Self && next != r.Header.Position.Ballot && s.Health.Up(next.Owner)
 	if r.Owns() || r.Dropped() || succeeded {
 		s.resume(g)
 	}

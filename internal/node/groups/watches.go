@@ -50,7 +50,7 @@ type showing struct {
 }
 
 type shownState struct {
-	base    state.Stamp
+	base    state.Position
 	ballot  state.Ballot
 	version uint64
 }
@@ -62,16 +62,16 @@ type question struct {
 }
 
 type sharedRun struct {
-	outcome function.Outcome
-	stamp   state.Stamp   // that it saw
-	digest  call.Digest   // of its result, once needed
-	slow    []*route.Call // those that wait for it, while it runs beside the node. It is the first one's
+	outcome  function.Outcome
+	position state.Position // that it saw
+	digest   call.Digest    // of its result, once needed
+	slow     []*route.Call  // those that wait for it, while it runs beside the node. It is the first one's
 }
 
 // serveWatch runs a watching read if its turn has come, and otherwise keeps it.
 func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 	switch {
-	case g.Header.Version <= c.After, g.Header.Stamp == c.SameAt:
+	case g.Header.Version <= c.After, g.Header.Position == c.SameAt:
 		s.watch(g, c)
 	case g.showing == nil || g.showing.current != c:
 		s.watch(g, c)
@@ -221,7 +221,7 @@ func (s *Server) followDeploy(g *group) {
 
 // probeVoters reports whether any is down.
 func (s *Server) probeVoters(g *group) (doubtful bool) {
-	for _, voter := range g.Header.Config.Voters() {
+	for _, voter := range g.Header.Config.AllVoters() {
 		s.Health.Probe(voter.Node)
 		doubtful = doubtful || s.Down(voter.Node)
 	}
@@ -242,7 +242,7 @@ func (s *Server) checkOwnership(g *group) {
 
 // share answers a read from the showing's run of its question, and makes that run if there is none that it may have.
 func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
-	if now := (shownState{g.Header.Base, g.Header.Stamp.Ballot, g.Header.Version}); now != g.showing.state {
+	if now := (shownState{g.Header.Base, g.Header.Position.Ballot, g.Header.Version}); now != g.showing.state {
 		g.showing.state, g.showing.runs = now, map[question]*sharedRun{}
 	}
 	q := question{c.Method, string(c.Argument), job.Version}
@@ -253,7 +253,7 @@ func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
 	}
 	if !begun || !run.shareable() {
 		outcome, finished := s.try(g, job)
-		if run = (&sharedRun{outcome: outcome, stamp: g.Header.Stamp}); !begun {
+		if run = (&sharedRun{outcome: outcome, position: g.Header.Position}); !begun {
 			g.showing.runs[q] = run
 		}
 		if !finished {
@@ -284,8 +284,8 @@ func (s *Server) holdIfSame(g *group, c *route.Call, job *invoke.Job, run *share
 	if run.digest != c.Shown {
 		return false
 	}
-	c.SameAt = run.stamp
-	if s.watch(g, c); g.Header.Stamp != run.stamp && !mutant.On("a write during a watch's run goes unshown") {
+	c.SameAt = run.position
+	if s.watch(g, c); g.Header.Position != run.position && !mutant.On("a write during a watch's run goes unshown") {
 		s.stirWatches(g)
 	}
 	return true
@@ -297,7 +297,7 @@ func (r *sharedRun) shareable() bool {
 
 // shareSlowly makes a shared run beside the node.
 func (s *Server) shareSlowly(g *group, c *route.Call, job *invoke.Job, run *sharedRun) {
-	ballot, a := g.Header.Stamp.Ballot, s.answerNow(g)
+	ballot, a := g.Header.Position.Ballot, s.answerNow(g)
 	run.slow = append(run.slow, c)
 	g.Pins++
 	s.Invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
@@ -307,7 +307,7 @@ func (s *Server) shareSlowly(g *group, c *route.Call, job *invoke.Job, run *shar
 		run.outcome, run.slow = outcome, nil
 		for i, c := range waiting {
 			switch {
-			case !g.Owns() || g.Header.Stamp.Ballot != ballot:
+			case !g.Owns() || g.Header.Position.Ballot != ballot:
 				again = append(again, c)
 			case s.holdIfSame(g, c, job, run):
 			case i == 0 || run.shareable():

@@ -17,10 +17,10 @@ func TestACallEndsByItsTimeoutBehindPatientOnes(t *testing.T) {
 	c := new(clock)
 	q := New(c, "n", 1<<30)
 	for range 1000 {
-		q.Add(&Job{Work: work(func() { c.now += 5 * time.Millisecond }), Source: Letter, Deadline: time.Hour})
+		q.Add(&Job{Work: work(func() { c.now += 5 * time.Millisecond }), Source: OutboxMessage, Deadline: time.Hour})
 	}
 	var ended *call.Error
-	q.Add(&Job{Work: refusable(func(err *call.Error) { ended = err }), Source: Letter, Deadline: timeout})
+	q.Add(&Job{Work: refusable(func(err *call.Error) { ended = err }), Source: OutboxMessage, Deadline: timeout})
 	for ; c.now < timeout+2*interval; c.now += time.Millisecond {
 		q.Serve()
 		q.EndTurn()

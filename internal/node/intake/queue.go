@@ -21,14 +21,14 @@ const (
 	shortSlice = 250 * time.Microsecond
 	// A dearCall ends the slice: a turn costs little beside it.
 	dearCall = 500 * time.Microsecond
-	// letterSlice is for letters while there are calls too. Most of a letter's cost comes later, at its sender.
-	letterSlice = 100 * time.Microsecond
+	// messageSlice is for messages while there are calls too. Most of a message's cost comes later, at its sender.
+	messageSlice = 100 * time.Microsecond
 	// interval is how long a queue must stand to be more than a burst.
 	interval = 100 * time.Millisecond
 	// extraShed is how many more jobs a turn may end than it was brought: all of a long queue at once would hold up beats.
 	extraShed = 32
-	// lettersEvery is how many calls may start for each letter, if both wait.
-	lettersEvery = 8
+	// messagesEvery is how many calls may start for each message, if both wait.
+	messagesEvery = 8
 )
 
 // Source is where a Job comes from. Other things equal, they start in this order.
@@ -36,9 +36,9 @@ type Source uint8
 
 // The sources.
 const (
-	Peer   Source = iota // another node has admitted it, and spent work on it
-	Client               // this node is its entry
-	Letter               // no player waits for it, and its sender never gives up
+	Peer          Source = iota // another node has admitted it, and spent work on it
+	Client                      // this node is its entry
+	OutboxMessage               // no player waits for it, and its sender never gives up
 )
 
 // Work is what becomes of a Job. One of its methods is called, once.
@@ -78,19 +78,19 @@ type Queue struct {
 	name     string
 	maxBytes int
 
-	fresh          []*Job // have come in this turn, and are in no lane
-	lanes          [2*ranks + 1]lane
-	waiting, bytes int // in the lanes
-	starts         uint64
-	spent          time.Duration // of this turn's slice
-	mayShed        int           // in this turn
-	spentOnLetters time.Duration
-	calledAt       time.Duration // when a job that is no letter last started
-	turnedAt       time.Duration // when the last turn ended
-	sweepAt        time.Duration
-	shares         shares
-	trend          trend
-	pace           pace
+	fresh           []*Job // have come in this turn, and are in no lane
+	lanes           [2*ranks + 1]lane
+	waiting, bytes  int // in the lanes
+	starts          uint64
+	spent           time.Duration // of this turn's slice
+	mayShed         int           // in this turn
+	spentOnMessages time.Duration
+	calledAt        time.Duration // when a job that is no message last started
+	turnedAt        time.Duration // when the last turn ended
+	sweepAt         time.Duration
+	shares          shares
+	trend           trend
+	pace            pace
 }
 
 // New makes the queue of the named node.
@@ -148,7 +148,7 @@ func (q *Queue) Serve() bool {
 func (q *Queue) EndTurn() bool {
 	spent := q.mayShed == 0
 	q.turnedAt = q.node.Now()
-	q.spent, q.spentOnLetters, q.mayShed = 0, 0, extraShed
+	q.spent, q.spentOnMessages, q.mayShed = 0, 0, extraShed
 	return len(q.fresh) > 0 || q.waiting > 0 && (spent || q.nextLane() != nil)
 }
 
@@ -187,8 +187,8 @@ func (q *Queue) blocked(source Source) bool {
 	switch now := q.node.Now(); source {
 	case Client:
 		return !q.pace.allows(now)
-	case Letter:
-		return q.spentOnLetters >= letterSlice && now-q.calledAt < interval
+	case OutboxMessage:
+		return q.spentOnMessages >= messageSlice && now-q.calledAt < interval
 	}
 	return false
 }
@@ -208,8 +208,8 @@ func (q *Queue) start(j *Job) (cost time.Duration) {
 	if q.spent += cost; cost >= dearCall {
 		q.spent += slice
 	}
-	if source == Letter {
-		q.spentOnLetters += cost
+	if source == OutboxMessage {
+		q.spentOnMessages += cost
 	} else {
 		q.calledAt = began
 	}
@@ -220,14 +220,14 @@ func (q *Queue) expire(j *Job) {
 	j.Refuse(call.Errorf(call.Timeout, "the call's time ran out while it waited at %s", q.name))
 }
 
-func (q *Queue) letters() *lane { return &q.lanes[len(q.lanes)-1] }
+func (q *Queue) messages() *lane { return &q.lanes[len(q.lanes)-1] }
 
-// calls counts the waiting jobs that aren't letters. Those wait for each other at their senders, so they are never overload.
-func (q *Queue) calls() int { return q.waiting - q.letters().jobs.Len() }
+// calls counts the waiting jobs that aren't messages. Those wait for each other at their senders, so they are never overload.
+func (q *Queue) calls() int { return q.waiting - q.messages().jobs.Len() }
 
 func (q *Queue) enqueue(j *Job) {
-	now, l := q.node.Now(), q.letters()
-	if j.accounts = accountsOf(j); j.Source == Letter {
+	now, l := q.node.Now(), q.messages()
+	if j.accounts = accountsOf(j); j.Source == OutboxMessage {
 		l.inOrder = true
 	} else {
 		rank := q.shares.rank(j.accounts, now)
@@ -247,8 +247,8 @@ func (q *Queue) left(j *Job) *Job {
 }
 
 func (q *Queue) nextLane() *lane {
-	if q.starts%lettersEvery == 0 && q.letters().jobs.Len() > 0 && !q.blocked(Letter) {
-		return q.letters()
+	if q.starts%messagesEvery == 0 && q.messages().jobs.Len() > 0 && !q.blocked(OutboxMessage) {
+		return q.messages()
 	}
 	for i := range q.lanes {
 		if l := &q.lanes[i]; l.jobs.Len() > 0 && !q.blocked(l.jobs.Front().Source) {
@@ -268,7 +268,7 @@ func (q *Queue) shed() bool {
 		for l := &q.lanes[i]; l.jobs.Len() > 0 && q.mayShed > 0; q.mayShed-- {
 			if now >= l.jobs.Front().Deadline {
 				q.expire(q.left(l.jobs.PopFront()))
-			} else if q.bytes > q.maxBytes || l != q.letters() && q.trend.overloaded(now) && l.stands(now) {
+			} else if q.bytes > q.maxBytes || l != q.messages() && q.trend.overloaded(now) && l.stands(now) {
 				q.trend.noteRefusal(now)
 				q.left(l.jobs.PopFront()).Refuse(l.refusal(now, "%s has more calls than it can run", q.name))
 			} else {

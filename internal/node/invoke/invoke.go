@@ -91,7 +91,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if iv.spare = nil; job == nil {
 		job = new(Job)
 	}
-	*job = Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller, Patience: c.Patience}}
+	*job = Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller, Timeout: c.Timeout}}
 	if c.Timed {
 		job.timed = &c.Run
 	}
@@ -237,7 +237,7 @@ func CheckSize(group state.Group, before, after *state.Header) *call.Error {
 	return nil
 }
 
-// CheckSends refuses a write that sends to a receiver with too many failed letters.
+// CheckSends refuses a write that sends to a receiver with too many failed messages.
 func CheckSends(group state.Group, header *state.Header, keys state.Keys, effects []function.Effect) *call.Error {
 	for i := range effects {
 		if e := &effects[i]; header.Failing && e.Op == function.Send && state.Jammed(keys, state.GroupOf(e.To)) {

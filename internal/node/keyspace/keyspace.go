@@ -14,29 +14,29 @@ type Space byte
 
 // The spaces, and what follows the first byte.
 const (
-	Birth     Space = 'b'
-	Copy      Space = 'c'           // group
-	Data      Space = env.SlotSpace // slot, key
-	Effect    Space = 'e'           // group, stream, position
-	Floors    Space = 'f'           // group
-	Seat      Space = 'g'           // group
-	Sightings Space = 'h'           // peer
-	Identity  Space = 'i'
-	Catalog   Space = 'k' // name
-	Claims    Space = 'l' // peer, batch
-	Flights   Space = 'm'
-	Census    Space = 'n'
-	Release   Space = env.ReleaseSpace // peer, group
-	Clock     Space = 'o'
-	Pledges   Space = 'p' // group
-	Run       Space = 'r' // run
-	Farewell  Space = 's'
-	Tombstone Space = 't'               // group
-	Failing   Space = 'u'               // group: how many failed messages and timers it has, if this node owns it
-	Witness   Space = 'v'               // peer
-	Wake      Space = env.ScheduleSpace // time, group
-	Breaks    Space = 'x'
-	Partial   Space = 'z' // slot
+	Birth             Space = 'b'
+	Copy              Space = 'c'           // group
+	Data              Space = env.SlotSpace // slot, key
+	Effect            Space = 'e'           // group, stream, position
+	Floors            Space = 'f'           // group
+	Voter             Space = 'g'           // group
+	SeenCounts        Space = 'h'           // peer
+	Identity          Space = 'i'
+	Catalog           Space = 'k' // name
+	UnconfirmedWrites Space = 'l' // peer, batch
+	OwnWrites         Space = 'm'
+	Census            Space = 'n'
+	Release           Space = env.ReleaseSpace // peer, group
+	Clock             Space = 'o'
+	ShortcutWrites    Space = 'p' // group
+	Run               Space = 'r' // run
+	ShutdownRecord    Space = 's'
+	Tombstone         Space = 't'               // group
+	Failing           Space = 'u'               // group: how many failed messages and timers it has, if this node owns it
+	Witness           Space = 'v'               // peer
+	Wake              Space = env.ScheduleSpace // time, group
+	UncleanStarts     Space = 'x'
+	Partial           Space = 'z' // slot
 )
 
 // Key gives the space's key for a name.
@@ -63,7 +63,7 @@ func Split(key []byte) (n uint64, name []byte) { return binary.BigEndian.Uint64(
 // GroupOf gives the group that a key is named for, if it is for one. Only that group's lane may use it.
 func GroupOf(key []byte) (group []byte, named bool) {
 	switch Space(key[0]) {
-	case Copy, Floors, Seat, Pledges, Tombstone, Failing:
+	case Copy, Floors, Voter, ShortcutWrites, Tombstone, Failing:
 		return key[1:], true
 	case Release, Wake:
 		_, group = Split(key)

@@ -19,7 +19,7 @@ type door struct {
 	spare reuse.Stack[arrival]
 }
 
-// An arrival is a call that waits in the intake: a client's request, or one that is routed to a seat here.
+// An arrival is a call that waits in the intake: a client's request, or one that is routed to a voter here.
 type arrival struct {
 	job     intake.Job
 	door    *door
@@ -67,7 +67,7 @@ func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 	a.job = intake.Job{Work: a, Source: intake.Client, Group: req.Group, Bytes: waitingCallBytes, Arrived: arrived, Deadline: arrived + req.Timeout}
 	a.job.Player = req.Caller.Player()
 	if req.Bulk { // it goes behind players' calls, and a queue of its kind is no overload
-		a.job.Source = intake.Letter
+		a.job.Source = intake.OutboxMessage
 	}
 	if group := l.coldGroup(req.Group); group != "" {
 		l.Table.Prefetch(group, func() { l.Intake.Add(&a.job) })
@@ -80,7 +80,7 @@ func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 func (d *door) Serve(c *route.Call) {
 	source := intake.Peer
 	if c.Op == route.Deliver || c.Lazy && (c.Op == route.Import || c.Op == route.Export || c.Op == route.Hold) { // those are in bulk
-		source = intake.Letter
+		source = intake.OutboxMessage
 	} else if c.Op != route.Invoke || c.Entry == d.lane.Self || c.Group.System() {
 		d.Groups.Serve(c)
 		return
@@ -89,7 +89,7 @@ func (d *door) Serve(c *route.Call) {
 	a.routed = c
 	a.job = intake.Job{
 		Work: a, Source: source, Group: c.Group.Public(), Player: c.Player(), Bytes: waitingCallBytes + c.Bytes(),
-		Arrived: c.Arrived, Deadline: c.Arrived + c.Patience,
+		Arrived: c.Arrived, Deadline: c.Arrived + c.Timeout,
 	}
 	if l := d.lane; l.Table.Cold(c.Group) {
 		l.Table.Prefetch(c.Group, func() { l.Intake.Add(&a.job) })
@@ -98,7 +98,7 @@ func (d *door) Serve(c *route.Call) {
 	}
 }
 
-// coldGroup gives the name of a group whose seat, if it has one here, should be prefetched, and otherwise "".
+// coldGroup gives the name of a group whose voter, if it has one here, should be prefetched, and otherwise "".
 func (l *Lane) coldGroup(public call.Group) state.Group {
 	if l.Table.Prefetcher == nil || !l.Table.Prefetcher.Slow() { // which spares a usual call the name's allocation
 		return ""

@@ -95,7 +95,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 		usedID:  c.Latest,
 	}
 	if req.Bulk {
-		p.options.Seats = l.where.SeatsForLoad()
+		p.options.Voters = l.where.VotersForLoad()
 	} else if !req.Watch {
 		p.options.Due = began + l.catalog.Allowance(req.Group.Function) - l.Detour
 	}

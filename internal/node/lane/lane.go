@@ -35,8 +35,8 @@ import (
 type Places interface {
 	route.Places
 	copies.Places
-	// SeatsForLoad gives the first seats of a group that is loaded in bulk, or nil for the usual.
-	SeatsForLoad() []state.SeatID
+	// VotersForLoad gives the first voters of a group that is loaded in bulk, or nil for the usual.
+	VotersForLoad() []state.VoterID
 	// Stranded finds out whether a group can never have a quorum again.
 	Stranded(group state.Group, done func(stranded bool))
 }

@@ -108,7 +108,7 @@ func (t *trip) start() {
 }
 
 func (t *trip) toCopy() {
-	t.call.Patience, t.request.Call, t.request.Done, t.request.Forward = t.options.Timeout, &t.call, t.onCopy, t.onForward
+	t.call.Timeout, t.request.Call, t.request.Done, t.request.Forward = t.options.Timeout, &t.call, t.onCopy, t.onForward
 	t.lane.Copies.Serve(&t.request)
 }
 

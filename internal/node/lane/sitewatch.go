@@ -77,10 +77,10 @@ func (l *Lane) tickHeldReads(now time.Duration) {
 
 func (l *Lane) askSite(h *heldRead, now time.Duration) {
 	c := h.call
-	c.Watch, c.Patience = 0, max(h.first.deadline-now, 1)
+	c.Watch, c.Timeout = 0, max(h.first.deadline-now, 1)
 	decline := func() { h.asking, h.behindSince = false, 0 }
 	l.Copies.Serve(&copies.Request{
-		Call: &c, UsedID: h.first.usedID, Timeout: c.Patience, Forward: func(call.Code) { decline() },
+		Call: &c, UsedID: h.first.usedID, Timeout: c.Timeout, Forward: func(call.Code) { decline() },
 		Done: func(a *route.Answer) {
 			if a.Err == nil && !h.isNews(a.Version, now) {
 				decline()

@@ -29,7 +29,7 @@ func (l *Lane) AddTo(s *service.Status) {
 
 	addCounts(s.TakeoversByCause, t.TakenOver)
 	addCounts(s.MovesByReason, t.Moved.Owners)
-	addCounts(s.ReseatsByReason, t.Moved.Voters)
+	addCounts(s.ReconfigurationsByReason, t.Moved.Voters)
 	for cause, copied := range t.Snapshots {
 		s.Snapshots.Add(cause, copied.Count, copied.Bytes)
 	}

@@ -36,9 +36,9 @@ type Node struct {
 	world *world
 }
 
-// Seat is a node's seat of a new group.
-func Seat(name string) state.SeatID {
-	return state.SeatID{Node: member.IDOf(name), Incarnation: 1, Serial: state.BirthSerial}
+// Voter gives a node's ID in a new group.
+func Voter(name string) state.VoterID {
+	return state.VoterID{Node: member.IDOf(name), Incarnation: 1, Serial: state.BirthSerial}
 }
 
 // New starts a node on an empty disk.
@@ -56,7 +56,7 @@ func WithLanes(t *testing.T, lanes int) *Node {
 	n.Mesh, n.View, n.world = m, *n.Views[0], w
 	n.Planner = placement.NewPlanner(placement.Static, m.Self, mesh.Network{Links: m.Links, Detector: m.Health})
 	m.Health.Geography, m.Health.OnVerdict = n.Planner, func(member.ID, bool) {}
-	m.Guard.Incarnation, m.Guard.Pledges = 1, func(member.ID) []rollback.Claim { return nil }
+	m.Guard.Incarnation, m.Guard.ShortcutWrites = 1, func(member.ID) []rollback.UnconfirmedWrite { return nil }
 	n.View.Links.Overtaken = n.run
 	m.Links.Learn("b", "")
 	m.Links.Learn("c", "")

@@ -62,7 +62,7 @@ func New(t *turn.Turns, links *frames.Links) *Detector {
 	return d
 }
 
-// Tick does the timed work, and reports whether what waits at leisure is now due.
+// Tick does the timed work, and reports whether lazy work is now due.
 func (d *Detector) Tick() (lazyDue bool) {
 	d.tickHealth()
 	d.tickClock()

@@ -46,7 +46,7 @@ func (v *View) Excuse(work time.Duration) { v.excused += work }
 func (d *Detector) onExcuse(id member.ID, length time.Duration) {
 	p, length := d.peer(id), min(length, longestExcuse)
 	p.excusedUntil = max(p.excusedUntil, d.turns.Now()+length)
-	p.restsUntil, p.judgeAt = max(p.restsUntil, p.excusedUntil), max(p.judgeAt, p.excusedUntil+d.Patience(id))
+	p.restsUntil, p.judgeAt = max(p.restsUntil, p.excusedUntil), max(p.judgeAt, p.excusedUntil+d.Timeout(id))
 	if p.nextFrame.at != 0 {
 		p.nextFrame.at += length
 	}

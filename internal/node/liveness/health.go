@@ -129,7 +129,7 @@ func (d *Detector) Steady(id member.ID) bool {
 	return d.Up(id) && !d.peers.Peek(id).settling
 }
 
-// Lost reports whether a node has been down for so long that its seats should be replaced.
+// Lost reports whether a node has been down for so long that its voters should be replaced.
 // It may have been back while this node was away, so a silence that was heard in parts must be too long for two outages.
 func (d *Detector) Lost(id member.ID) bool {
 	p := d.peers.Peek(id)
@@ -166,8 +166,8 @@ func (d *Detector) Down() (names []string) {
 	return names
 }
 
-// Patience is how long a peer's answer may take before something is probably wrong.
-func (d *Detector) Patience(id member.ID) time.Duration {
+// Timeout is how long a peer's answer may take before something is probably wrong.
+func (d *Detector) Timeout(id member.ID) time.Duration {
 	return d.RoundTrip(id)*3/2 + probeGrace + d.Slack()
 }
 
@@ -186,7 +186,7 @@ func (p *peer) cautionAt(now time.Duration) time.Duration {
 	return p.caution >> min((now-p.changedAt)/halfLife, 62)
 }
 
-// leeway is the patience that one peer has earned, by flapping or by saying that it is busy. Its longest turns are several times its mean wait.
+// leeway is the extra time that one peer has earned, by flapping or by saying that it is busy. Its longest turns are several times its mean wait.
 func (d *Detector) leeway(p *peer) time.Duration {
 	const usualStrain = 2 * time.Millisecond
 	return p.cautionAt(d.turns.Now()) + 4*max(d.links.Strain(p.id)-usualStrain, 0) + max(p.excusedUntil-d.turns.Now(), 0)
@@ -199,7 +199,7 @@ func (d *Detector) Probe(id member.ID) {
 		return
 	}
 	p.probed, p.probedAt, p.seconded, p.denounced, p.cause = true, d.turns.Now(), false, false, unanswered
-	p.judgeAt = p.probedAt + silence + d.Patience(id) + d.leeway(p)
+	p.judgeAt = p.probedAt + silence + d.Timeout(id) + d.leeway(p)
 	d.ping(p)
 	if !p.troubled {
 		p.troubled = true
@@ -309,7 +309,7 @@ func (d *Detector) noteLateness(id member.ID, late time.Duration) {
 func (d *Detector) cameBack(now time.Duration) {
 	d.backAt, d.lastHeard, d.heardAbroad = now, now, now
 	for p := range d.all {
-		p.heard, p.warned, p.probedAt, p.judgeAt = now, false, now, now+d.Patience(d.self)+lateLimit/4
+		p.heard, p.warned, p.probedAt, p.judgeAt = now, false, now, now+d.Timeout(d.self)+lateLimit/4
 		p.nextFrame, p.answer = deadline{}, deadline{}
 	}
 	for _, id := range d.Geography.Audience(d.self) {
@@ -393,7 +393,7 @@ func (d *Detector) judge(p *peer, now time.Duration) {
 	case p.probed && (d.lastHeard > p.probedAt || p.seconded):
 		d.findDown(p, now)
 	case p.probed: // nobody at all has spoken since
-		if d.stir(); now-max(d.lastHeard, d.wokeAt) > silence+d.Patience(p.id) && !d.isolated {
+		if d.stir(); now-max(d.lastHeard, d.wokeAt) > silence+d.Timeout(p.id) && !d.isolated {
 			d.isolated, d.isolatedAt = true, now
 			d.turns.Log.Warn("no peer is in reach")
 			d.announce(false)

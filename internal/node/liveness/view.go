@@ -21,7 +21,7 @@ type opinions interface {
 	Unneeded() bool
 
 	RoundTrip(member.ID) time.Duration
-	Patience(member.ID) time.Duration
+	Timeout(member.ID) time.Duration
 	Slack() time.Duration
 	HedgeGrace() time.Duration
 	Slow(member.ID) bool

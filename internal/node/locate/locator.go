@@ -37,7 +37,7 @@ type Locator struct {
 	Health *liveness.Detector
 	Guard  *rollback.Guard
 
-	// OnSummons draws a player's groups that have seats here, and reports whether there are any.
+	// OnSummons draws a player's groups that have voters here, and reports whether there are any.
 	OnSummons func(*Summons) bool
 
 	regionals  Map

@@ -23,7 +23,7 @@ func listening(t *testing.T) (*lanetest.Node, *[3][]uint64) {
 	for i, v := range n.Views {
 		frames.Handle(v.Links.Inbox, func(_ frames.Sender, s *sorted) {
 			heard[i] = append(heard[i], s.number)
-			v.Guard.Claim(claim, 9)
+			v.Guard.KeepUnconfirmed(unconfirmed, 9)
 		})
 		frames.Handle(v.Links.Inbox, func(frames.Sender, *audit) { heard[i] = append(heard[i], 100) })
 	}
@@ -47,7 +47,7 @@ func TestAMessageUnderAnotherBucketIsMalformed(t *testing.T) {
 	frame := new(wire.Coder).AppendMessage(nil, forLane(1))
 	frame[1] = 2
 	frame = new(wire.Coder).AppendMessage(frame, lanetest.Blank(wire.Introduce))
-	if err := n.Mesh.Links.Dispatch(frames.Sender{ID: claim.Seat.Node, Incarnation: 1, Run: 1}, frame); err != nil {
+	if err := n.Mesh.Links.Dispatch(frames.Sender{ID: unconfirmed.Voter.Node, Incarnation: 1, Run: 1}, frame); err != nil {
 		t.Fatal(err)
 	}
 	if n.Turn(); len(heard[1])+len(heard[2]) > 0 || n.Mesh.Links.Messages()["introduce"] > 0 {
@@ -55,11 +55,11 @@ func TestAMessageUnderAnotherBucketIsMalformed(t *testing.T) {
 	}
 }
 
-func TestTestimonyCoversWhatCameBeforeInEveryLane(t *testing.T) {
+func TestStoredCountCoversWhatCameBeforeInEveryLane(t *testing.T) {
 	n, _ := listening(t)
 	n.Feed("b", forLane(2), lanetest.Blank(wire.Introduce))
 	n.EndSync()
-	if vouches := n.Take("b", wire.Vouch); len(vouches) != 1 || !bytes.Contains(vouches[0], []byte(claim.Group)) {
+	if vouches := n.Take("b", wire.Vouch); len(vouches) != 1 || !bytes.Contains(vouches[0], []byte(unconfirmed.Group)) {
 		t.Errorf("b is told %q", vouches)
 	}
 }

@@ -44,9 +44,9 @@ func (m *Mesh) Tick() {
 	}
 }
 
-// Stop ends the run. Done is called once its farewell is durable.
+// Stop ends the run. Done is called once its shutdown record is durable.
 func (m *Mesh) Stop(done func()) {
 	m.Health.SayGoodbye()
 	m.Links.Close()
-	m.Guard.Farewell(done)
+	m.Guard.ShutdownRecord(done)
 }

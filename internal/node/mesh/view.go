@@ -14,7 +14,7 @@ func (m *Mesh) NewView() shared.View {
 
 // Merge takes the lanes' output, in their order. The guard's comes first, since a frame may leave with any of the rest.
 func (m *Mesh) Merge(views ...*shared.View) {
-	if !mutant.On("a lane's claims are merged after the sync has started") {
+	if !mutant.On("a lane's unconfirmed writes are merged after the sync has started") {
 		m.mergeGuards(views)
 	}
 	for _, v := range views {
@@ -37,7 +37,7 @@ func (m *Mesh) mergeGuards(views []*shared.View) {
 func (m *Mesh) EndTurn(views ...*shared.View) {
 	m.Guard.Save()
 	m.Sync()
-	if mutant.On("a lane's claims are merged after the sync has started") {
+	if mutant.On("a lane's unconfirmed writes are merged after the sync has started") {
 		m.mergeGuards(views)
 	}
 }

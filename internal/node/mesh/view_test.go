@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-var claim = rollback.Claim{Group: "f/claimed", Seat: lanetest.Seat("b")}
+var unconfirmed = rollback.UnconfirmedWrite{Group: "f/claimed", Voter: lanetest.Voter("b")}
 
 // update stands for any message of a lane.
 type update struct{ number uint64 }
@@ -27,22 +27,22 @@ func TestAnEarlyPromiseIsNotedBeforeAnyFrameLeaves(t *testing.T) {
 			t.Error("a frame has left first")
 		}
 	}
-	n.View.Links.SendBulk(claim.Seat.Node, &update{})
-	n.View.Guard.PromiseEarly(claim, mark)
+	n.View.Links.SendBulk(unconfirmed.Voter.Node, &update{})
+	n.View.Guard.PromiseEarly(unconfirmed, mark)
 	if n.Turn(); left != 1 {
 		t.Errorf("%d frames left", left)
 	}
 }
 
-func TestAClaimIsStoredWithItsTurn(t *testing.T) {
+func TestAUnconfirmedIsStoredWithItsTurn(t *testing.T) {
 	n, stored := lanetest.New(t), false
-	n.View.Guard.Claim(claim, 9)
+	n.View.Guard.KeepUnconfirmed(unconfirmed, 9)
 	if mark := n.View.Dirty(); n.View.Guard.Witnessed() != mark {
 		t.Error("the lane needn't wait for its own claim")
 	}
 	n.Turn()
-	n.View.Disk.Scan(keyspace.Claims.Start(), keyspace.Claims.End(), func(_, value []byte) bool {
-		stored = bytes.Contains(value, []byte(claim.Group))
+	n.View.Disk.Scan(keyspace.UnconfirmedWrites.Start(), keyspace.UnconfirmedWrites.End(), func(_, value []byte) bool {
+		stored = bytes.Contains(value, []byte(unconfirmed.Group))
 		return !stored
 	})
 	if !stored {
@@ -50,13 +50,13 @@ func TestAClaimIsStoredWithItsTurn(t *testing.T) {
 	}
 }
 
-func TestTestimonyCoversTheMessagesThatCameBefore(t *testing.T) {
+func TestStoredCountCoversTheMessagesThatCameBefore(t *testing.T) {
 	n := lanetest.New(t)
-	frames.Handle(n.View.Links.Inbox, func(frames.Sender, *update) { n.View.Guard.Claim(claim, 9) })
+	frames.Handle(n.View.Links.Inbox, func(frames.Sender, *update) { n.View.Guard.KeepUnconfirmed(unconfirmed, 9) })
 	n.Receive("b", 1, &update{})
 	n.Feed("b", lanetest.Blank(wire.Introduce))
 	n.EndSync()
-	if vouches := n.Take("b", wire.Vouch); len(vouches) != 1 || !bytes.Contains(vouches[0], []byte(claim.Group)) {
+	if vouches := n.Take("b", wire.Vouch); len(vouches) != 1 || !bytes.Contains(vouches[0], []byte(unconfirmed.Group)) {
 		t.Errorf("b is told %q", vouches)
 	}
 }

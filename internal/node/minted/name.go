@@ -31,10 +31,10 @@ var alphabet = base64.RawURLEncoding
 type Birth struct {
 	Nonce   uint64
 	Level   call.Level
-	Seats   []state.SeatID // the first leads
-	Catalog uint64         // the version that the minting node had
-	At      int64          // Unix seconds; only a hint of where to look first
-	Ends    int64          // the same, plus its function's life span if that has one. Unless it is zero, the name may be refused from then on
+	Voters  []state.VoterID // the first leads
+	Catalog uint64          // the version that the minting node had
+	At      int64           // Unix seconds; only a hint of where to look first
+	Ends    int64           // the same, plus its function's life span if that has one. Unless it is zero, the name may be refused from then on
 }
 
 // Code implements wire.Value.
@@ -45,11 +45,11 @@ func (b *Birth) Code(c *wire.Coder) {
 	wire.Uint(c, &b.Level)
 	wire.Uint(c, &b.Catalog)
 	wire.Int(c, &b.At)
-	wire.Slice(c, &b.Seats)
+	wire.Slice(c, &b.Voters)
 	if wire.More(c, b.Ends != 0) {
 		wire.Int(c, &b.Ends)
 	}
-	c.Require(func() bool { return version == format && len(b.Seats) > 0 })
+	c.Require(func() bool { return version == format && len(b.Voters) > 0 })
 }
 
 // Name gives the group of a function that is to have this birth.

@@ -13,7 +13,7 @@ import (
 
 var (
 	key   = []byte("key")
-	birth = Birth{Nonce: 7, Level: call.Strict, Catalog: 300, At: 1_800_000_000, Seats: []state.SeatID{{Node: 1, Incarnation: 1}, {Node: 2, Incarnation: 4}, {Node: 3, Incarnation: 1}}}
+	birth = Birth{Nonce: 7, Level: call.Strict, Catalog: 300, At: 1_800_000_000, Voters: []state.VoterID{{Node: 1, Incarnation: 1}, {Node: 2, Incarnation: 4}, {Node: 3, Incarnation: 1}}}
 )
 
 // A name that stopped being read as it was written could be born a second time.
@@ -40,7 +40,7 @@ func TestAnyChangeUndoesTheSignature(t *testing.T) {
 }
 
 func TestTheLongestNameFits(t *testing.T) {
-	b := Birth{Level: call.Causal, Catalog: math.MaxUint64, At: math.MaxInt64, Seats: slices.Repeat([]state.SeatID{{Incarnation: math.MaxUint32}}, 5)}
+	b := Birth{Level: call.Causal, Catalog: math.MaxUint64, At: math.MaxInt64, Voters: slices.Repeat([]state.VoterID{{Incarnation: math.MaxUint32}}, 5)}
 	if name := b.Name(key, "kv", strings.Repeat("x", MaxPrefixBytes)).Public().Name; len(name) > call.MaxNameBytes {
 		t.Fatalf("it has %d bytes", len(name))
 	}
@@ -52,7 +52,7 @@ func FuzzNoOtherNameIsMinted(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, name string) {
 		b, shaped := Parse(state.Group(name))
-		if shaped && len(b.Seats) == 0 || Signed(key, state.Group(name)) != (name == stored) {
+		if shaped && len(b.Voters) == 0 || Signed(key, state.Group(name)) != (name == stored) {
 			t.Fatalf("%q reads as %+v", name, b)
 		}
 	})

@@ -9,14 +9,14 @@ import (
 
 // Promise is a voter's answer to a prepare.
 type Promise struct {
-	Verdict Verdict
-	Stamp   state.Stamp
+	Verdict  Verdict
+	Position state.Position
 }
 
-// Candidate is a seat that stands for its group.
+// Candidate is a voter that stands for its group.
 type Candidate struct {
 	Voter
-	Seat state.SeatID
+	ID state.VoterID
 }
 
 // Outcome is how an election stands.
@@ -30,32 +30,32 @@ const (
 )
 
 // Tally counts the answers so far. Live says who may yet answer, and decides only when to give up.
-func (c *Candidate) Tally(config *state.Config, answer func(state.SeatID) (Promise, bool), live func(state.SeatID) bool) Outcome {
-	if mutant.On("takeover ignores the next seats") {
-		config = &state.Config{Seats: config.Seats}
+func (c *Candidate) Tally(config *state.Config, answer func(state.VoterID) (Promise, bool), live func(state.VoterID) bool) Outcome {
+	if mutant.On("takeover ignores the next voters") {
+		config = &state.Config{Voters: config.Voters}
 	}
-	vote := func(seat state.SeatID) bool {
-		if seat == c.Seat {
-			return !c.Stamp.Less(c.Floor) || mutant.On("candidate below its floor counts itself")
+	vote := func(voter state.VoterID) bool {
+		if voter == c.ID {
+			return !c.Position.Less(c.Floor) || mutant.On("candidate below its floor counts itself")
 		}
-		p, answered := answer(seat)
-		return answered && p.Verdict == Holds && !c.Stamp.Less(mutant.Zero("candidate may be behind", p.Stamp))
+		p, answered := answer(voter)
+		return answered && p.Verdict == Holds && !c.Position.Less(mutant.Zero("candidate may be behind", p.Position))
 	}
 	if config.Quorum(vote) {
 		return Won
 	}
-	awaited := func(seat state.SeatID) bool {
-		_, answered := answer(seat)
-		return seat != c.Seat && !answered && live(seat)
+	awaited := func(voter state.VoterID) bool {
+		_, answered := answer(voter)
+		return voter != c.ID && !answered && live(voter)
 	}
 	// A candidate below its floor may yet count, but only if an answer lowers that.
-	hopeful := slices.ContainsFunc(config.Voters(), awaited) || mutant.On("candidate awaits its own answer")
-	if hopeful && config.Quorum(func(seat state.SeatID) bool { return seat == c.Seat || vote(seat) || awaited(seat) }) {
+	hopeful := slices.ContainsFunc(config.AllVoters(), awaited) || mutant.On("candidate awaits its own answer")
+	if hopeful && config.Quorum(func(voter state.VoterID) bool { return voter == c.ID || vote(voter) || awaited(voter) }) {
 		return Undecided
 	}
 	gave := func(v Verdict) bool {
-		return slices.ContainsFunc(config.Voters(), func(seat state.SeatID) bool {
-			p, answered := answer(seat)
+		return slices.ContainsFunc(config.AllVoters(), func(voter state.VoterID) bool {
+			p, answered := answer(voter)
 			return answered && p.Verdict == v
 		})
 	}

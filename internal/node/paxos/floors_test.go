@@ -11,7 +11,7 @@ import (
 func TestACandidateThatMeetsFloorsAwaitsTheVoterThatIsAhead(t *testing.T) {
 	var config state.Config
 	for node := range member.ID(5) {
-		config.Seats = append(config.Seats, state.SeatID{Node: node + 1})
+		config.Voters = append(config.Voters, state.VoterID{Node: node + 1})
 	}
 	for _, c := range []struct {
 		name    string
@@ -24,11 +24,11 @@ func TestACandidateThatMeetsFloorsAwaitsTheVoterThatIsAhead(t *testing.T) {
 		{"it has answered", map[member.ID]Verdict{2: Unsure, 3: Unsure, 5: Mismatch}, 0, Lost},
 		{"there are no floors", map[member.ID]Verdict{2: Outranked, 3: Outranked, 4: Outranked}, 0, Lost},
 	} {
-		candidate := Candidate{Seat: config.Seats[0]}
-		got := candidate.Tally(&config, func(seat state.SeatID) (Promise, bool) {
-			verdict, answered := c.answers[seat.Node]
+		candidate := Candidate{ID: config.Voters[0]}
+		got := candidate.Tally(&config, func(voter state.VoterID) (Promise, bool) {
+			verdict, answered := c.answers[voter.Node]
 			return Promise{Verdict: verdict}, answered
-		}, func(seat state.SeatID) bool { return seat.Node != c.down })
+		}, func(voter state.VoterID) bool { return voter.Node != c.down })
 		if got != c.want {
 			t.Errorf("%s: got outcome %d, want %d", c.name, got, c.want)
 		}

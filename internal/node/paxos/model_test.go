@@ -13,21 +13,21 @@ import (
 // The model joins the step functions by a network that delivers any message at any time, or never, or again.
 // A state is the list of all its writes, so a committed one that is lost shows at once.
 
-type seat struct {
+type voter struct {
 	Voter
-	id     state.SeatID
+	id     state.VoterID
 	writes []int
 
 	ballot   state.Ballot // that it stands for, or leads
-	promises map[state.SeatID]Promise
-	progress map[state.SeatID]*Progress // nil unless it leads
-	written  map[uint64][]int           // by Seq
+	promises map[state.VoterID]Promise
+	progress map[state.VoterID]*Progress // nil unless it leads
+	written  map[uint64][]int            // by Seq
 }
 
 type model struct {
 	rand      *rand.Rand
 	config    state.Config
-	seats     []*seat
+	voters    []*voter
 	inFlight  []func()
 	serial    int
 	committed []int
@@ -37,69 +37,69 @@ type model struct {
 
 func newModel(seed uint64) *model {
 	m := &model{rand: rand.New(rand.NewPCG(seed, 0))}
-	var ids []state.SeatID
+	var ids []state.VoterID
 	for i := range 3 + 2*m.rand.IntN(2) {
-		ids = append(ids, state.SeatID{Node: member.ID(i + 1)})
-		m.seats = append(m.seats, &seat{id: ids[i]})
+		ids = append(ids, state.VoterID{Node: member.ID(i + 1)})
+		m.voters = append(m.voters, &voter{id: ids[i]})
 	}
-	m.config.Seats = ids
+	m.config.Voters = ids
 	return m
 }
 
 func (m *model) send(deliver func()) { m.inFlight = append(m.inFlight, deliver) }
 
-func (m *model) others(s *seat, f func(*seat)) {
-	for _, other := range m.seats {
+func (m *model) others(s *voter, f func(*voter)) {
+	for _, other := range m.voters {
 		if other != s {
 			m.send(func() { f(other) })
 		}
 	}
 }
 
-func (m *model) stand(s *seat) {
+func (m *model) stand(s *voter) {
 	m.serial++
-	ballot, stamp := state.Ballot{Round: s.Promised.Round + 1, Run: m.rand.Uint64(), Owner: s.id.Node}, s.Stamp
-	s.ballot, s.promises, s.progress = ballot, map[state.SeatID]Promise{}, nil
-	m.others(s, func(voter *seat) {
-		promise := Promise{voter.Prepare(ballot, stamp), voter.Stamp}
+	ballot, position := state.Ballot{Round: s.Promised.Round + 1, Run: m.rand.Uint64(), Owner: s.id.Node}, s.Position
+	s.ballot, s.promises, s.progress = ballot, map[state.VoterID]Promise{}, nil
+	m.others(s, func(voter *voter) {
+		promise := Promise{voter.Prepare(ballot, position), voter.Position}
 		m.send(func() {
 			if s.ballot != ballot || s.promises == nil || ballot.Less(s.Promised) {
 				return
 			}
 			s.promises[voter.id] = promise
 			c := Candidate{s.Voter, s.id}
-			answer := func(id state.SeatID) (Promise, bool) { p, ok := s.promises[id]; return p, ok }
-			if c.Tally(&m.config, answer, func(state.SeatID) bool { return true }) == Won {
+			answer := func(id state.VoterID) (Promise, bool) { p, ok := s.promises[id]; return p, ok }
+			if c.Tally(&m.config, answer, func(state.VoterID) bool { return true }) == Won {
 				m.lead(s, ballot)
 			}
 		})
 	})
 }
 
-func (m *model) lead(s *seat, ballot state.Ballot) {
+func (m *model) lead(s *voter, ballot state.Ballot) {
 	s.Promised, s.ballot, s.promises = ballot, ballot, nil
-	s.progress, s.written = map[state.SeatID]*Progress{}, map[uint64][]int{}
-	for _, other := range m.seats {
+	s.progress, s.written = map[state.VoterID]*Progress{}, map[uint64][]int{}
+	for _, other := range m.voters {
 		s.progress[other.id] = new(Progress)
 	}
 	m.write(s)
 }
 
-func (s *seat) leads() bool { return s.progress != nil && s.Promised == s.ballot }
+func (s *voter) leads() bool { return s.progress != nil && s.Promised == s.ballot }
 
-func (m *model) write(s *seat) {
+func (m *model) write(s *voter) {
 	m.serial++
-	s.writes, s.Stamp = append(slices.Clip(s.writes), m.serial), state.Stamp{Ballot: s.ballot, Seq: s.Stamp.Seq + 1}
-	ballot, stamp, writes, ask := s.ballot, s.Stamp, s.writes, uint64(m.serial)
-	s.written[stamp.Seq] = writes
-	m.others(s, func(voter *seat) {
+	s.writes, s.Position = append(slices.Clip(s.writes), m.serial), state.Position{Ballot: s.ballot, Seq: s.Position.Seq + 1}
+	ballot, position, writes, ask := s.ballot, s.Position, s.writes, uint64(m.serial)
+	s.written[position.Seq] = writes
+	m.others(s, func(voter *voter) {
 		if !voter.Accept(ballot) {
 			return
 		}
-		if voter.Stamp.Less(stamp) {
-			voter.Stamp, voter.writes = stamp, writes
+		if voter.Position.Less(position) {
+			voter.Position, voter.writes = position, writes
 		}
-		ack := Ack{voter.Stamp, ask}
+		ack := Ack{voter.Position, ask}
 		m.send(func() {
 			if s.leads() && s.ballot == ballot {
 				s.progress[voter.id].Step(ballot, ack)
@@ -109,10 +109,10 @@ func (m *model) write(s *seat) {
 	})
 }
 
-func (m *model) count(s *seat) {
-	state, held := s.written[m.config.Agreed(func(id state.SeatID) uint64 {
+func (m *model) count(s *voter) {
+	state, held := s.written[m.config.Agreed(func(id state.VoterID) uint64 {
 		if id == s.id {
-			return s.Stamp.Seq
+			return s.Position.Seq
 		}
 		return s.progress[id].Match
 	})]
@@ -123,8 +123,8 @@ func (m *model) count(s *seat) {
 	}
 }
 
-func (m *model) handOff(s, to *seat) {
-	next, last := s.ballot, s.Stamp
+func (m *model) handOff(s, to *voter) {
+	next, last := s.ballot, s.Position
 	next.Hop, next.Owner = next.Hop+1, to.id.Node
 	s.Promised, s.progress = next, nil
 	m.send(func() {
@@ -138,7 +138,7 @@ func (m *model) handOff(s, to *seat) {
 func run(seed uint64) *model {
 	m := newModel(seed)
 	for step := 0; step < 400 && m.failure == ""; step++ {
-		s, other := m.seats[m.rand.IntN(len(m.seats))], m.seats[m.rand.IntN(len(m.seats))]
+		s, other := m.voters[m.rand.IntN(len(m.voters))], m.voters[m.rand.IntN(len(m.voters))]
 		switch action := m.rand.IntN(24); {
 		case action == 0:
 			m.stand(s)

@@ -11,7 +11,7 @@ import (
 func TestTheModelCatchesMutants(t *testing.T) {
 	defer mutant.Set("")
 	for _, name := range []string{
-		"candidate may be behind", "accept below the promise", "accept raises no promise", "handoff to any stamp",
+		"candidate may be behind", "accept below the promise", "accept raises no promise", "handoff to any position",
 		"handoff below the promise", "seq outranks ballot", "hop outranks run",
 	} {
 		mutant.Set(name)

@@ -14,37 +14,37 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	Holds     Verdict = iota // the replica is at the update's stamp or later; of a prepare: promised
+	Holds     Verdict = iota // the replica is at the update's position or later; of a prepare: promised
 	TookPiece                // and awaits the next
-	Mismatch                 // the update doesn't start from what the replica holds; of a prepare: the seat is ahead
-	Outranked                // the seat has promised a higher ballot
-	Unknown                  // the node has no such seat, which is never a vote
-	Unsure                   // of a prepare: the candidate is below the seat's floor
+	Mismatch                 // the update doesn't start from what the replica holds; of a prepare: the voter is ahead
+	Outranked                // the voter has promised a higher ballot
+	Unknown                  // the node has no such voter, which is never a vote
+	Unsure                   // of a prepare: the candidate is below the voter's floor
 	Garbled                  // the pieces of a snapshot don't add up to its header's checksum
 )
 
-// Voter is what a seat has promised, and what it holds. Its caller stores it before anyone hears of a step.
+// Voter is what a replica has promised, and what it holds. Its caller stores it before anyone hears of a step.
 type Voter struct {
 	Promised state.Ballot
-	Stamp    state.Stamp
-	Floor    state.Stamp // that it may have been counted as holding
+	Position state.Position
+	Floor    state.Position // that it may have been counted as holding
 }
 
-// Prepare promises only to a candidate that holds at least the voter's own stamp, so a winner never has a state to fetch.
-func (v *Voter) Prepare(ballot state.Ballot, candidate state.Stamp) Verdict {
+// Prepare promises only to a candidate that holds at least the voter's own position, so a winner never has a state to fetch.
+func (v *Voter) Prepare(ballot state.Ballot, candidate state.Position) Verdict {
 	switch {
-	case candidate.Less(mutant.Zero("candidate may be behind", v.Stamp)):
+	case candidate.Less(mutant.Zero("candidate may be behind", v.Position)):
 		return Mismatch
 	case ballot.Less(v.Promised):
 		return Outranked
-	case candidate.Less(v.Floor) && !mutant.On("seat promises below its floor"):
+	case candidate.Less(v.Floor) && !mutant.On("voter promises below its floor"):
 		return Unsure
 	}
 	v.Promised = ballot
 	return Holds
 }
 
-// Accept reports whether the voter may take an owner's update, unless it holds a later stamp already.
+// Accept reports whether the voter may take an owner's update, unless it holds a later position already.
 func (v *Voter) Accept(ballot state.Ballot) bool {
 	if ballot.Less(v.Promised) {
 		return mutant.On("accept below the promise")
@@ -55,9 +55,9 @@ func (v *Voter) Accept(ballot state.Ballot) bool {
 	return true
 }
 
-// Inherit reports whether the voter may lead the next hop of a ballot, whose last owner stopped at a stamp.
-func (v *Voter) Inherit(ballot state.Ballot, last state.Stamp) bool {
-	if v.Stamp != last && !mutant.On("handoff to any stamp") || !v.Promised.Less(ballot) && !mutant.On("handoff below the promise") {
+// Inherit reports whether the voter may lead the next hop of a ballot, whose last owner stopped at a position.
+func (v *Voter) Inherit(ballot state.Ballot, last state.Position) bool {
+	if v.Position != last && !mutant.On("handoff to any position") || !v.Promised.Less(ballot) && !mutant.On("handoff below the promise") {
 		return false
 	}
 	v.Promised = ballot

@@ -2,7 +2,7 @@ package placement
 
 import "tagalong/internal/member"
 
-// BirthAt gives the first seats of a group that a given node is to own, busy or not. Unlike a move, it has no seat here to keep.
+// BirthAt gives the first voters of a group that a given node is to own, busy or not. Unlike a move, it has no voter here to keep.
 func (p *Planner) BirthAt(owner member.ID) []member.ID {
 	n := p.atlas().byID[owner]
 	if n == nil || !n.active {

@@ -7,22 +7,22 @@ import (
 	"tagalong/internal/member"
 )
 
-// Birthplace is BirthFor for minted names. Most of their first seats must answer before any list is whole, used or not,
-// so it takes five seats over two edges and a regional. Where edges are too few for that, it keeps the two: calls come before lists.
+// Birthplace is BirthFor for minted names. Most of their first voters must answer before any list is whole, used or not,
+// so it takes five voters over two edges and a regional. Where edges are too few for that, it keeps the two: calls come before lists.
 func (p *Planner) Birthplace(deadline time.Duration) []member.ID {
-	seats, a := p.BirthFor(deadline), p.atlas()
+	voters, a := p.BirthFor(deadline), p.atlas()
 	var best layout
-	for _, id := range seats {
+	for _, id := range voters {
 		best.add(a.byID[id])
 	}
 	if a.self == nil || !best.edgePairIsMost() {
-		return seats
+		return voters
 	}
-	s := search{Planner: p, demand: demandAt(a.self), deadline: deadline, leastSeats: 5}
+	s := search{Planner: p, demand: demandAt(a.self), deadline: deadline, leastVoters: 5}
 	if five := s.around(best.owner()); five.size > 0 {
 		return five.ids()
 	}
-	return seats
+	return voters
 }
 
 func (l *layout) edgePairIsMost() bool {

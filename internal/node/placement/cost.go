@@ -12,9 +12,9 @@ const (
 	missCost     = 1000 // one call in a thousand late is as bad as all being 1 ms slower
 	overdueCost  = 10   // of each millisecond that a call is late by
 	forwardCost  = 5    // of a call that enters elsewhere: it queues at one more node, twice
-	seatCost     = 0.6  // the messages and syncs of one more voter
-	regionalCost = 0.6  // of a seat on a regional, which thirty edges share
-	twinCost     = 0.1  // of a seat that shares its domain, so that a wider spread wins a tie
+	voterCost    = 0.6  // the messages and syncs of one more voter
+	regionalCost = 0.6  // of a voter on a regional, which thirty edges share
+	twinCost     = 0.1  // of a voter that shares its domain, so that a wider spread wins a tie
 	smallCost    = 1.0  // of an owner with no capacity to speak of
 )
 
@@ -22,19 +22,19 @@ func callCost(ms, allowance float64) float64 {
 	return ms + missCost*math.Exp(min(0, ms-allowance)/tail) + overdueCost*max(0, ms-allowance)
 }
 
-// trips are the round trips from one node to each seat of a layout.
-type trips [maxSeats]float64
+// trips are the round trips from one node to each voter of a layout.
+type trips [maxVoters]float64
 
 func (p *Planner) tripsFrom(n *node, l *layout) (t trips) {
-	for i, seat := range l.nodes() {
-		t[i] = p.roundTrip(n, seat)
+	for i, voter := range l.nodes() {
+		t[i] = p.roundTrip(n, voter)
 	}
 	return t
 }
 
 const nobody = -1
 
-// quorum is a layout at work: one seat leads, and one may be silent.
+// quorum is a layout at work: one voter leads, and one may be silent.
 type quorum struct {
 	*waits
 	size, leader, out int
@@ -43,16 +43,16 @@ type quorum struct {
 }
 
 func (p *Planner) quorumOf(l *layout, leader, out int) quorum {
-	q := quorum{waits: &p.waits, size: l.size, leader: leader, out: out, trips: p.tripsFrom(l.seats[leader], l)}
+	q := quorum{waits: &p.waits, size: l.size, leader: leader, out: out, trips: p.tripsFrom(l.voters[leader], l)}
 	if leader != 0 {
 		// Each voter waits for the other's promise, so a bid goes round the triangle of the three.
 		first, second := q.nearest(&q.trips)
-		q.bid = (q.trips[first] + p.roundTrip(l.seats[first], l.seats[second]) + q.trips[second]) / 2
+		q.bid = (q.trips[first] + p.roundTrip(l.voters[first], l.voters[second]) + q.trips[second]) / 2
 	}
 	return q
 }
 
-// nearest gives the followers that answer first and that complete a quorum, given when each does. With three seats they are one.
+// nearest gives the followers that answer first and that complete a quorum, given when each does. With three voters they are one.
 func (q *quorum) nearest(times *trips) (first, last int) {
 	first, last = -1, -1
 	for i, ms := range times[:q.size] {
@@ -95,7 +95,7 @@ func (q *quorum) delay(entry *trips) float64 {
 	return min(hop+commit, max(hop, q.heard(&votes))) + q.overhead
 }
 
-// delayFrom is the time of a call while every seat is up.
+// delayFrom is the time of a call while every voter is up.
 func (p *Planner) delayFrom(entry *node, l *layout) float64 {
 	q, from := p.quorumOf(l, 0, nobody), p.tripsFrom(entry, l)
 	return q.delay(&from)
@@ -109,10 +109,10 @@ func (p *Planner) delay(l *layout, d *demand) (ms float64) {
 	return ms
 }
 
-// cost is the expected cost of a call, over all being well, each edge among the seats being out, and the caller's own cell being out.
+// cost is the expected cost of a call, over all being well, each edge among the voters being out, and the caller's own cell being out.
 func (s *search) cost(l *layout, d *demand) float64 {
 	owner, allowance, outageShare := l.owner(), s.allowance(), s.conditions.OutageShare
-	total := seatCost*float64(l.size) + smallCost*owner.smallness
+	total := voterCost*float64(l.size) + smallCost*owner.smallness
 	for _, n := range l.nodes() {
 		if total += twinCost * float64(l.inDomainOf(n)-1); !n.edge {
 			total += regionalCost
@@ -147,7 +147,7 @@ func (s *search) cost(l *layout, d *demand) float64 {
 
 // detour is the time of a call from a cell whose edge is out, through its clients' standby.
 func (p *Planner) detour(cell *node, l *layout, q *quorum) float64 {
-	standby := cmp.Or(p.atlas().standbyOf(cell), l.seats[q.leader])
+	standby := cmp.Or(p.atlas().standbyOf(cell), l.voters[q.leader])
 	from := p.tripsFrom(standby, l)
 	return p.roundTrip(cell, standby) + q.delay(&from) + jitter
 }

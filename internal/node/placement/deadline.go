@@ -27,14 +27,14 @@ func (s *search) allowance() float64 {
 func (s *search) late() float64 { return s.allowance() - lateMargin }
 
 // Far reports whether a write from this node is about to be late at a group that another node owns.
-func (p *Planner) Far(owner member.ID, seats []member.ID, deadline time.Duration) bool {
+func (p *Planner) Far(owner member.ID, voters []member.ID, deadline time.Duration) bool {
 	a := p.atlas()
 	if a.self == nil || a.byID[owner] == nil || owner == p.selfID {
 		return false
 	}
 	l := layoutOf(a.byID[owner])
-	for _, id := range seats {
-		if n := a.byID[id]; n != nil && l.size < maxSeats && !l.has(n) {
+	for _, id := range voters {
+		if n := a.byID[id]; n != nil && l.size < maxVoters && !l.has(n) {
 			l.add(n)
 		}
 	}

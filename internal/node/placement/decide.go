@@ -23,9 +23,9 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 	var to layout
 	var reason string
 	switch {
-	case s.held.size != len(g.Seats) || !s.held.complete() || s.lopsided(&s.held):
+	case s.held.size != len(g.Voters) || !s.held.complete() || s.lopsided(&s.held):
 		s.expect(t, t.read(g.Level))
-		to, reason = s.repair(len(g.Seats)), ReasonRepair
+		to, reason = s.repair(len(g.Voters)), ReasonRepair
 	case g.System || p.policy == Static || t.isPinned(now) || p.Spent(now):
 	case p.Sheds(t, now):
 		p.pressure.noteShed()
@@ -46,10 +46,10 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 	if reason != ReasonRepair && reason != ReasonOutage {
 		t.recordMove(self.id, to.owner().id, t.read(g.Level).lone && reason != ReasonShed, now)
 	}
-	return Plan{Seats: to.ids(), Reason: reason}, true
+	return Plan{Voters: to.ids(), Reason: reason}, true
 }
 
-// repair replaces the seats that the group cannot keep, and no others if that will do.
+// repair replaces the voters that the group cannot keep, and no others if that will do.
 func (s *search) repair(voters int) layout {
 	for _, s.desperate = range [...]bool{false, true} {
 		var best choice
@@ -62,7 +62,7 @@ func (s *search) repair(voters int) layout {
 				s.offer(&best, l)
 			}
 		}
-		// A new seat on a node that is down would repair nothing.
+		// A new voter on a node that is down would repair nothing.
 		if best.size > 0 && !slices.ContainsFunc(best.nodes(), func(n *node) bool { return !s.up(n) && !s.held.has(n) }) {
 			return best.layout
 		}
@@ -80,13 +80,13 @@ func (s *search) chase(t *Tally) layout {
 	return s.around(entry).layout
 }
 
-// Lopsided reports whether an owner would repair a group because one domain has most of its seats. Any other node stands for the first seat.
-func (p *Planner) Lopsided(seats []member.ID, owner member.ID, system bool) bool {
+// Lopsided reports whether an owner would repair a group because one domain has most of its voters. Any other node stands for the first voter.
+func (p *Planner) Lopsided(voters []member.ID, owner member.ID, system bool) bool {
 	var l layout
-	for _, id := range seats {
-		if n := p.atlas().byID[id]; n != nil && l.size < maxSeats {
+	for _, id := range voters {
+		if n := p.atlas().byID[id]; n != nil && l.size < maxVoters {
 			if l.add(n); id == owner {
-				l.seats[0], l.seats[l.size-1] = n, l.seats[0]
+				l.voters[0], l.voters[l.size-1] = n, l.voters[0]
 			}
 		}
 	}

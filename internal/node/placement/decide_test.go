@@ -25,9 +25,9 @@ func TestBirthPicksTheSetThatSuitsTheCity(t *testing.T) {
 	} {
 		w := newWorld(t, c.trips, 96, c.policy)
 		for _, edge := range w.edgesFrom(home) {
-			seats := w.planner(edge).Birth()
-			if w.count(seats, member.Edge) != c.edges || w.count(seats, member.Regional) != c.regionals {
-				t.Errorf("%s: born at %s with %d edges of %d seats", c.name, w.member(edge).Name, w.count(seats, member.Edge), len(seats))
+			voters := w.planner(edge).Birth()
+			if w.count(voters, member.Edge) != c.edges || w.count(voters, member.Regional) != c.regionals {
+				t.Errorf("%s: born at %s with %d edges of %d voters", c.name, w.member(edge).Name, w.count(voters, member.Edge), len(voters))
 			}
 		}
 	}
@@ -74,8 +74,8 @@ func TestNothingMovesWithoutGain(t *testing.T) {
 			g.call(entry, 3*time.Second)
 		}
 	}
-	if g.moves != 0 || len(g.Seats) != 3 {
-		t.Errorf("%d moves, %d seats", g.moves, len(g.Seats))
+	if g.moves != 0 || len(g.Voters) != 3 {
+		t.Errorf("%d moves, %d voters", g.moves, len(g.Voters))
 	}
 }
 
@@ -152,7 +152,7 @@ func TestAForcedMoveIsLeftAloneForAWhile(t *testing.T) {
 	for _, policy := range []placement.Policy{placement.Follow, placement.Greedy} {
 		w := newWorld(t, city.Far, 96, policy)
 		g := w.born(home, call.Strict)
-		g.Seats = w.planner(g.owner()).Seat(abroad, g.Group)
+		g.Voters = w.planner(g.owner()).Voter(abroad, g.Group)
 		g.Tally.Pin(w.now)
 		for range 50 {
 			g.call(home, time.Second)
@@ -169,17 +169,17 @@ func TestAForcedMoveIsLeftAloneForAWhile(t *testing.T) {
 	}
 }
 
-func TestRepairReplacesOnlyTheLostSeat(t *testing.T) {
+func TestRepairReplacesOnlyTheLostVoter(t *testing.T) {
 	for _, policy := range policies {
-		for seat := 1; seat < 3; seat++ {
+		for voter := 1; voter < 3; voter++ {
 			w := newWorld(t, city.Far, 96, policy)
 			g := w.born(home, call.Strict)
-			before := g.Seats
-			w.lost[before[seat]] = true
+			before := g.Voters
+			w.lost[before[voter]] = true
 			g.Tally.Pin(w.now)
 			plan, _ := g.decide()
-			kept := slices.DeleteFunc(slices.Clone(g.Seats), func(id member.ID) bool { return !slices.Contains(before, id) })
-			if plan.Reason != placement.ReasonRepair || len(g.Seats) != len(before) || len(kept) != len(before)-1 {
+			kept := slices.DeleteFunc(slices.Clone(g.Voters), func(id member.ID) bool { return !slices.Contains(before, id) })
+			if plan.Reason != placement.ReasonRepair || len(g.Voters) != len(before) || len(kept) != len(before)-1 {
 				t.Errorf("%s: %v became %v", policy, before, plan)
 			}
 		}
@@ -190,39 +190,39 @@ func TestASystemGroupGrowsWithTheCluster(t *testing.T) {
 	w := newWorld(t, city.Near, 12, placement.Follow)
 	first := w.members[0].ID
 	p := placement.NewPlanner(placement.Follow, first, w)
-	g := placement.Group{System: true, Seats: []member.ID{first}}
+	g := placement.Group{System: true, Voters: []member.ID{first}}
 	p.SetMembers(slices.Delete(slices.Clone(w.members), 1, 2))
-	if plan, ok := p.Decide(g, 0); ok || p.SystemSeats(1) != nil {
-		t.Errorf("two regionals seat a system group: %v", plan)
+	if plan, ok := p.Decide(g, 0); ok || p.SystemVoters(1) != nil {
+		t.Errorf("two regionals voter a system group: %v", plan)
 	}
 	p.SetMembers(w.members)
 	plan, _ := p.Decide(g, 0)
-	if w.count(plan.Seats, member.Regional) != 3 || plan.Seats[0] != first {
+	if w.count(plan.Voters, member.Regional) != 3 || plan.Voters[0] != first {
 		t.Fatalf("planned %v", plan)
 	}
-	g.Seats, g.Dead = plan.Seats, plan.Seats[1:2]
-	if plan, _ := p.Decide(g, 0); !slices.Contains(plan.Seats, g.Dead[0]) {
+	g.Voters, g.Dead = plan.Voters, plan.Voters[1:2]
+	if plan, _ := p.Decide(g, 0); !slices.Contains(plan.Voters, g.Dead[0]) {
 		t.Errorf("a wiped regional is not used again: %v", plan)
 	}
 }
 
 func TestAFullNodeShedsWithinItsBudget(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
-	seats := w.planner(home).Seat(home, placement.Group{})
+	voters := w.planner(home).Voter(home, placement.Group{})
 	w.full[home] = true
 	for _, bytes := range []int64{100, 1 << 20} {
 		shed, copied := 0, int64(0)
 		for range 10_000 {
 			w.now += time.Millisecond
-			g := &group{world: w, Group: placement.Group{Level: call.Strict, Seats: seats, Bytes: bytes, Tally: &placement.Tally{}}}
+			g := &group{world: w, Group: placement.Group{Level: call.Strict, Voters: voters, Bytes: bytes, Tally: &placement.Tally{}}}
 			if g.call(home, 0); g.moves > 0 {
 				t.Fatal("shed for a single call")
 			}
 			if g.call(home, 0); g.moves > 0 {
 				shed++
 				copied += bytes
-				if slices.Contains(g.Seats, home) || g.delay(home) > onTime {
-					t.Fatalf("shed to %v, %v away", g.Seats, g.delay(home))
+				if slices.Contains(g.Voters, home) || g.delay(home) > onTime {
+					t.Fatalf("shed to %v, %v away", g.Voters, g.delay(home))
 				}
 			}
 		}
@@ -273,15 +273,15 @@ func TestSidestepsAnOutageOnlyIfCallsAreLate(t *testing.T) {
 		w := newWorld(t, city.Far, 1200, placement.Follow)
 		entry := member.IDOf("n-e200")
 		g := w.born(entry, call.Strict)
-		owner, silent := g.owner(), g.Seats[1:1+down]
+		owner, silent := g.owner(), g.Voters[1:1+down]
 		for _, id := range silent {
 			w.down[id] = true
 		}
 		for range 5 {
 			g.call(entry, time.Second)
 		}
-		if g.moves != want || g.owner() != owner || slices.Contains(g.Seats, silent[0]) == (want == 1) {
-			t.Errorf("%d partners down: %d moves, to %v", down, g.moves, g.Seats)
+		if g.moves != want || g.owner() != owner || slices.Contains(g.Voters, silent[0]) == (want == 1) {
+			t.Errorf("%d partners down: %d moves, to %v", down, g.moves, g.Voters)
 		}
 	}
 }
@@ -419,7 +419,7 @@ func TestABusyCallerIsFollowedToAnyCell(t *testing.T) {
 func TestACellsSuccessorIsNextToItsStandby(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	for _, edge := range w.edgesFrom(home) {
-		if successor := w.member(w.born(edge, call.Strict).Seats[1]); successor.Domain != w.member(edge).Domain {
+		if successor := w.member(w.born(edge, call.Strict).Voters[1]); successor.Domain != w.member(edge).Domain {
 			t.Errorf("%s is succeeded by %s", w.member(edge).Name, successor.Name)
 		}
 	}
@@ -428,8 +428,8 @@ func TestACellsSuccessorIsNextToItsStandby(t *testing.T) {
 func TestCallsThroughAStandbyDrawNoGroup(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	g := w.born(home, call.Strict)
-	standby := w.edgesFrom(home)[slices.IndexFunc(w.edgesFrom(home), func(id member.ID) bool { return !slices.Contains(g.Seats, id) })]
-	g.Seats[0], g.Seats[1] = g.Seats[1], g.Seats[0]
+	standby := w.edgesFrom(home)[slices.IndexFunc(w.edgesFrom(home), func(id member.ID) bool { return !slices.Contains(g.Voters, id) })]
+	g.Voters[0], g.Voters[1] = g.Voters[1], g.Voters[0]
 	w.down[home] = true
 	successor := g.owner()
 	for range 50 {
@@ -451,12 +451,12 @@ func TestAGroupIsBornAtItsEntry(t *testing.T) {
 	}
 }
 
-// Round trips within a domain are all alike, so noise in the gauges could seat any twin as the successor.
+// Round trips within a domain are all alike, so noise in the gauges could voter any twin as the successor.
 func TestANewGroupHasTheBestSuccessorForItsCallersStandby(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	for _, cell := range w.members {
-		seats := w.planner(cell.ID).Birth()
-		if cell.Kind != member.Edge || seats[0] != cell.ID {
+		voters := w.planner(cell.ID).Birth()
+		if cell.Kind != member.Edge || voters[0] != cell.ID {
 			continue
 		}
 		twins := slices.DeleteFunc(slices.Clone(w.members), func(m member.Member) bool { return m.Domain != cell.Domain || m.ID == cell.ID })
@@ -465,14 +465,14 @@ func TestANewGroupHasTheBestSuccessorForItsCallersStandby(t *testing.T) {
 		// The owner is out, so its successor needs two of the other three.
 		inherited := func(successor member.ID) time.Duration {
 			var trips []time.Duration
-			for _, seat := range seats[2:] {
-				trips = append(trips, w.roundTrip(successor, seat))
+			for _, voter := range voters[2:] {
+				trips = append(trips, w.roundTrip(successor, voter))
 			}
 			slices.Sort(trips)
 			return w.roundTrip(standby.ID, successor) + trips[1]
 		}
-		if lost := inherited(seats[1]) - inherited(standby.ID); lost > time.Millisecond/2 {
-			t.Errorf("born at %s with the heir %s, which is %v slower than its standby, %s", cell.Name, w.member(seats[1]).Name, lost, standby.Name)
+		if lost := inherited(voters[1]) - inherited(standby.ID); lost > time.Millisecond/2 {
+			t.Errorf("born at %s with the heir %s, which is %v slower than its standby, %s", cell.Name, w.member(voters[1]).Name, lost, standby.Name)
 		}
 	}
 }

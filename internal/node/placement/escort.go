@@ -30,7 +30,7 @@ func (p *Planner) Escort(g Group, now time.Duration) (Plan, bool) {
 	}
 	s := search{Planner: p, demand: demandAt(entry)}
 	s.begin(g)
-	if s.held.size != len(g.Seats) || !s.mayOwn(entry) || s.standsIn(entry) || g.Level != call.Causal && s.delay(&s.held, &s.demand) <= s.late() {
+	if s.held.size != len(g.Voters) || !s.mayOwn(entry) || s.standsIn(entry) || g.Level != call.Causal && s.delay(&s.held, &s.demand) <= s.late() {
 		return Plan{}, false
 	}
 	to := s.around(entry).layout
@@ -39,7 +39,7 @@ func (p *Planner) Escort(g Group, now time.Duration) (Plan, bool) {
 	}
 	p.budget.spend(g.Bytes*int64(s.copies(&to)), now)
 	t.left, t.held, t.marks = p.selfID, now+loneStay, t.marks&^pinned
-	return Plan{Seats: to.ids(), Reason: ReasonLate}, true
+	return Plan{Voters: to.ids(), Reason: ReasonLate}, true
 }
 
 // trail counts the latest entries if each is farther back than the last, and is zero if the callers are going nowhere.

@@ -48,7 +48,7 @@ func (s *search) follow(t *Tally, level call.Level, now time.Duration) (layout, 
 		if s.copies(&to) == 0 {
 			return layout{}, ""
 		}
-		reason = ReasonReseat
+		reason = ReasonReconfigure
 	}
 	return to, reason
 }
@@ -66,7 +66,7 @@ func (p *Planner) HasNews(t *Tally, level call.Level, now time.Duration) bool {
 	return p.policy == Greedy || t.crowdDue(now)
 }
 
-// standsIn reports whether an entry is in the domain of a seat that is down, whose clients it may have.
+// standsIn reports whether an entry is in the domain of a voter that is down, whose clients it may have.
 func (s *search) standsIn(entry *node) bool {
 	return slices.ContainsFunc(s.held.nodes(), func(n *node) bool { return n.domain == entry.domain && !s.up(n) })
 }

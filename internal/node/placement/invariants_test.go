@@ -14,21 +14,21 @@ import (
 	"tagalong/internal/tools/city"
 )
 
-func (w *world) checkSeats(t *testing.T, seats, before []member.ID) {
+func (w *world) checkVoters(t *testing.T, voters, before []member.ID) {
 	t.Helper()
 	domains := map[string]int{}
-	for i, id := range seats {
+	for i, id := range voters {
 		m := w.member(id)
-		if domains[m.Domain]++; m.Standing != member.Active || domains[m.Domain] > len(seats)/2 || slices.Index(seats, id) != i {
-			t.Fatalf("%s, %s, in %s, has a seat among %v", m.Name, m.Standing, m.Domain, seats)
+		if domains[m.Domain]++; m.Standing != member.Active || domains[m.Domain] > len(voters)/2 || slices.Index(voters, id) != i {
+			t.Fatalf("%s, %s, in %s, has a voter among %v", m.Name, m.Standing, m.Domain, voters)
 		}
 		if before != nil && (w.lost[id] || w.down[id] && !slices.Contains(before, id)) {
-			t.Fatalf("%s is down and was given a seat", m.Name)
+			t.Fatalf("%s is down and was given a voter", m.Name)
 		}
 	}
-	regionals := w.count(seats, member.Regional)
-	if len(seats) != 3 && len(seats) != 5 || regionals == 0 || w.policy == placement.Regional && regionals != len(seats) {
-		t.Fatalf("%d seats, %d of them regionals", len(seats), regionals)
+	regionals := w.count(voters, member.Regional)
+	if len(voters) != 3 && len(voters) != 5 || regionals == 0 || w.policy == placement.Regional && regionals != len(voters) {
+		t.Fatalf("%d voters, %d of them regionals", len(voters), regionals)
 	}
 }
 
@@ -45,11 +45,11 @@ func wander(t *testing.T, seed uint64, shuffle bool) (plans []placement.Plan) {
 	}
 	pick := func() member.ID { return ids[r.IntN(len(ids))] }
 	g := w.born(pick(), call.Level(1+r.IntN(3)))
-	w.checkSeats(t, g.Seats, nil)
+	w.checkVoters(t, g.Voters, nil)
 	entry := pick()
 	for range 300 {
-		seat := g.Seats[r.IntN(len(g.Seats))]
-		victim := []member.ID{seat, pick()}[r.IntN(2)]
+		voter := g.Voters[r.IntN(len(g.Voters))]
+		victim := []member.ID{voter, pick()}[r.IntN(2)]
 		switch r.IntN(40) {
 		case 0:
 			w.down[victim] = victim != g.owner()
@@ -58,8 +58,8 @@ func wander(t *testing.T, seed uint64, shuffle bool) (plans []placement.Plan) {
 		case 2:
 			w.full[victim] = true
 		case 3:
-			if seat != g.owner() {
-				g.Dead = []member.ID{seat}
+			if voter != g.owner() {
+				g.Dead = []member.ID{voter}
 			}
 		case 4:
 			if w.member(victim).Kind == member.Edge {
@@ -79,15 +79,15 @@ func wander(t *testing.T, seed uint64, shuffle bool) (plans []placement.Plan) {
 		}
 		w.now += time.Duration(r.IntN(5000)) * time.Millisecond
 		g.Tally.Note(entry, w.now)
-		before := g.Seats
+		before := g.Voters
 		if plan, ok := g.decide(); ok {
-			w.checkSeats(t, plan.Seats, before)
+			w.checkVoters(t, plan.Voters, before)
 			plans = append(plans, plan)
 		}
 		if len(w.down)+len(w.lost) == 0 {
-			w.checkSeats(t, g.Seats, nil)
+			w.checkVoters(t, g.Voters, nil)
 			if g.Dead != nil {
-				t.Fatalf("a dead seat among %v was not repaired", g.Seats)
+				t.Fatalf("a dead voter among %v was not repaired", g.Voters)
 			}
 		}
 	}
@@ -112,10 +112,10 @@ func TestEveryPlanIsSoundAndDeterministic(t *testing.T) {
 	}
 }
 
-func TestSmallClustersSeatAGroupIfAnyCan(t *testing.T) {
+func TestSmallClustersVoterAGroupIfAnyCan(t *testing.T) {
 	for _, c := range []struct {
-		nodes string // kind and domain of each; the first is asked
-		seats int
+		nodes  string // kind and domain of each; the first is asked
+		voters int
 	}{
 		{"r1r2r3", 3}, {"r1r1r1", 3}, {"e1e1r2", 3}, {"e1e1e1r1r1r1", 3}, {"e1r1r2r3", 3}, {"r1e2e3", 3},
 		{"e1e2e3", 0}, {"r1r2", 0}, {"r1", 0},
@@ -129,8 +129,8 @@ func TestSmallClustersSeatAGroupIfAnyCan(t *testing.T) {
 		}
 		p := placement.NewPlanner(placement.Follow, 1, w)
 		p.SetMembers(w.members)
-		if seats := p.Birth(); len(seats) != c.seats {
-			t.Errorf("%s: seats %v", c.nodes, seats)
+		if voters := p.Birth(); len(voters) != c.voters {
+			t.Errorf("%s: voters %v", c.nodes, voters)
 		}
 	}
 }
@@ -142,17 +142,17 @@ func TestBirthGoesOnUnderPressureAndWithARegionalDown(t *testing.T) {
 		for _, m := range w.members {
 			w.full[m.ID] = true
 		}
-		w.checkSeats(t, w.planner(home).Birth(), nil)
+		w.checkVoters(t, w.planner(home).Birth(), nil)
 	}
 }
 
 func TestARemovedNodeCanStillBeAnEntry(t *testing.T) {
 	w := newWorld(t, city.Far, 12, placement.Follow)
 	w.member(home).Standing = member.Removed
-	w.checkSeats(t, w.planner(home).Birth(), nil)
+	w.checkVoters(t, w.planner(home).Birth(), nil)
 }
 
-func TestNodesAgreeOnWatchersAndSystemSeats(t *testing.T) {
+func TestNodesAgreeOnWatchersAndSystemVoters(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	one := w.planner(home)
 	slices.Reverse(w.members)
@@ -176,12 +176,12 @@ func TestNodesAgreeOnWatchersAndSystemSeats(t *testing.T) {
 				t.Errorf("%s has a buddy in its own domain", m.Name)
 			}
 		}
-		seats, metros := one.SystemSeats(uint64(i)), map[string]bool{}
-		for _, id := range seats {
+		voters, metros := one.SystemVoters(uint64(i)), map[string]bool{}
+		for _, id := range voters {
 			metros[w.member(id).Metro] = true
 		}
-		if !slices.Equal(seats, w.planner(m.ID).SystemSeats(uint64(i))) || len(metros) != 3 || w.count(seats, member.Regional) != 3 {
-			t.Errorf("system seats %v", seats)
+		if !slices.Equal(voters, w.planner(m.ID).SystemVoters(uint64(i))) || len(metros) != 3 || w.count(voters, member.Regional) != 3 {
+			t.Errorf("system voters %v", voters)
 		}
 	}
 }

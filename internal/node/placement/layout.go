@@ -6,29 +6,29 @@ import (
 	"tagalong/internal/member"
 )
 
-const maxSeats = 5
+const maxVoters = 5
 
-// layout is a set of seats: the owner, then its successors in order.
+// layout is a set of voters: the owner, then its successors in order.
 type layout struct {
-	seats [maxSeats]*node
-	size  int
+	voters [maxVoters]*node
+	size   int
 }
 
-func layoutOf(owner *node) layout { return layout{seats: [maxSeats]*node{owner}, size: 1} }
+func layoutOf(owner *node) layout { return layout{voters: [maxVoters]*node{owner}, size: 1} }
 
-func (l *layout) owner() *node     { return l.seats[0] }
-func (l *layout) nodes() []*node   { return l.seats[:l.size] }
+func (l *layout) owner() *node     { return l.voters[0] }
+func (l *layout) nodes() []*node   { return l.voters[:l.size] }
 func (l *layout) ids() []member.ID { return idsOf(l.nodes()) }
 func (l *layout) has(n *node) bool { return slices.Contains(l.nodes(), n) }
 func (l *layout) hasRegional() bool {
 	return slices.ContainsFunc(l.nodes(), func(n *node) bool { return !n.edge })
 }
 
-// complete reports whether l has three or five seats, a regional among them.
+// complete reports whether l has three or five voters, a regional among them.
 func (l *layout) complete() bool { return (l.size == 3 || l.size == 5) && l.hasRegional() }
 
 func (l *layout) add(n *node) {
-	l.seats[l.size] = n
+	l.voters[l.size] = n
 	l.size++
 }
 
@@ -38,27 +38,27 @@ const (
 	sharedDomainCost = 1e9
 )
 
-// inDomainOf counts the seats that would fail together with n.
+// inDomainOf counts the voters that would fail together with n.
 func (l *layout) inDomainOf(n *node) int {
 	count := 0
-	for _, seat := range l.nodes() {
-		if seat.domain == n.domain {
+	for _, voter := range l.nodes() {
+		if voter.domain == n.domain {
 			count++
 		}
 	}
 	return count
 }
 
-// crowding is the cost of seating n in a domain that already has as many seats as it should.
+// crowding is the cost of placing n in a domain that already has as many voters as it should.
 func (l *layout) crowding(n *node, perDomain int) float64 {
 	return sharedDomainCost * float64(max(0, l.inDomainOf(n)+1-perDomain))
 }
 
-// metroCrowding is the cost of seating n, in a system group, in a metro that already has a seat.
+// metroCrowding is the cost of placing n, in a system group, in a metro that already has a voter.
 func (l *layout) metroCrowding(n *node) float64 {
 	cost := 0.0
-	for _, seat := range l.nodes() {
-		if seat.metro == n.metro {
+	for _, voter := range l.nodes() {
+		if voter.metro == n.metro {
 			cost += sharedMetroCost
 		}
 	}

@@ -31,14 +31,14 @@ func TestEveryLopsidedGroupHasARepair(t *testing.T) {
 			pool = members[:regionals]
 		}
 		for _, i := range random.Perm(len(pool))[:min((len(pool)-1)|1, 3+2*random.IntN(2))] {
-			g.Seats = append(g.Seats, pool[i].ID)
+			g.Voters = append(g.Voters, pool[i].ID)
 		}
-		p := NewPlanner(Follow, g.Seats[0], allWell{})
-		if p.SetMembers(slices.Clone(members)); !p.Lopsided(g.Seats, g.Seats[0], g.System) {
+		p := NewPlanner(Follow, g.Voters[0], allWell{})
+		if p.SetMembers(slices.Clone(members)); !p.Lopsided(g.Voters, g.Voters[0], g.System) {
 			continue
 		}
 		lopsided++
-		if plan, ok := p.Decide(g, 0); !ok || p.Lopsided(plan.Seats, plan.Seats[0], g.System) {
+		if plan, ok := p.Decide(g, 0); !ok || p.Lopsided(plan.Voters, plan.Voters[0], g.System) {
 			t.Fatalf("seed %d: %+v gets %+v among %+v", seed, g, plan, members)
 		}
 	}

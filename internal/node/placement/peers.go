@@ -58,7 +58,7 @@ func unless(barred bool, cost float64) float64 {
 	return cost
 }
 
-// Audience lists whom to warn when a node goes silent: those likely to share seats with it or to route to it.
+// Audience lists whom to warn when a node goes silent: those likely to share voters with it or to route to it.
 func (p *Planner) Audience(of member.ID) []member.ID {
 	a := p.atlas()
 	n := a.byID[of]

@@ -41,7 +41,7 @@ func ParsePolicy(name string) (Policy, error) {
 // Health is what a node believes about the others, and about itself.
 type Health interface {
 	Up(member.ID) bool              // not believed down just now
-	Lost(member.ID) bool            // down so long that its seats should be replaced
+	Lost(member.ID) bool            // down so long that its voters should be replaced
 	Full(member.ID) bool            // under CPU, memory or disk pressure
 	Strain(member.ID) time.Duration // as the node last told of it; see Planner.Feel
 }
@@ -50,8 +50,8 @@ type Health interface {
 type Group struct {
 	Level  call.Level
 	System bool        // one of the platform's own, which live on regionals
-	Seats  []member.ID // the voters, this node among them
-	Dead   []member.ID // seats lost with their disk; their nodes may be used again
+	Voters []member.ID // the voters, this node among them
+	Dead   []member.ID // voters lost with their disk; their nodes may be used again
 	Bytes  int64
 	Tally  *Tally // nil for a group whose callers are not known
 
@@ -59,21 +59,21 @@ type Group struct {
 	Diverted bool          // one of its voters has lately sent clients away
 }
 
-// Plan is where a group should live. A node named both here and in Group.Dead needs a new seat.
+// Plan is where a group should live. A node named both here and in Group.Dead needs a new voter.
 type Plan struct {
-	Seats  []member.ID // the owner first, then in order of succession
+	Voters []member.ID // the owner first, then in order of succession
 	Reason string
 }
 
 // The reasons for a Plan.
 const (
-	ReasonRepair = "repair" // a seat is missing, or on a node that must give it up
-	ReasonShed   = "shed"   // the owner is under pressure
-	ReasonOutage = "outage" // calls are late for as long as some seats are down
-	ReasonLate   = "late"   // calls are about to miss their deadline
-	ReasonCloser = "closer" // calls are on time, but have settled somewhere else
-	ReasonReseat = "reseat" // the owner stays, with better partners
-	ReasonChase  = "chase"  // Greedy's only reason
+	ReasonRepair      = "repair" // a voter is missing, or on a node that must give it up
+	ReasonShed        = "shed"   // the owner is under pressure
+	ReasonOutage      = "outage" // calls are late for as long as some voters are down
+	ReasonLate        = "late"   // calls are about to miss their deadline
+	ReasonCloser      = "closer" // calls are on time, but have settled somewhere else
+	ReasonReconfigure = "reseat" // the owner stays, with better partners
+	ReasonChase       = "chase"  // Greedy's only reason
 )
 
 // Planner places the groups of one node.
@@ -128,8 +128,8 @@ func (p *Planner) atlas() *atlas { return p.indexed }
 // birthBias keeps a new group at its entry unless another owner is clearly better.
 const birthBias = 7.5
 
-// Birth gives the first seats of a group that was first called here, owner first.
-// It gives nil if the cluster cannot seat a group yet.
+// Birth gives the first voters of a group that was first called here, owner first.
+// It gives nil if the cluster cannot voter a group yet.
 func (p *Planner) Birth() []member.ID { return p.BirthFor(0) }
 
 // BirthFor is Birth for a function that states a deadline.
@@ -137,7 +137,7 @@ func (p *Planner) BirthFor(deadline time.Duration) []member.ID {
 	self := p.atlas().self
 	if self == nil {
 		// A node that is removed, or has yet to join, still passes calls on. The group will follow its callers.
-		return p.SystemSeats(uint64(p.selfID))
+		return p.SystemVoters(uint64(p.selfID))
 	}
 	s := search{Planner: p, demand: demandAt(self), deadline: deadline, regionalsOnly: p.policy == Regional}
 	for _, s.desperate = range []bool{false, true} {
@@ -161,8 +161,8 @@ func (p *Planner) BirthFor(deadline time.Duration) []member.ID {
 	return nil
 }
 
-// Seat gives the seats for a forced move of g to owner. It gives nil if that node can take no seat.
-func (p *Planner) Seat(owner member.ID, g Group) []member.ID {
+// Voter gives the voters for a forced move of g to owner. It gives nil if that node can take no voter.
+func (p *Planner) Voter(owner member.ID, g Group) []member.ID {
 	n := p.atlas().byID[owner]
 	if n == nil || !n.active || g.System && n.edge {
 		return nil

@@ -17,10 +17,10 @@ func TestABusyProcessorShedsFewGroupsAndTheBusiest(t *testing.T) {
 	}{"processor": {strain, 0, true}, "disk": {0, strain, false}} {
 		w := newWorld(t, city.Far, 96, placement.Follow)
 		p := w.planner(home)
-		seats, shed, callsOfShed := p.Seat(home, placement.Group{}), 0, 0
+		voters, shed, callsOfShed := p.Voter(home, placement.Group{}), 0, 0
 		for ; w.now < seconds*time.Second; w.now += 2 * time.Millisecond {
 			_, w.full[home] = p.Feel(c.processor, c.disk, w.now)
-			g, calls := placement.Group{Level: call.Strict, Seats: seats, Tally: new(placement.Tally)}, 1+w.random.IntN(mostCalls)
+			g, calls := placement.Group{Level: call.Strict, Voters: voters, Tally: new(placement.Tally)}, 1+w.random.IntN(mostCalls)
 			for range calls {
 				g.Tally.Note(home, w.now)
 			}

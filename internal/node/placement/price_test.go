@@ -24,22 +24,22 @@ func TestAGroupWithAFewCallsStaysNextDoor(t *testing.T) {
 		for range c.calls {
 			g.call(downtown, time.Second)
 		}
-		if g.approach(g.Seats[1], time.Second); g.moves != c.moves {
+		if g.approach(g.Voters[1], time.Second); g.moves != c.moves {
 			t.Errorf("%d moves, and not %+v", g.moves, c)
 		}
 	}
 }
 
-func TestALargeBusyGroupKeepsItsSeatsUnlessCallsAreLate(t *testing.T) {
+func TestALargeBusyGroupKeepsItsVotersUnlessCallsAreLate(t *testing.T) {
 	w := newWorld(t, city.Far, 1200, placement.Follow)
 	edges, copies := w.edgesFrom(downtown), map[int64]int{}
 	for _, bytes := range []int64{4 << 10, 400 << 10} {
 		g := w.born(downtown, call.Causal)
 		g.Bytes = bytes
 		for i := range 12_000 {
-			before := g.Seats
+			before := g.Voters
 			g.call(edges[i/600+w.random.IntN(3)], 50*time.Millisecond)
-			copies[bytes] += len(slices.DeleteFunc(slices.Clone(g.Seats), func(id member.ID) bool { return slices.Contains(before, id) }))
+			copies[bytes] += len(slices.DeleteFunc(slices.Clone(g.Voters), func(id member.ID) bool { return slices.Contains(before, id) }))
 		}
 		for range 30 {
 			g.call(farSouth, 30*time.Second)
@@ -49,7 +49,7 @@ func TestALargeBusyGroupKeepsItsSeatsUnlessCallsAreLate(t *testing.T) {
 		}
 	}
 	if copies[4<<10] == 0 || copies[400<<10] > 0 {
-		t.Errorf("new seats, by size: %v", copies)
+		t.Errorf("new voters, by size: %v", copies)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestALargeGroupSidestepsAnOutageOnlyIfItIsBusy(t *testing.T) {
 	for calls, want := range map[int]int{5: 0, 100: 1} {
 		w := newWorld(t, city.Far, 1200, placement.Follow)
 		g := w.born(downtown, call.Strict)
-		g.Bytes, w.down[g.Seats[1]], w.down[g.Seats[2]] = 1<<20, true, true
+		g.Bytes, w.down[g.Voters[1]], w.down[g.Voters[2]] = 1<<20, true, true
 		for range calls {
 			g.call(downtown, 100*time.Millisecond)
 		}
@@ -84,7 +84,7 @@ func TestAnIdleGroupKeepsNearerWhereCallsWaitLonger(t *testing.T) {
 func TestACallerWhoseReturnsGoUnannouncedIsNoCrowd(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	g := w.born(home, call.Strict)
-	sites := []member.ID{home, g.Seats[1]}
+	sites := []member.ID{home, g.Voters[1]}
 	for flip := range 12 {
 		entry := sites[flip%2]
 		if g.now += 3 * time.Second; flip < 2 {

@@ -8,12 +8,12 @@ import (
 	"tagalong/internal/member"
 )
 
-// What a candidate for a seat pays on top of its round trip, in milliseconds.
+// What a candidate for a voter pays on top of its round trip, in milliseconds.
 const (
-	newSeatCost    = 0.75 // a seat that exists needs no copy
+	newVoterCost   = 0.75 // a voter that exists needs no copy
 	perKmCost      = 0.02 // where round trips are all alike, partners stay the same few
 	regionalSpread = 1.5
-	smallSeatCost  = 0.5
+	smallVoterCost = 0.5
 	fullCost       = 100
 	downCost       = 1e4
 )
@@ -28,7 +28,7 @@ const (
 type search struct {
 	*Planner
 	demand        demand
-	held          layout // the seats that the group may keep
+	held          layout // the voters that the group may keep
 	bytes         int64
 	deadline      time.Duration // zero is the default
 	calls         float64       // that a move must pay for itself in; zero if it needn't
@@ -36,7 +36,7 @@ type search struct {
 	diverted      bool
 	regionalsOnly bool
 	spreadMetros  bool
-	leastSeats    int
+	leastVoters   int
 	desperate     bool // nodes that are down or full will do
 }
 
@@ -48,9 +48,9 @@ func (s *search) begin(g Group) {
 	if a.self != nil && a.self.active {
 		s.held.add(a.self)
 	}
-	for _, id := range g.Seats {
+	for _, id := range g.Voters {
 		n := a.byID[id]
-		if n != nil && n.active && s.held.size < maxSeats && !s.held.has(n) && !slices.Contains(g.Dead, id) && !s.health.Lost(id) {
+		if n != nil && n.active && s.held.size < maxVoters && !s.held.has(n) && !slices.Contains(g.Dead, id) && !s.health.Lost(id) {
 			s.held.add(n)
 		}
 	}
@@ -62,7 +62,7 @@ func (s *search) mayOwn(n *node) bool {
 	return n.active && (!n.edge || !s.regionalsOnly) && s.up(n) && (s.desperate || !s.health.Full(n.id))
 }
 
-// extend adds the best seat of the pool to l, if it has one.
+// extend adds the best voter of the pool to l, if it has one.
 func (s *search) extend(l *layout, pool []*node, perDomain int) bool {
 	owner := l.owner()
 	next := cheapest(pool, func(n *node) float64 {
@@ -75,18 +75,18 @@ func (s *search) extend(l *layout, pool []*node, perDomain int) bool {
 		}
 		if n.edge {
 			// The partners must be near each other too, for when one of them takes over.
-			for _, seat := range l.nodes()[1:] {
-				if seat.edge {
-					cost += s.roundTrip(seat, n) / 2
+			for _, voter := range l.nodes()[1:] {
+				if voter.edge {
+					cost += s.roundTrip(voter, n) / 2
 				}
 			}
-			cost += perKmCost*owner.at.km(n.at) + smallSeatCost*n.smallness
+			cost += perKmCost*owner.at.km(n.at) + smallVoterCost*n.smallness
 		} else {
 			cost += regionalSpread * regionalOrder(owner, n)
 		}
 		held := s.held.has(n)
 		if !held {
-			cost += newSeatCost
+			cost += newVoterCost
 			if !n.edge {
 				cost += regionalSpread
 			}
@@ -105,7 +105,7 @@ func (s *search) extend(l *layout, pool []*node, perDomain int) bool {
 	return next != nil
 }
 
-// sound reports whether l may be planned: a regional among its seats, a majority of them up,
+// sound reports whether l may be planned: a regional among its voters, a majority of them up,
 // and no majority in one domain unless the cluster leaves no choice.
 func (s *search) sound(l *layout) bool {
 	up := 0
@@ -117,7 +117,7 @@ func (s *search) sound(l *layout) bool {
 	return l.complete() && up > l.size/2 && !s.lopsided(l)
 }
 
-// lopsided reports whether one domain has most of l's seats, though the cluster leaves a choice.
+// lopsided reports whether one domain has most of l's voters, though the cluster leaves a choice.
 func (s *search) lopsided(l *layout) bool {
 	return slices.ContainsFunc(l.nodes(), func(n *node) bool { return l.inDomainOf(n) > l.size/2 }) && (l.size > 3 || s.hasThirdDomain(l.owner()))
 }
@@ -145,7 +145,7 @@ type choice struct {
 }
 
 func (s *search) offer(best *choice, l layout) {
-	if l.size < s.leastSeats || !s.sound(&l) {
+	if l.size < s.leastVoters || !s.sound(&l) {
 		return
 	}
 	s.order(&l)
@@ -162,8 +162,8 @@ func (s *search) offer(best *choice, l layout) {
 
 // order puts first among the successors the one that would serve the callers best without the owner.
 func (s *search) order(l *layout) {
-	var costs [maxSeats]float64
-	var successors [maxSeats]quorum
+	var costs [maxVoters]float64
+	var successors [maxVoters]quorum
 	for i := 1; i < l.size; i++ {
 		successors[i] = s.quorumOf(l, i, 0)
 	}
@@ -180,12 +180,12 @@ func (s *search) order(l *layout) {
 	for i := 2; i < l.size; i++ {
 		for j := i; j > 1 && costs[j] < costs[j-1]; j-- {
 			costs[j], costs[j-1] = costs[j-1], costs[j]
-			l.seats[j], l.seats[j-1] = l.seats[j-1], l.seats[j]
+			l.voters[j], l.voters[j-1] = l.voters[j-1], l.voters[j]
 		}
 	}
 }
 
-// copies counts the seats of l that the group does not hold yet.
+// copies counts the voters of l that the group does not hold yet.
 func (s *search) copies(l *layout) int {
 	count := 0
 	for _, n := range l.nodes() {
@@ -196,16 +196,16 @@ func (s *search) copies(l *layout) int {
 	return count
 }
 
-// offerHandoff offers the seats that the group has, if owner is among them.
+// offerHandoff offers the voters that the group has, if owner is among them.
 func (s *search) offerHandoff(best *choice, owner *node) {
 	same := s.held
 	if i := slices.Index(same.nodes(), owner); i >= 0 && same.complete() {
-		same.seats[0], same.seats[i] = same.seats[i], same.seats[0]
+		same.voters[0], same.voters[i] = same.voters[i], same.voters[0]
 		s.offer(best, same)
 	}
 }
 
-// offerRefill offers the seats that the group has, with new ones to make up its number of voters.
+// offerRefill offers the voters that the group has, with new ones to make up its number of voters.
 func (s *search) offerRefill(best *choice, voters int) {
 	a := s.atlas()
 	pool := a.regionals
@@ -237,7 +237,7 @@ func (s *search) offerMenu(best *choice, owner *node) {
 	if s.regionalsOnly || !owner.edge && best.size > 0 {
 		return
 	}
-	edges := append(make([]*node, 0, partnerEdges+maxSeats), a.partnersOf(owner)...)
+	edges := append(make([]*node, 0, partnerEdges+maxVoters), a.partnersOf(owner)...)
 	for _, n := range s.held.nodes() {
 		if n.edge {
 			edges = append(edges, n)
@@ -386,8 +386,8 @@ func (s *search) polish(c *choice) {
 		before = c.cost
 		for _, partner := range s.atlas().partnersOf(c.owner()) {
 			for i, l := 1, c.layout; i < l.size && !l.has(partner) && s.mayOwn(partner); i++ {
-				if swapped := l; l.seats[i].edge {
-					swapped.seats[i] = partner
+				if swapped := l; l.voters[i].edge {
+					swapped.voters[i] = partner
 					s.offer(c, swapped)
 				}
 			}
@@ -400,7 +400,7 @@ func (s *search) keepRegional(l layout) layout {
 	for _, held := range s.held.nodes() {
 		for i, n := range l.nodes() {
 			if !held.edge && !n.edge && i > 0 && held.metro == n.metro && !l.has(held) && !s.held.has(n) {
-				l.seats[i] = held
+				l.voters[i] = held
 			}
 		}
 	}

@@ -4,13 +4,13 @@ import (
 	"tagalong/internal/call"
 )
 
-// outageMargin is how near its allowance a call must come, in milliseconds, for seats that are down to be replaced.
+// outageMargin is how near its allowance a call must come, in milliseconds, for voters that are down to be replaced.
 const outageMargin = 1.0
 
 // bytesPerLateCall is how much may be copied to keep one call on time. A copy takes turns that other groups' calls wait for.
 const bytesPerLateCall = 128 << 10
 
-// sidestep replaces seats that are down, without waiting for them to be lost, if calls are late meanwhile.
+// sidestep replaces voters that are down, without waiting for them to be lost, if calls are late meanwhile.
 // That happens when a commit needs a far regional, or when callers come by way of a standby.
 func (s *search) sidestep(t *Tally, level call.Level) layout {
 	whole, live := s.held, layout{}
@@ -46,9 +46,9 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 	return to.layout
 }
 
-// delayNow is the mean time of a call to l without its seats that are down. Calls that enter at the standby of one
-// of the group's seats that is down are taken to have come from that seat's cell.
-func (s *search) delayNow(seats, l *layout) (mean float64) {
+// delayNow is the mean time of a call to l without its voters that are down. Calls that enter at the standby of one
+// of the group's voters that is down are taken to have come from that voter's cell.
+func (s *search) delayNow(voters, l *layout) (mean float64) {
 	q := s.quorumOf(l, 0, nobody)
 	for i, n := range l.nodes() {
 		if !s.up(n) {
@@ -58,7 +58,7 @@ func (s *search) delayNow(seats, l *layout) (mean float64) {
 	for _, c := range s.demand.callers() {
 		from := s.tripsFrom(c.entry, l)
 		ms := q.delay(&from)
-		for _, n := range seats.nodes() {
+		for _, n := range voters.nodes() {
 			if n.edge && !s.up(n) && (n == c.entry || s.atlas().standbyOf(n) == c.entry) {
 				ms = s.detour(n, l, &q)
 			}

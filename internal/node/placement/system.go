@@ -7,9 +7,9 @@ import (
 	"tagalong/internal/member"
 )
 
-// SystemSeats gives three regionals for a system group, in different metros where there are that many.
+// SystemVoters gives three regionals for a system group, in different metros where there are that many.
 // Nodes with the same members give the same answer. It gives nil with under three regionals.
-func (p *Planner) SystemSeats(key uint64) []member.ID {
+func (p *Planner) SystemVoters(key uint64) []member.ID {
 	first := cheapest(p.atlas().regionals, func(n *node) float64 {
 		if !n.active {
 			return never
@@ -22,16 +22,16 @@ func (p *Planner) SystemSeats(key uint64) []member.ID {
 	return nil
 }
 
-// SystemBirth is SystemSeats, led by one that isn't under pressure.
+// SystemBirth is SystemVoters, led by one that isn't under pressure.
 func (p *Planner) SystemBirth(key uint64) []member.ID {
-	seats := p.SystemSeats(key)
-	if i := slices.IndexFunc(seats, func(id member.ID) bool { return p.health.Up(id) && !p.health.Full(id) }); i > 0 && p.health.Full(seats[0]) {
-		seats[0], seats[i] = seats[i], seats[0]
+	voters := p.SystemVoters(key)
+	if i := slices.IndexFunc(voters, func(id member.ID) bool { return p.health.Up(id) && !p.health.Full(id) }); i > 0 && p.health.Full(voters[0]) {
+		voters[0], voters[i] = voters[i], voters[0]
 	}
-	return seats
+	return voters
 }
 
-// withPartners seats a regional with those of like rank in other metros. All its system groups thus have the same seats,
+// withPartners places a regional with those of like rank in other metros. All its system groups thus have the same voters,
 // and their writes share frames and syncs however many regionals there are.
 func (p *Planner) withPartners(first *node) (l layout) {
 	regionals := p.atlas().regionals
@@ -47,15 +47,15 @@ func (p *Planner) withPartners(first *node) (l layout) {
 	return l
 }
 
-// ranksApart may go round from the last to the first, or the regionals of middle rank would get more seats than the others.
+// ranksApart may go round from the last to the first, or the regionals of middle rank would get more voters than the others.
 func ranksApart(a, b *node) float64 {
 	const tie = 1e-3
 	direct := math.Abs(a.rank - b.rank)
 	return min(direct, 1-direct+tie)
 }
 
-// Spread gives seats in more metros for a system group that this node owns, or nil if there are none to be had.
-func (p *Planner) Spread(seats []member.ID) []member.ID {
+// Spread gives voters in more metros for a system group that this node owns, or nil if there are none to be had.
+func (p *Planner) Spread(voters []member.ID) []member.ID {
 	a := p.atlas()
 	if a.self == nil || a.self.edge || !a.self.active {
 		return nil
@@ -70,7 +70,7 @@ func (p *Planner) Spread(seats []member.ID) []member.ID {
 		}
 		return len(seen)
 	}
-	if wider.size < 3 || metros(wider.ids()) <= metros(seats) {
+	if wider.size < 3 || metros(wider.ids()) <= metros(voters) {
 		return nil
 	}
 	return wider.ids()

@@ -94,7 +94,7 @@ func (t *Tally) heatAt(now time.Duration) float64 {
 // Busy reports whether the group is likely to be called within an outage of a few seconds.
 func (t *Tally) Busy(now time.Duration) bool { return t.heatAt(now) >= busyHeat }
 
-// Hot reports whether the group is likely to be called during a move that is made at leisure.
+// Hot reports whether the group is likely to be called during a move that is made lazily.
 func (t *Tally) Hot() bool { return t.heat >= hotHeat }
 
 // Called reports whether either of the last two samples is a call.

@@ -82,8 +82,8 @@ func (w *world) edgesFrom(id member.ID) []member.ID {
 	return edges
 }
 
-func (w *world) count(seats []member.ID, kind member.Kind) (n int) {
-	for _, id := range seats {
+func (w *world) count(voters []member.ID, kind member.Kind) (n int) {
+	for _, id := range voters {
 		if w.member(id).Kind == kind {
 			n++
 		}
@@ -99,16 +99,16 @@ type group struct {
 }
 
 func (w *world) born(at member.ID, level call.Level) *group {
-	return &group{world: w, Group: placement.Group{Level: level, Seats: w.planner(at).Birth(), Bytes: 4096, Tally: &placement.Tally{}}}
+	return &group{world: w, Group: placement.Group{Level: level, Voters: w.planner(at).Birth(), Bytes: 4096, Tally: &placement.Tally{}}}
 }
 
-func (g *group) owner() member.ID { return g.Seats[0] }
+func (g *group) owner() member.ID { return g.Voters[0] }
 
 func (g *group) decide() (placement.Plan, bool) {
 	plan, ok := g.planner(g.owner()).Decide(g.Group, g.now)
 	if ok {
 		g.moves++
-		g.Seats, g.Dead = plan.Seats, nil
+		g.Voters, g.Dead = plan.Voters, nil
 		*g.Tally = placement.ReadTally(g.Tally.Append(nil, g.now), g.now)
 	}
 	return plan, ok
@@ -130,9 +130,9 @@ func (g *group) approach(entry member.ID, after time.Duration) {
 func (g *group) delay(entry member.ID) time.Duration {
 	var trips, votes []time.Duration
 	hop := g.roundTrip(entry, g.owner())
-	for _, seat := range g.Seats {
-		trips = append(trips, g.roundTrip(g.owner(), seat))
-		votes = append(votes, (hop+g.roundTrip(g.owner(), seat)+g.roundTrip(seat, entry))/2)
+	for _, voter := range g.Voters {
+		trips = append(trips, g.roundTrip(g.owner(), voter))
+		votes = append(votes, (hop+g.roundTrip(g.owner(), voter)+g.roundTrip(voter, entry))/2)
 	}
 	slices.Sort(trips)
 	slices.Sort(votes)

@@ -9,8 +9,8 @@ import (
 )
 
 // A folder that is copied back has other files than those that it was written in, and so can tell by itself that it may be old.
-// Two such copies could attest to each other, so its farewell then counts only beside a whole watermark.
-// The next farewell excuses only those whose word this run has, so it is as good as any.
+// Two such copies could attest to each other, so its shutdown record then counts only beside a whole watermark.
+// The next shutdown record excuses only those whose word this run has, so it is as good as any.
 
 func (g *Guard) openBirth() {
 	birth := binary.BigEndian.AppendUint64(nil, g.turns.Host.DiskBirth())

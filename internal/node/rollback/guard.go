@@ -1,10 +1,10 @@
 // Package rollback keeps an old copy of a disk from taking back its votes.
 //
 // A node that starts from one can't tell, so its peers do. Whoever relies on a vote first stores how far the voter's disk was
-// synced (testimony.go), or a claim in its place (claims.go), and a restarted node votes only once they have vouched for it.
-// Those that it has forgotten are summoned (summons.go). One that is away may be excused (farewell.go, watermark.go, promises.go, trusted.go). A witness may go back
-// too (breaks.go). Sightings.go, hearing.go and copied.go narrow what a majority of old disks, or old memory, can do.
-// Tags.go keeps a peer from making its testimony up. docs/protocol.md has the argument.
+// synced (storedcounts.go), or an unconfirmed write in its place (unconfirmed.go), and a restarted node votes only once they have vouched for it.
+// Those that it has forgotten are summoned (summons.go). One that is away may be excused (shutdown.go, watermark.go, promises.go, trusted.go). A witness may go back
+// too (uncleanstarts.go). Seencounts.go, hearing.go and copied.go narrow what a majority of old disks, or old memory, can do.
+// Tags.go keeps a peer from making its stored count up. docs/protocol.md has the argument.
 package rollback
 
 import (
@@ -37,37 +37,37 @@ type Network interface {
 type Guard struct {
 	Incarnation uint32 // zero until the node has joined
 	Leaving     bool   // it has called the roll, and will stop
-	Blind       bool   // to peers' sightings of this disk, in the simulator
+	Blind       bool   // to peers' last seen counts of this disk, in the simulator
 
 	OnOldDisk func(reason string)
-	// OnClaims honours a peer's claims on this disk, and gives the mark that covers what it wrote.
-	OnClaims func(claimant state.SeatID, claims []Claim) turn.Mark
-	// Pledges gives the claims on a peer that the guard doesn't keep.
-	Pledges func(peer member.ID) []Claim
+	// OnUnconfirmed honours a peer's unconfirmed writes on this disk, and gives the mark that covers what it wrote.
+	OnUnconfirmed func(holder state.VoterID, unconfirmedWrites []UnconfirmedWrite) turn.Mark
+	// ShortcutWrites gives the unconfirmed writes on a peer that the guard doesn't keep.
+	ShortcutWrites func(peer member.ID) []UnconfirmedWrite
 
 	views []*View
 
-	turns                *turn.Turns
-	net                  Network
-	self                 member.ID
-	from                 turn.Mark // the last of earlier runs
-	witnessed            turn.Mark
-	awaited              []*peer // asked to vouch
-	unsaved              []*peer // whose testimony or claims this turn has changed
-	hearing              hearing
-	tags                 tags
-	breaks, breaksBefore breaks
-	losses               uint64 // see Losses
+	turns                              *turn.Turns
+	net                                Network
+	self                               member.ID
+	from                               turn.Mark // the last of earlier runs
+	witnessed                          turn.Mark
+	awaited                            []*peer // asked to vouch
+	unsaved                            []*peer // whose stored count or unconfirmed writes this turn has changed
+	hearing                            hearing
+	tags                               tags
+	uncleanStarts, uncleanStartsBefore uncleanStarts
+	losses                             uint64 // see Losses
 
 	copied, broken, stoppedCleanly bool // of this run's start
 
-	watermark              *env.Watermark // may be nil
-	promises               promises
-	ready                  *farewell // as stored for a crash
-	wholeRun               uint64    // the last, if the disk holds all that it has said
-	farewellStale, stopped bool
+	watermark                    *env.Watermark // may be nil
+	promises                     promises
+	ready                        *shutdownRecord // as stored for a crash
+	wholeRun                     uint64          // the last, if the disk holds all that it has said
+	shutdownRecordStale, stopped bool
 
-	introducedAt, saveSightingsAt time.Duration
+	introducedAt, saveSeenCountsAt time.Duration
 
 	key, record []byte // scratch
 	coder       wire.Coder
@@ -82,21 +82,21 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	frames.Handle(inbox, g.onIntroduce)
 	frames.Handle(inbox, g.onVouch)
 	frames.Handle(inbox, g.onNote)
-	g.openTestimony()
+	g.openStoredCount()
 	g.openTags()
-	g.openClaims()
-	g.openSightings()
+	g.openUnconfirmedWrites()
+	g.openSeenCounts()
 	g.openBirth()
 	var synced bool
-	last := g.storedFarewell()
+	last := g.storedShutdownRecord()
 	g.wholeRun, synced = g.openWatermark(last)
 	whole := g.wholeRun
 	if whole == 0 && g.trustsDisk(last) {
 		whole, synced = last.needs, true
 	}
-	g.openBreaks(synced)
-	g.openFarewell(last, whole)
-	g.farewellStale = true
+	g.openUncleanStarts(synced)
+	g.openShutdownRecord(last, whole)
+	g.shutdownRecordStale = true
 	g.tickWatermark()
 	return g
 }
@@ -106,7 +106,7 @@ func (g *Guard) Tick() {
 	g.tickAwaited()
 	g.tickHearing()
 	g.tickTags()
-	g.tickSightings()
+	g.tickSeenCounts()
 	g.tickWatermark()
 }
 

@@ -59,8 +59,8 @@ func (x *box) start() {
 	t := turn.New(env.Env{Clock: x, Disk: x, Host: x, Rand: rand.New(rand.NewPCG(uint64(x.id), x.runs))})
 	x.Guard = New(t, x.id, x, x.inbox)
 	x.Incarnation, x.OnOldDisk = 1, func(string) { x.condemned = true }
-	x.OnClaims = func(state.SeatID, []Claim) turn.Mark { return 0 }
-	x.Pledges = func(member.ID) []Claim { return nil }
+	x.OnUnconfirmed = func(state.VoterID, []UnconfirmedWrite) turn.Mark { return 0 }
+	x.ShortcutWrites = func(member.ID) []UnconfirmedWrite { return nil }
 }
 
 // settle runs every box for ten seconds.
@@ -133,9 +133,9 @@ func (x *box) work(heardBy *box) {
 }
 
 // promise tells of some promises that the next sync will hold.
-func (x *box) promise(count int) (made []Claim) {
+func (x *box) promise(count int) (made []UnconfirmedWrite) {
 	for range count {
-		made = append(made, Claim{Group: "kv/g", Stamp: state.Stamp{Ballot: state.Ballot{Round: 1, Run: x.turns.Rand.Uint64(), Owner: x.id}}})
+		made = append(made, UnconfirmedWrite{Group: "kv/g", Position: state.Position{Ballot: state.Ballot{Round: 1, Run: x.turns.Rand.Uint64(), Owner: x.id}}})
 		x.promiseEarly(&made[len(made)-1], x.turns.Dirty())
 	}
 	return made
@@ -155,7 +155,7 @@ func TestTheLogGivesBackThePromisesOfBothSyncsThatWereAwaited(t *testing.T) {
 	for range 2 { // the first start is killed too
 		a.keys = maps.Clone(synced)
 		a.start()
-		if got := a.ForgottenPromises(); len(got) != len(want) || slices.ContainsFunc(want, func(c Claim) bool { return !slices.Contains(got, c) }) {
+		if got := a.ForgottenPromises(); len(got) != len(want) || slices.ContainsFunc(want, func(c UnconfirmedWrite) bool { return !slices.Contains(got, c) }) {
 			t.Fatalf("it gives %v, want %v", got, want)
 		}
 	}
@@ -182,7 +182,7 @@ func TestWhoIsExcused(t *testing.T) {
 		"a clean stop and a boot": {func(a, _ *box) {
 			a.CallRoll()
 			a.settle()
-			a.Farewell(func() {})
+			a.ShutdownRecord(func() {})
 			a.settle()
 			a.memory = env.Watermark{}
 		}, true},
@@ -192,7 +192,7 @@ func TestWhoIsExcused(t *testing.T) {
 		test.end(a, c)
 		a.start()
 		a.settle()
-		if got := a.Excuse(c.id).Ground != NoExcuse && a.Attests(state.SeatID{Node: b.id, Incarnation: 1}, a.Excuse(c.id)); got != test.want || a.VouchedBy(c.id) || a.condemned {
+		if got := a.Excuse(c.id).Ground != NoExcuse && a.Attests(state.VoterID{Node: b.id, Incarnation: 1}, a.Excuse(c.id)); got != test.want || a.VouchedBy(c.id) || a.condemned {
 			t.Errorf("after %s: excused %v, vouched for %v, condemned %v", name, got, a.VouchedBy(c.id), a.condemned)
 		}
 	}
@@ -205,15 +205,15 @@ func TestOnlyTheWatermarkOfTheLastRunKeepsALineage(t *testing.T) {
 		a.start()
 		a.turns.Sync() // and it is killed before the sync is noted
 	}
-	if a.start(); a.Lineage() != lineage || a.Breaks() != 0 {
-		t.Error("a kill in a start is a break")
+	if a.start(); a.Lineage() != lineage || a.UncleanStarts() != 0 {
+		t.Error("a kill in a start makes the next one unclean")
 	}
 	a.memory = env.Watermark{} // of another machine
 	a.start()
 	a.settle()
 	lineage, a.memory = a.Lineage(), first
-	if a.start(); a.Lineage() == lineage || a.Breaks() != 2 {
-		t.Errorf("back on the first machine, the disk passes for whole: %d breaks", a.Breaks())
+	if a.start(); a.Lineage() == lineage || a.UncleanStarts() != 2 {
+		t.Errorf("back on the first machine, the disk passes for whole: %d breaks", a.UncleanStarts())
 	}
 }
 

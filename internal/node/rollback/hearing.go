@@ -36,9 +36,9 @@ func (g *Guard) LineageInDoubt() bool {
 
 // Published says that a version of the catalog records this restart, so that the summons is on its way.
 func (g *Guard) Published(version uint64) {
-	if b := g.breaks; b.since == unpublished {
+	if b := g.uncleanStarts; b.since == unpublished {
 		b.since = version
-		g.setBreaks(b)
+		g.setUncleanStarts(b)
 	}
 	if h := &g.hearing; !h.published {
 		h.published, h.publishedAt = true, g.turns.Now()

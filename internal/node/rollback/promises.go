@@ -8,13 +8,13 @@ import (
 )
 
 // An early promise is all that a run says before its disk holds it. Each raises the watermark above the disk, and is logged beside it
-// as a claim. The next run makes the logged ones again, and has then lost nothing that an absent peer could give back.
+// as an unconfirmed write. The next run makes the logged ones again, and has then lost nothing that an absent peer could give back.
 
 type promises struct {
 	log *env.PromiseLog // may be nil
 	// These marks cover this run's early promises, and those of them that the log had no room for.
 	latest, unlogged turn.Mark
-	forgotten        []Claim // the last run's
+	forgotten        []UnconfirmedWrite // the last run's
 }
 
 func (g *Guard) openPromises() {
@@ -25,7 +25,7 @@ func (g *Guard) openPromises() {
 	}
 }
 
-func (g *Guard) promiseEarly(promise *Claim, mark turn.Mark) {
+func (g *Guard) promiseEarly(promise *UnconfirmedWrite, mark turn.Mark) {
 	p := &g.promises
 	if g.watermark == nil || mark <= g.turns.Synced() {
 		return
@@ -39,15 +39,15 @@ func (g *Guard) promiseEarly(promise *Claim, mark turn.Mark) {
 }
 
 // add reuses the page of an earlier mark. That is synced, since only one sync is in flight and one to come.
-func (p *promises) add(claim []byte, mark turn.Mark) (logged bool) {
+func (p *promises) add(unconfirmed []byte, mark turn.Mark) (logged bool) {
 	page := &p.log.Pages[int(mark)%len(p.log.Pages)]
 	if page.Mark != uint64(mark) {
 		page.Length, page.Mark = 0, uint64(mark)
 	}
-	if page.Length+uint64(len(claim)) > uint64(len(page.Claims)) {
+	if page.Length+uint64(len(unconfirmed)) > uint64(len(page.UnconfirmedWrites)) {
 		return false
 	}
-	page.Length += uint64(copy(page.Claims[page.Length:], claim))
+	page.Length += uint64(copy(page.UnconfirmedWrites[page.Length:], unconfirmed))
 	return true
 }
 
@@ -65,13 +65,13 @@ func (g *Guard) recallPromises(run uint64, reached turn.Mark) bool {
 	if log == nil || log.Run != run || log.Unlogged > uint64(reached) {
 		return false
 	}
-	var all []Claim
+	var all []UnconfirmedWrite
 	for i := range log.Pages {
 		page := &log.Pages[i]
-		rest := slices.Clone(page.Claims[:min(page.Length, uint64(len(page.Claims)))])
+		rest := slices.Clone(page.UnconfirmedWrites[:min(page.Length, uint64(len(page.UnconfirmedWrites)))])
 		for page.Mark > uint64(reached) && len(rest) > 0 {
 			var err error
-			all = append(all, Claim{})
+			all = append(all, UnconfirmedWrite{})
 			if rest, err = g.coder.Next(rest, &all[len(all)-1]); err != nil {
 				return false
 			}
@@ -82,4 +82,4 @@ func (g *Guard) recallPromises(run uint64, reached turn.Mark) bool {
 }
 
 // ForgottenPromises gives those of the last run that the disk lacks. The caller must make them again before the first turn ends.
-func (g *Guard) ForgottenPromises() []Claim { return g.promises.forgotten }
+func (g *Guard) ForgottenPromises() []UnconfirmedWrite { return g.promises.forgotten }

@@ -9,7 +9,7 @@ import (
 )
 
 // An old copy of a disk asks only the peers that it remembers, and the one that could expose it may be a later acquaintance.
-// So each restart is published, and a peer with testimony that hasn't been asked speaks first. That makes the restarted node ask.
+// So each restart is published, and a peer with stored count that hasn't been asked speaks first. That makes the restarted node ask.
 
 // Restart names a run that began on a disk with a past.
 type Restart struct {
@@ -32,10 +32,10 @@ func (g *Guard) Restart() Restart { return Restart{g.Incarnation, g.turns.Run, g
 func (g *Guard) Restarted(id member.ID, latest Restart) {
 	p := g.peer(id)
 	p.summons = Restart{}
-	t, seen := &p.testimony, &p.sighting
+	t, seen := &p.storedCount, &p.seenCount
 	relied := t.mark > 0 && t.incarnation == latest.Incarnation
-	// In time every node has sighted every other, so a sighting is worth a connection only if it is ahead.
-	ahead := seen.incarnation == latest.Incarnation && seen.run != latest.Run && seen.mark > latest.From && !mutant.On("stranger keeps its sighting to itself")
+	// In time every node has sighted every other, so a last seen count is worth a connection only if it is ahead.
+	ahead := seen.incarnation == latest.Incarnation && seen.run != latest.Run && seen.mark > latest.From && !mutant.On("stranger keeps its last seen count to itself")
 	if (relied || ahead) && t.passRun != latest.Run && !mutant.On("forgotten peer stays silent") {
 		p.summons = latest
 		g.await(p)

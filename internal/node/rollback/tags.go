@@ -15,7 +15,7 @@ import (
 )
 
 // A stolen edge could make up a later state of any disk. So each frame's run and mark come with a tag, under a key that
-// only the disk has, and testimony must show that tag. The key is stored before the first frame leaves, so every copy has it.
+// only the disk has, and stored count must show that tag. The key is stored before the first frame leaves, so every copy has it.
 //
 // But a disk from a release without tags makes its key at its next start. It can't check what its peers saw of that release,
 // nor, if it is an old copy, the tags of its original. It takes that on trust from each peer that may have it, until the peer has vouched.
@@ -48,7 +48,7 @@ type tags struct {
 	last   uint64
 }
 
-// openTags follows openTestimony.
+// openTags follows openStoredCount.
 func (g *Guard) openTags() {
 	t := &g.tags
 	if value, ok := g.turns.Disk.Get(tagKeyRecord); ok && !mutant.On("each run has its own key") {
@@ -87,7 +87,7 @@ func (g *Guard) Tag(mark turn.Mark) uint64 {
 }
 
 // believes reports whether a peer has really seen a state of this disk, or must be taken at its word.
-func (g *Guard) believes(p *peer, seen sighting) bool {
+func (g *Guard) believes(p *peer, seen seenCount) bool {
 	t := &g.tags
 	switch {
 	case seen.tag == t.of(seen.run, seen.mark), mutant.On("any mark exposes a disk"):

@@ -6,8 +6,8 @@ import "tagalong/internal/node/mutant"
 // so the disk alone shows what a whole watermark would, even after a boot. The promise may be broken, so every sign of that is still heeded:
 // other files, a watermark that is ahead, the attesters and the hearing.
 
-// trustsDisk reports whether the disk may be taken to hold all that was said by the run that left a farewell.
-func (g *Guard) trustsDisk(last *farewell) bool {
+// trustsDisk reports whether the disk may be taken to hold all that was said by the run that left a shutdown record.
+func (g *Guard) trustsDisk(last *shutdownRecord) bool {
 	return last != nil && g.turns.TrustDisk && !mutant.On("trusted disk excuses nobody") &&
 		(last.trusted || mutant.On("trust covers a run that made early promises")) && (!g.copied || mutant.On("copied folder is trusted"))
 }

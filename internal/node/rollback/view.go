@@ -19,12 +19,12 @@ type knowledge interface {
 	Awaited() []string
 
 	Excuse(member.ID) Excuse
-	Attests(state.SeatID, Excuse) bool
+	Attests(state.VoterID, Excuse) bool
 	MayPromiseEarly() bool
-	ForgottenPromises() []Claim
+	ForgottenPromises() []UnconfirmedWrite
 
-	Breaks() uint32
-	BreaksAt(catalog uint64) (count uint32, known bool)
+	UncleanStarts() uint32
+	UncleanStartsAt(catalog uint64) (count uint32, known bool)
 	WholeAtStop(confirmed uint32) bool
 	Lineage() uint64
 	LineageInDoubt() bool
@@ -37,18 +37,18 @@ type View struct {
 	guard     *Guard
 	witnessed turn.Mark
 
-	witnesses []frames.Sender
-	unheeded  []frames.Sender
-	claims    []markedClaim
-	promises  []markedClaim
-	met       []state.SeatID
-	asked     []member.ID
-	surveyed  bool
-	condemned string // the reason
+	witnesses         []frames.Sender
+	unheeded          []frames.Sender
+	unconfirmedWrites []markedUnconfirmed
+	promises          []markedUnconfirmed
+	met               []state.VoterID
+	asked             []member.ID
+	surveyed          bool
+	condemned         string // the reason
 }
 
-type markedClaim struct {
-	Claim
+type markedUnconfirmed struct {
+	UnconfirmedWrite
 	mark turn.Mark
 }
 
@@ -64,19 +64,19 @@ func (g *Guard) Merge(v *View) {
 	for _, from := range v.witnesses {
 		g.witness(from)
 	}
-	for i := range v.claims {
-		g.claim(&v.claims[i].Claim, v.claims[i].mark)
+	for i := range v.unconfirmedWrites {
+		g.unconfirmed(&v.unconfirmedWrites[i].UnconfirmedWrite, v.unconfirmedWrites[i].mark)
 	}
 	for i := range v.promises {
-		g.promiseEarly(&v.promises[i].Claim, v.promises[i].mark)
+		g.promiseEarly(&v.promises[i].UnconfirmedWrite, v.promises[i].mark)
 	}
-	for _, seat := range v.met {
-		g.meet(seat.Node, seat.Incarnation)
+	for _, voter := range v.met {
+		g.meet(voter.Node, voter.Incarnation)
 	}
 	for _, id := range v.asked {
 		g.VouchedBy(id)
 	}
-	v.witnesses, v.claims, v.promises = v.witnesses[:0], v.claims[:0], v.promises[:0]
+	v.witnesses, v.unconfirmedWrites, v.promises = v.witnesses[:0], v.unconfirmedWrites[:0], v.promises[:0]
 	v.met, v.asked = v.met[:0], v.asked[:0]
 }
 
@@ -121,7 +121,7 @@ func (v *View) Meet(id member.ID, incarnation uint32) bool {
 		v.witnessed = g.turns.Unsynced()
 	}
 	if stranger || awaited {
-		v.met = append(v.met, state.SeatID{Node: id, Incarnation: incarnation})
+		v.met = append(v.met, state.VoterID{Node: id, Incarnation: incarnation})
 	}
 	return !awaited
 }
@@ -138,25 +138,25 @@ func (v *View) VouchedBy(id member.ID) bool {
 // Witness stores how far the sender's disk had got. Whatever relies on its message must await Witnessed.
 func (v *View) Witness(from frames.Sender) {
 	g := v.guard
-	if t := &g.peers.Peek(from.ID).testimony; from.ID != g.self && (from.Incarnation > t.incarnation || from.Synced > t.mark) {
+	if t := &g.peers.Peek(from.ID).storedCount; from.ID != g.self && (from.Incarnation > t.incarnation || from.Synced > t.mark) {
 		v.witnesses, v.witnessed = append(v.witnesses, from), g.turns.Unsynced()
 	}
 }
 
-// Witnessed is the mark that covers all testimony.
+// Witnessed is the mark that covers all stored count.
 func (v *View) Witnessed() turn.Mark { return max(v.witnessed, v.guard.witnessed) }
 
-// Claim keeps a claim, with this turn's writes, until there is testimony that the seat's disk has reached a mark.
-func (v *View) Claim(claim Claim, until turn.Mark) {
-	v.claims, v.witnessed = append(v.claims, markedClaim{claim, until}), v.guard.turns.Unsynced()
+// KeepUnconfirmed stores an unconfirmed write, with this turn's writes, until a stored count shows that the voter's disk has reached a mark.
+func (v *View) KeepUnconfirmed(unconfirmed UnconfirmedWrite, until turn.Mark) {
+	v.unconfirmedWrites, v.witnessed = append(v.unconfirmedWrites, markedUnconfirmed{unconfirmed, until}), v.guard.turns.Unsynced()
 }
 
 // PromiseEarly comes before the lane tells of a promise that the disk will hold only from a mark.
-func (v *View) PromiseEarly(promise Claim, mark turn.Mark) {
-	v.promises = append(v.promises, markedClaim{promise, mark})
+func (v *View) PromiseEarly(promise UnconfirmedWrite, mark turn.Mark) {
+	v.promises = append(v.promises, markedUnconfirmed{promise, mark})
 }
 
-// SurveyDue reports whether some of the lane's idle seats may have yet to be confirmed.
+// SurveyDue reports whether some of the lane's idle voters may have yet to be confirmed.
 func (v *View) SurveyDue() bool { return v.guard.SurveyDue() && !v.surveyed }
 
 // EndSurvey says that all of them have been confirmed.

@@ -10,10 +10,10 @@ import (
 
 // Nothing on a disk can show that it is the latest. But most crashes end only the process, and the machine's memory is no part of
 // any copy. So each sync is noted there too. A disk that has reached its watermark holds all that its last run has said to anyone,
-// and every peer whose word that run had can be excused. The run keeps a farewell ready for that, which counts only beside the watermark.
+// and every peer whose word that run had can be excused. The run keeps a shutdown record ready for that, which counts only beside the watermark.
 
 // openWatermark gives the last run, if the disk and the log of promises hold all that it has said, or zero. Synced is true if it lacks at most an early promise.
-func (g *Guard) openWatermark(f *farewell) (whole uint64, synced bool) {
+func (g *Guard) openWatermark(f *shutdownRecord) (whole uint64, synced bool) {
 	if g.watermark = g.turns.Host.Watermark(); g.watermark == nil {
 		return 0, false
 	}
@@ -41,21 +41,21 @@ func (g *Guard) openWatermark(f *farewell) (whole uint64, synced bool) {
 	return last.Run, true
 }
 
-// tickWatermark keeps the farewell for a crash up to date. One that lags only excuses fewer peers.
+// tickWatermark keeps the shutdown record for a crash up to date. One that lags only excuses fewer peers.
 func (g *Guard) tickWatermark() {
-	if g.watermark == nil && !g.turns.TrustDisk || !g.farewellStale || g.stopped || mutant.On("farewell outlasts its run") {
+	if g.watermark == nil && !g.turns.TrustDisk || !g.shutdownRecordStale || g.stopped || mutant.On("shutdown record outlasts its run") {
 		return
 	}
-	g.farewellStale = false
-	if f := g.crashFarewell(); g.ready == nil || !slices.Equal(f.peers, g.ready.peers) {
+	g.shutdownRecordStale = false
+	if f := g.crashShutdownRecord(); g.ready == nil || !slices.Equal(f.peers, g.ready.peers) {
 		g.ready = f
-		g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(f))
+		g.turns.Disk.Set(keyspace.ShutdownRecord.Start(), wire.Encode(f))
 		g.turns.DirtyLazily()
 	}
 }
 
-func (g *Guard) crashFarewell() *farewell {
-	f := g.farewell((*peer).lastKnown)
+func (g *Guard) crashShutdownRecord() *shutdownRecord {
+	f := g.shutdownRecord((*peer).lastKnown)
 	// Until this run's first sync has been noted, the watermark names the last, and no frame has left.
 	f.needs, f.orNeeds, f.trusted = g.turns.Run, mutant.Zero("kill in a start loses the watermark", g.wholeRun), g.turns.TrustDisk
 	return f
@@ -63,8 +63,8 @@ func (g *Guard) crashFarewell() *farewell {
 
 // lastKnown stands in for a roll call. Any disk of the peer's that existed before the crash will know of each run since.
 func (p *peer) lastKnown() presence {
-	if p.sighting.incarnation < p.metAs {
+	if p.seenCount.incarnation < p.metAs {
 		return presence{disk: p.metAs}
 	}
-	return presence{p.sighting.incarnation, p.sighting.run}
+	return presence{p.seenCount.incarnation, p.seenCount.run}
 }

@@ -10,12 +10,12 @@ import (
 	"tagalong/internal/session"
 )
 
-// youth is how long a minted name's group is likelier than not to be on its first seats. Clients drop spare names before then.
+// youth is how long a minted name's group is likelier than not to be on its first voters. Clients drop spare names before then.
 const youth = 15 * time.Minute
 
 var errPutOff = call.Errorf(call.NoQuorum, "the directory has put off the group's birth, since its function's level or its nodes are changing, or a restore has begun")
 
-// presumeNewborn sends a call with no route to the seats that its group's name was lately minted for, and reports whether it did.
+// presumeNewborn sends a call with no route to the voters that its group's name was lately minted for, and reports whether it did.
 // They bring the group into being if need be. If it has left them they say so, and the directory knows.
 func (e *pendingCall) presumeNewborn() bool {
 	if e.attempts > 0 || e.lookAt != 0 {
@@ -25,7 +25,7 @@ func (e *pendingCall) presumeNewborn() bool {
 	if first == nil || e.router.Health.Time().Sub(time.Unix(at, 0)).Abs() > youth {
 		return false
 	}
-	if e.route = (session.Route{Seats: first.Nodes()}); e.mayBear() {
+	if e.route = (session.Route{Voters: first.Nodes()}); e.mayBear() {
 		e.call.Birth, e.call.Presumed = first, true
 	}
 	e.target = e.choose()
@@ -47,12 +47,12 @@ func (e *pendingCall) question() (method string, _ directory.Request, unsure *ca
 		return directory.Birth, request, errPutOff
 	case e.options.Create != 0:
 		request.Entry = directory.Entry{Born: state.Dated(state.NewBorn(request.Group, r.Rand), r.Links.CatalogVersion()), Level: e.options.Create}
-		seats := e.options.Seats
-		if seats == nil || e.lastError == errPutOff {
-			seats = r.Places.FirstSeats(request.Group)
+		voters := e.options.Voters
+		if voters == nil || e.lastError == errPutOff {
+			voters = r.Places.FirstVoters(request.Group)
 		}
-		if seats != nil {
-			request.Entry.Config = state.Config{Number: 1, Seats: seats}
+		if voters != nil {
+			request.Entry.Config = state.Config{Number: 1, Voters: voters}
 			request.AtDefault = e.options.AtDefault
 			return directory.Birth, request, errPutOff
 		}
@@ -60,7 +60,7 @@ func (e *pendingCall) question() (method string, _ directory.Request, unsure *ca
 	return directory.Get, request, unsure
 }
 
-// mayHaveBorne reports whether the call may have given its name a group, and so a level, though it has reached no seat.
+// mayHaveBorne reports whether the call may have given its name a group, and so a level, though it has reached no voter.
 func (e *pendingCall) mayHaveBorne() bool {
 	return (e.created || e.bearing && !e.route.Known()) && !e.call.Group.System()
 }

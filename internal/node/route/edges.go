@@ -19,11 +19,11 @@ func (r *Router) noteEdge(from member.ID, c *Call) {
 }
 
 // essentials leaves out whatever a group might keep of a call. A ballot could be the last that there is, and an ID one that is never forgotten.
-// An edge needs neither: it has no seat in the platform's own groups, and all that it may ask of them can be repeated.
+// An edge needs neither: it has no voter in the platform's own groups, and all that it may ask of them can be repeated.
 func (m *Call) essentials() Call {
 	return Call{
 		Group: m.Group, Op: m.Op, Method: m.Method, Argument: m.Argument, Lazy: m.Lazy, MayWrite: m.MayWrite,
-		Entry: m.Entry, Number: m.Number, Patience: m.Patience, Birth: m.Birth, Via: m.Via, Gone: m.Gone,
+		Entry: m.Entry, Number: m.Number, Timeout: m.Timeout, Birth: m.Birth, Via: m.Via, Gone: m.Gone,
 		Hops: m.Hops, Tainted: m.Tainted, Path: m.Path, Edge: m.Edge, Arrived: m.Arrived,
 	}
 }

@@ -9,10 +9,10 @@ import (
 // guess gives a route to a group that this node has none for.
 func (r *Router) guess(group state.Group) session.Route {
 	if group.System() {
-		return session.Route{Seats: r.Places.Guess(group)}
+		return session.Route{Voters: r.Places.Guess(group)}
 	}
 	if owner := r.Places.Owner(group); owner != 0 && owner != r.Self && r.Health.Up(owner) {
-		return session.Route{Owner: owner, Seats: []member.ID{owner}}
+		return session.Route{Owner: owner, Voters: []member.ID{owner}}
 	}
 	return session.Route{}
 }

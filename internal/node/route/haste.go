@@ -11,7 +11,7 @@ func (e *pendingCall) hasty() bool {
 	// The owner's quorum is taken to be half as far from it as this node is.
 	needs := r.Health.RoundTrip(e.target)*3/2 + 3*turn.Gap
 	if e.options.Writes {
-		needs += 2 * r.UsualSync() // a seat may have to wait out one sync before it starts another
+		needs += 2 * r.UsualSync() // a voter may have to wait out one sync before it starts another
 	}
 	return r.Now()+needs > e.options.Due
 }

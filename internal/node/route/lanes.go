@@ -13,7 +13,7 @@ func (r *Router) nextNumber() {
 	}
 }
 
-// sendAcross leaves a call to its group's lane, which has the seat and the routes. No lane runs while either calls the other.
+// sendAcross leaves a call to its group's lane, which has the voter and the routes. No lane runs while either calls the other.
 func (r *Router) sendAcross(c Call, options Options, done func(*Answer)) {
 	c.Began = cmp.Or(c.Began, r.Links.CatalogVersion())
 	other := (*r.siblings)[c.Group.Bucket().Lane(r.Lanes)]

@@ -19,36 +19,36 @@ type Call struct {
 	Argument        []byte
 	ID              state.RequestID
 	Caller          call.Caller
-	FunctionVersion uint64 // the least that may run it
-	Letter          Letter // if Op is Deliver
+	FunctionVersion uint64        // the least that may run it
+	OutboxMessage   OutboxMessage // if Op is Deliver
 	Past            state.Past
 	Order           state.Order
-	Watch           time.Duration  // how long a read may still be held back
-	After           uint64         // the version that it waits to be passed
-	Shown           call.Digest    // the result that its watchers have
-	Sent            int64          // of a read: Unix milliseconds that some clock had reached when it was made
-	UsedID          bool           // an earlier attempt, or another call, may have had its ID
-	Latest          bool           // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
-	Lazy            bool           // no player waits for it
-	Began           uint64         // the entry's version of the catalog when the call began, by which a restore's barrier knows it
-	Onlooker        bool           // a read in bulk, which says nothing of where the group's players are
-	Restores        bool           // of a hold or an import: it is a restore's, and Began is that restore's barrier
-	MayWrite        bool           // the entry allows for a write, whatever its version of the function says
-	Follows         state.Position // the last write that is pending at the entry's site, which must commit first
+	Watch           time.Duration        // how long a read may still be held back
+	After           uint64               // the version that it waits to be passed
+	Shown           call.Digest          // the result that its watchers have
+	Sent            int64                // of a read: Unix milliseconds that some clock had reached when it was made
+	UsedID          bool                 // an earlier attempt, or another call, may have had its ID
+	Latest          bool                 // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
+	Lazy            bool                 // no player waits for it
+	Began           uint64               // the entry's version of the catalog when the call began, by which a restore's barrier knows it
+	Onlooker        bool                 // a read in bulk, which says nothing of where the group's players are
+	Restores        bool                 // of a hold or an import: it is a restore's, and Began is that restore's barrier
+	MayWrite        bool                 // the entry allows for a write, whatever its version of the function says
+	Follows         state.StreamPosition // the last write that is pending at the entry's site, which must commit first
 	Expiry          Expiry
 	Timed           bool // its answer is to have a Timing
 
 	Entry    member.ID
 	Number   uint64
-	Patience time.Duration    // how long the entry will wait
-	Birth    *directory.Entry // of a group whose seats may not have heard of it
+	Timeout  time.Duration    // how long the entry will wait
+	Birth    *directory.Entry // of a group whose voters may not have heard of it
 	Presumed bool             // Birth is from the group's name, and the directory may not hold it
 	Via      member.ID        // the answer goes back through this node
-	Gone     member.ID        // this node has said that it has no seat, or no quorum
-	ReadAck  state.ReadAck    // of the entry's seat, to a read
+	Gone     member.ID        // this node has said that it has no voter, or no quorum
+	ReadAck  state.ReadAck    // of the entry's voter, to a read
 
 	Hops    uint8
-	Ballot  state.Ballot // the highest known to the seats that passed it on
+	Ballot  state.Ballot // the highest known to the voters that passed it on
 	Elect   bool         // one of them asks the receiver to take over if need be
 	Tainted bool         // an owner has written for it, and couldn't commit
 	Path    call.Path
@@ -56,12 +56,12 @@ type Call struct {
 
 	// These don't travel.
 	Arrived      time.Duration
-	Run          Run         // if it is Timed
-	Held         bool        // the entry has been told to wait
-	SameAt       state.Stamp // the last state that was found to give Shown
-	SkippedTicks int64       // of a timer
-	Sounded      bool        // of a letter: most of the seats have answered since it came
-	Batch        *Batch      // of a letter that came with others
+	Run          Run            // if it is Timed
+	Held         bool           // the entry has been told to wait
+	SameAt       state.Position // the last state that was found to give Shown
+	SkippedTicks int64          // of a timer
+	Sounded      bool           // of a message: most of the voters have answered since it came
+	Batch        *Batch         // of a message that came with others
 }
 
 // Kind implements wire.Message.
@@ -82,7 +82,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.Follows.Code(c)
 	m.Expiry.Code(c)
 	if m.Op == Deliver {
-		m.Letter.Code(c)
+		m.OutboxMessage.Code(c)
 	}
 	if wire.Int(c, &m.Watch); m.Watch > 0 {
 		wire.Uint(c, &m.After)
@@ -90,7 +90,7 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Int(c, &m.Sent)
 	wire.Fixed32(c, &m.Entry)
 	wire.Fixed64(c, &m.Number)
-	wire.Int(c, &m.Patience)
+	wire.Int(c, &m.Timeout)
 	wire.Optional(c, &m.Birth)
 	wire.Uint(c, &m.Via)
 	wire.Uint(c, &m.Gone)
@@ -120,8 +120,8 @@ type Outcome uint8
 // The outcomes.
 const (
 	Final    Outcome = iota
-	Again            // Err says why it can't be done just now. If Node is set, another seat may do better
-	Miss             // Node has no seat of the group
+	Again            // Err says why it can't be done just now. If Node is set, another voter may do better
+	Miss             // Node has no voter of the group
 	Pending          // another answer will follow within Wait. With no Wait, the node that held the call has passed it on
 	Writes           // the method has become a write, so the call has not run
 	Direct           // Node owns the group, and takes this call from no edge
@@ -221,7 +221,7 @@ func Ended(group state.Group) *Answer {
 	return &Answer{Err: call.Errorf(call.NotFound, "group %q was deleted", group), Deleted: true}
 }
 
-// where asks a neighbour whether it has a seat of a group.
+// where asks a neighbour whether it has a voter of a group.
 type where struct {
 	Group  state.Group
 	Number uint64

@@ -12,7 +12,7 @@ type Op uint8
 // The ops, with what a call's Argument holds. A number is never changed, or used again.
 const (
 	Invoke    Op = 0  // a method's argument
-	Deliver   Op = 1  // the same, of a Letter
+	Deliver   Op = 1  // the same, of a Message
 	Fire      Op = 2  // nothing: the caller is the timer. It never leaves the owner
 	Migrate   Op = 3  // nothing. It never leaves the owner
 	Approach  Op = 4  // nothing: a caller has attached at the entry
@@ -29,7 +29,7 @@ const (
 	Recall    Op = 15 // a Recalling
 	Review    Op = 16 // a service.Review, in JSON
 
-	DeliverBatch Op = 17 // some Letters
+	DeliverBatch Op = 17 // some Messages
 	Request      Op = 18 // an Errand, for the node of a shard's owner
 	Patch        Op = 20 // a state.Patch
 	End          Op = 21 // nothing: delete the group if its life is over
@@ -45,20 +45,20 @@ func (op Op) ForOperators() bool {
 	}
 }
 
-// Letter says which attempt at a message a call is.
-type Letter struct {
+// OutboxMessage says which attempt at a message a call is.
+type OutboxMessage struct {
 	Number          uint64
 	OnlyThatVersion bool // no later version than the call's may run it
-	Imported        bool // as state.Letter has it
+	Imported        bool // as state.OutboxMessage has it
 }
 
 // Code implements wire.Value.
-func (l *Letter) Code(c *wire.Coder) {
+func (l *OutboxMessage) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Number)
 	wire.Flags(c, &l.OnlyThatVersion, &l.Imported)
 }
 
-// Renumbering asks for a config with a higher number than one under which a seat was enlisted.
+// Renumbering asks for a config with a higher number than one under which a voter was enlisted.
 type Renumbering struct{ Past uint64 }
 
 // Code implements wire.Value.
@@ -82,13 +82,13 @@ func (e *Exporting) Code(c *wire.Coder) {
 	wire.Int(c, &e.MaxBytes)
 }
 
-// Holding keeps a group's letters from leaving or arriving. One for no time ends that.
+// Holding keeps a group's messages from leaving or arriving. One for no time ends that.
 type Holding struct{ Millis int64 }
 
 // Code implements wire.Value.
 func (h *Holding) Code(c *wire.Coder) { wire.Int(c, &h.Millis) }
 
-// Recalling asks whether the letters to the caller, up to a number, are over and done with.
+// Recalling asks whether the messages to the caller, up to a number, are over and done with.
 type Recalling struct{ Through uint64 }
 
 // Code implements wire.Value.

@@ -20,7 +20,7 @@ const (
 	leastRepeat = 200 * time.Millisecond
 	// An entry hears this often from an owner that holds its watches, since only a later frame shows that an answer was lost.
 	heldProbePace = 2 * time.Second
-	// It repeats a watch this often while the owner's answers come through another node. Each repeat tries the next seat, and so soon the owner itself.
+	// It repeats a watch this often while the owner's answers come through another node. Each repeat tries the next voter, and so soon the owner itself.
 	relayedWatchPace = time.Second
 	// settleWithin is how long a refusal waits for a write's other attempts. They may lie in an overloaded node's queue, or be lost.
 	settleWithin = 2 * time.Second
@@ -40,7 +40,7 @@ type pendingCall struct {
 
 	route      session.Route
 	remembered session.Route // what the router knew at first
-	missed     []member.ID   // nodes with no seat
+	missed     []member.ID   // nodes with no voter
 	target     member.ID     // of the attempt that is awaited, if one is
 	direct     member.ID     // must get the next attempt
 	heldBy     member.ID     // the owner that has last said to wait
@@ -51,7 +51,7 @@ type pendingCall struct {
 	unanswered                      int // attempts that may yet run
 	tainted, looking, created       bool
 	bearing                         bool // a birth was asked for, and the directory has not answered
-	hurried                         bool // the next attempt goes to the same seat, which has had time to find the owner down
+	hurried                         bool // the next attempt goes to the same voter, which has had time to find the owner down
 	doubled                         bool // it was repeated with no fault, so both attempts will be answered
 	count                           count
 	lastError                       *call.Error
@@ -83,21 +83,21 @@ func (e *pendingCall) attempt() {
 	c := &r.outgoing
 	*c = e.call
 	c.MayWrite = e.options.Writes
-	c.Patience, c.Watch = e.began+e.options.Timeout-now, max(0, c.Watch-(now-e.began))
+	c.Timeout, c.Watch = e.began+e.options.Timeout-now, max(0, c.Watch-(now-e.began))
 	ownerDown := e.route.Owner != 0 && !r.Health.Up(e.route.Owner)
 	// The owner may be unable to reach this node, or not know its address yet.
 	if e.target != r.Self && (e.failures > 0 || ownerDown || r.Guard.Incarnation() == 0) {
 		c.Via = e.target
 	}
 	// Links rarely lose a call unless a node fails, and then a verdict comes first; so repeats can be unhurried.
-	// But a seat that has yet to learn of the owner's failure passes calls into the void.
-	wait := r.Health.Patience(e.target)
+	// But a voter that has yet to learn of the owner's failure passes calls into the void.
+	wait := r.Health.Timeout(e.target)
 	if c.Lazy {
-		wait += 6 * turn.LazyDelay // there and back, and a round among the seats
+		wait += 6 * turn.LazyDelay // there and back, and a round among the voters
 	}
 	e.probeAt, e.retryAt = now+wait, now+max(4*wait, leastRepeat)<<min(max(e.failures, 0), 2)
 	// However patient false alarms have made the node, a repeat must have time to be answered.
-	e.retryAt = min(e.retryAt, now+max(c.Patience/2, leastRepeat))
+	e.retryAt = min(e.retryAt, now+max(c.Timeout/2, leastRepeat))
 	if e.hurried = ownerDown && e.attempts <= 2; e.hurried {
 		e.retryAt = min(e.retryAt, now+wait+turn.Tick)
 	}
@@ -117,7 +117,7 @@ func (e *pendingCall) attempt() {
 	c.Argument = nil
 }
 
-// choose picks the owner or the next in succession, and after each failure another seat.
+// choose picks the owner or the next in succession, and after each failure another voter.
 func (e *pendingCall) choose() member.ID {
 	r := e.router
 	if e.direct != 0 {
@@ -126,15 +126,15 @@ func (e *pendingCall) choose() member.ID {
 	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Health.Steady(owner) && !r.Health.Diverting(owner) && r.Links.Name(owner) != "" {
 		return owner
 	}
-	// An edge that has a seat takes the group itself, so a cell's groups spread over its neighbours as its callers do.
+	// An edge that has a voter takes the group itself, so a cell's groups spread over its neighbours as its callers do.
 	if owner := e.route.Owner; owner != 0 && (!r.Health.Up(owner) || r.Health.Diverting(owner)) && e.failures == 0 && !r.Health.Regional() && !slices.Contains(e.missed, r.Self) {
-		if own, seated := r.Groups.Where(e.call.Group); seated && slices.Contains(own.Seats, r.Self) {
+		if own, voting := r.Groups.Where(e.call.Group); voting && slices.Contains(own.Voters, r.Self) {
 			return r.Self
 		}
 	}
 	for _, usable := range []func(member.ID) bool{r.Health.Steady, r.Health.Up, func(member.ID) bool { return true }} {
 		var nodes []member.ID
-		for _, node := range append([]member.ID{e.route.Owner}, e.route.Seats...) {
+		for _, node := range append([]member.ID{e.route.Owner}, e.route.Voters...) {
 			if r.Links.Name(node) != "" && usable(node) && !slices.Contains(e.missed, node) && !slices.Contains(nodes, node) {
 				nodes = append(nodes, node)
 			}
@@ -153,14 +153,14 @@ func (e *pendingCall) onAnswer(a *Answer) {
 	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path
 	if a.Outcome == Pending && a.Wait == 0 {
 		if e.heldBy == a.Node { // or the next holder has spoken first
-			e.heldBy, e.retryAt = 0, min(e.retryAt, r.Now()+max(4*r.Health.Patience(a.Node), leastRepeat))
+			e.heldBy, e.retryAt = 0, min(e.retryAt, r.Now()+max(4*r.Health.Timeout(a.Node), leastRepeat))
 		}
 		return
 	}
 	if a.Outcome == Pending {
-		e.retryAt, e.heldBy = max(e.retryAt, r.Now()+a.Wait+r.Health.Patience(a.Node)), a.Node
+		e.retryAt, e.heldBy = max(e.retryAt, r.Now()+a.Wait+r.Health.Timeout(a.Node)), a.Node
 		e.hearAt = nextHeldProbe(r.Now())
-		e.route.Owner = a.Node // which a seat may have passed the call to
+		e.route.Owner = a.Node // which a voter may have passed the call to
 		// Neither a verdict on the holder nor a gap in its frames would show that an answer was lost at a third node.
 		if a.Relayed && e.call.Watch > 0 && !mutant.On("an entry trusts a held read's way back") {
 			e.retryAt = min(e.retryAt, r.Now()+relayedWatchPace)
@@ -210,7 +210,7 @@ func (e *pendingCall) onAnswer(a *Answer) {
 		e.prolong(a)
 	case Miss:
 		e.call.Path |= call.Rerouted
-		// A shard that was only guessed to be there may be born there a moment later, and its other seats would then depose that owner.
+		// A shard that was only guessed to be there may be born there a moment later, and its other voters would then depose that owner.
 		if guessed := e.call.Group.System() && e.route.Epoch == 0; !guessed || slices.Contains(e.missed, a.Node) {
 			e.call.Gone = a.Node
 		}
@@ -221,7 +221,7 @@ func (e *pendingCall) onAnswer(a *Answer) {
 		} else if !e.guessAgain(a.Node) {
 			e.lookUp()
 		}
-		if slices.Contains(e.missed, a.Node) && !hinted { // a seat keeps passing the call there
+		if slices.Contains(e.missed, a.Node) && !hinted { // a voter keeps passing the call there
 			e.target, e.retryAt = 0, r.Now()+e.backoff()
 			return
 		}
@@ -281,7 +281,7 @@ func (e *pendingCall) timedOut() *call.Error {
 		return call.Errorf(call.NoQuorum, "%s is cut off from the other nodes", e.router.Links.Name(e.router.Self))
 	case e.lastError != nil:
 		return e.lastError
-	case e.route.Known() && 2*len(slices.DeleteFunc(slices.Clone(e.route.Seats), e.router.Health.Up)) >= len(e.route.Seats):
+	case e.route.Known() && 2*len(slices.DeleteFunc(slices.Clone(e.route.Voters), e.router.Health.Up)) >= len(e.route.Voters):
 		return call.Errorf(call.NoQuorum, "most replicas of %q are out of reach", e.call.Group)
 	}
 	return call.Errorf(call.Timeout, "no answer from %q within %v", e.call.Group, e.options.Timeout)
@@ -314,7 +314,7 @@ func (e *pendingCall) lookUp() {
 		if e.lookAt != 0 {
 			e.missed = nil
 		}
-		e.route, e.lookAt = session.Route{Seats: r.Places.Guess(group)}, now+spacing
+		e.route, e.lookAt = session.Route{Voters: r.Places.Guess(group)}, now+spacing
 		return
 	}
 	if e.lookAt == 0 && !group.System() && !e.options.Bulk {
@@ -364,18 +364,18 @@ func (e *pendingCall) onEntry(entry *directory.Entry, err, unsure *call.Error) {
 	case entry.Deleted():
 		e.finish(Ended(e.call.Group))
 	default:
-		seats := entry.Nodes()
+		voters := entry.Nodes()
 		if e.call.Birth, e.call.Presumed = nil, false; entry.Newborn() {
 			e.call.Birth = entry
 		}
-		if !slices.Equal(e.route.Seats, seats) || e.target == 0 {
-			e.route = session.Route{Seats: seats}
+		if !slices.Equal(e.route.Voters, voters) || e.target == 0 {
+			e.route = session.Route{Voters: voters}
 		}
-		if e.attempts == 0 { // waiting for the directory was no seat's failure
+		if e.attempts == 0 { // waiting for the directory was no voter's failure
 			e.failures = 0
 		}
-		// A newborn's seats said that they had none because they hadn't heard of it.
-		if e.missed = nil; entry.Newborn() && e.attempts <= len(seats) {
+		// A newborn's voters said that they had none because they hadn't heard of it.
+		if e.missed = nil; entry.Newborn() && e.attempts <= len(voters) {
 			e.call.Gone = 0
 		}
 		// An attempt at a node that is down was a last resort, and isn't worth waiting for.

@@ -153,8 +153,8 @@ func (r *Router) pass(c *consultation) {
 // shardOwner is a hint, which each answer puts right.
 func (r *Router) shardOwner(shard uint32) member.ID {
 	if r.relay.owners[shard] == 0 {
-		if seats := r.Places.Guess(directory.Shard(int(shard))); len(seats) > 0 {
-			r.relay.owners[shard] = seats[0]
+		if voters := r.Places.Guess(directory.Shard(int(shard))); len(voters) > 0 {
+			r.relay.owners[shard] = voters[0]
 		}
 	}
 	return r.relay.owners[shard]

@@ -1,6 +1,6 @@
 // Package route gets a call from its entry to its group's owner, and the answer back.
 //
-// Every route is a hint, and a wrong one costs a hop. The entry tries the best that it has: its own seat,
+// Every route is a hint, and a wrong one costs a hop. The entry tries the best that it has: its own voter,
 // its cache, the client's token, its neighbours, the directory. It repeats a call freely, since request IDs make that safe.
 package route
 
@@ -21,19 +21,19 @@ import (
 	"tagalong/internal/version"
 )
 
-// Groups is the part of the node that holds seats.
+// Groups is the part of the node that holds voters.
 type Groups interface {
 	Serve(c *Call)
-	// Where gives the route that the node's own seat knows, if it has one.
+	// Where gives the route that the node's own voter knows, if it has one.
 	Where(group state.Group) (session.Route, bool)
-	// ReadAck gives the word of the node's own seat, if it can.
+	// ReadAck gives the word of the node's own voter, if it can.
 	ReadAck(group state.Group) state.ReadAck
 }
 
 // Places says where groups begin.
 type Places interface {
-	// FirstSeats proposes seats for a new group, or none if the cluster can't seat it yet.
-	FirstSeats(group state.Group) []state.SeatID
+	// FirstVoters proposes voters for a new group, or none if the cluster can't place it yet.
+	FirstVoters(group state.Group) []state.VoterID
 	// FirstEntry gives what a minted name says of its birth, and nil for a chosen one. After an error the group must not be born.
 	FirstEntry(group state.Group) (first *directory.Entry, mintedAt int64, err *call.Error)
 	// Missing is told that the directory lacks a group which FirstEntry forbids to be born, or that it has put off a birth.
@@ -82,7 +82,7 @@ func New(view shared.View, routes int) *Router {
 		// A call runs at most once for each time that it was sent, or the entry couldn't say that nothing was applied.
 		if !from.Repeated || mutant.On("repeated frame runs its call again") {
 			// A read ack is a vote, so it must come straight from a disk that is known not to be old.
-			if c.Arrived = view.Now(); c.ReadAck.Seat.Node != from.ID || !view.Guard.Admits(from) {
+			if c.Arrived = view.Now(); c.ReadAck.Voter.Node != from.ID || !view.Guard.Admits(from) {
 				c.ReadAck = state.ReadAck{}
 			}
 			r.noteEdge(from.ID, c)
@@ -108,16 +108,16 @@ func New(view shared.View, routes int) *Router {
 
 // Options say how to send a call.
 type Options struct {
-	Timeout   time.Duration  // zero means call.DefaultTimeout
-	Due       time.Duration  // when it will be late, if a player waits for it
-	Route     session.Route  // from the client, so not to be trusted for others
-	Create    call.Level     // of the group, if it is absent; zero makes that NotFound
-	MustExist bool           // not even a minted name begins a group
-	AtDefault bool           // Create is only the function's level as this node knows it
-	Seats     []state.SeatID // to be born on, if not those that suit this node
-	Writes    bool           // the call may change state, so an unanswered attempt leaves its outcome unknown
-	ReadOnly  bool           // it is refused if the owner takes it for a write
-	Bulk      bool           // the directory is asked at leisure
+	Timeout   time.Duration   // zero means call.DefaultTimeout
+	Due       time.Duration   // when it will be late, if a player waits for it
+	Route     session.Route   // from the client, so not to be trusted for others
+	Create    call.Level      // of the group, if it is absent; zero makes that NotFound
+	MustExist bool            // not even a minted name begins a group
+	AtDefault bool            // Create is only the function's level as this node knows it
+	Voters    []state.VoterID // to be born on, if not those that suit this node
+	Writes    bool            // the call may change state, so an unanswered attempt leaves its outcome unknown
+	ReadOnly  bool            // it is refused if the owner takes it for a write
+	Bulk      bool            // the directory is asked lazily
 	// Recalls, if not nil, is asked each tick whether the sender wants the call back. A write comes back only once it has expired.
 	Recalls func() bool
 }
@@ -171,7 +171,7 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 // namesMembers keeps out a client's route to nodes that don't exist, which the mesh would remember and probe for good.
 func (r *Router) namesMembers(route session.Route) bool {
 	stranger := func(node member.ID) bool { return r.Links.Name(node) == "" }
-	return !slices.ContainsFunc(route.Seats, stranger) && (route.Owner == 0 || !stranger(route.Owner))
+	return !slices.ContainsFunc(route.Voters, stranger) && (route.Owner == 0 || !stranger(route.Owner))
 }
 
 // InFlight counts the calls that await an answer.
@@ -180,7 +180,7 @@ func (r *Router) InFlight() int { return len(r.pendingCalls) }
 // Route is the best that this node knows of where a group is.
 func (r *Router) Route(group state.Group) session.Route {
 	cached := r.routes.get(group)
-	if !cached.Known() || slices.Contains(cached.Seats, r.Self) {
+	if !cached.Known() || slices.Contains(cached.Voters, r.Self) {
 		if own, ok := r.Groups.Where(group); ok && own.Epoch >= cached.Epoch {
 			if cached.Known() {
 				r.routes.forget(group)
@@ -216,23 +216,23 @@ func (r *Router) onHint(from frames.Sender, h *hint) {
 	}
 }
 
-// Forward passes a call to another node's seat.
+// Forward passes a call to another node's voter.
 func (r *Router) Forward(c *Call, to member.ID) {
 	const maxHops = 6
 	if c.Hops++; c.Hops > maxHops {
-		r.Answer(c, NotNow(call.NoQuorum, "the seats of %q don't agree on its owner", c.Group))
+		r.Answer(c, NotNow(call.NoQuorum, "the voters of %q don't agree on its owner", c.Group))
 		return
 	}
 	// If this node has held the read, its entry would wait out the window, though the call or its answers may now be lost.
 	if c.Watch > 0 && !mutant.On("a held read is passed on unannounced") {
 		r.Answer(c, &Answer{Outcome: Pending, Node: r.Self})
 	}
-	c.Patience -= r.Now() - c.Arrived
+	c.Timeout -= r.Now() - c.Arrived
 	// The owner may not reach the first node on the way either, but it does reach the last.
 	if c.Via != 0 && c.Entry != r.Self && r.Links.Name(c.Entry) != "" && r.Health.Up(c.Entry) {
 		c.Via = r.Self
 	}
-	// A repeat that the entry's own seat passes on needs a way back as much as one that the entry sends.
+	// A repeat that the entry's own voter passes on needs a way back as much as one that the entry sends.
 	if c.Via == 0 && c.Entry == r.Self && c.Path&call.Retried != 0 {
 		c.Via = to
 	}
@@ -279,7 +279,7 @@ func (r *Router) fit(a *Answer, to member.ID) *Answer {
 
 func (a *Answer) large() bool { return len(a.Result) >= 32<<10 }
 
-// Miss answers a call for a group that has no seat here.
+// Miss answers a call for a group that has no voter here.
 func (r *Router) Miss(c *Call) {
 	r.Answer(c, &Answer{Outcome: Miss, Node: r.Self, Token: session.Token{Route: r.routes.get(c.Group)}})
 }

@@ -13,11 +13,11 @@ import (
 const maxVotes = 16
 
 // Offer is an answer that an owner sends ahead of its quorum's, once its own disk holds the state.
-// It is final once Needed of the Followers have voted for Stamp.
+// It is final once Needed of the Followers have voted for Position.
 type Offer struct {
 	Answer    Answer
-	Stamp     state.Stamp
-	Followers []state.SeatID
+	Position  state.Position
+	Followers []state.VoterID
 	Needed    uint8
 	Update    []byte // for the entry's copy of a causal group
 }
@@ -28,7 +28,7 @@ func (*Offer) Kind() wire.Kind { return wire.Offer }
 // Code implements wire.Value.
 func (m *Offer) Code(c *wire.Coder) {
 	m.Answer.codeUntimed(c)
-	m.Stamp.Code(c)
+	m.Position.Code(c)
 	wire.Slice(c, &m.Followers)
 	wire.Uint(c, &m.Needed)
 	wire.Bytes(c, &m.Update)
@@ -42,8 +42,8 @@ type count struct {
 }
 
 type vote struct {
-	seat  state.SeatID
-	stamp state.Stamp
+	voter    state.VoterID
+	position state.Position
 }
 
 func (r *Router) onOffer(from frames.Sender, o *Offer) {
@@ -55,10 +55,10 @@ func (r *Router) onOffer(from frames.Sender, o *Offer) {
 	}
 }
 
-// OnVote hears that a seat's disk holds a stamp of the group that a call went to.
-func (r *Router) OnVote(number uint64, seat state.SeatID, stamp state.Stamp) {
+// OnVote hears that a voter's disk holds a position of the group that a call went to.
+func (r *Router) OnVote(number uint64, voter state.VoterID, position state.Position) {
 	if e := r.pendingCalls[number]; e != nil && len(e.count.votes) < maxVotes {
-		e.count.votes = append(e.count.votes, vote{seat, stamp})
+		e.count.votes = append(e.count.votes, vote{voter, position})
 		e.recount()
 	}
 }
@@ -69,8 +69,8 @@ func (e *pendingCall) recount() {
 		return
 	}
 	var held uint8
-	for _, seat := range o.Followers {
-		if slices.Contains(e.count.votes, vote{seat, o.Stamp}) {
+	for _, voter := range o.Followers {
+		if slices.Contains(e.count.votes, vote{voter, o.Position}) {
 			held++
 		}
 	}

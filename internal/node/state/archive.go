@@ -150,7 +150,7 @@ func (r *partRoom) take(bytes int) bool {
 	return first || r.used <= partBytes
 }
 
-// Remains gives an archive of a deleted group's letter counts, by which a backup finds the groups that it dealt with.
+// Remains gives an archive of a deleted group's message counts, by which a backup finds the groups that it dealt with.
 // It is nil for a group that lives, or that had no mail.
 func Remains(header *Header, keys Keys) []byte {
 	if !header.Deleted {
@@ -170,7 +170,7 @@ func Remains(header *Header, keys Keys) []byte {
 }
 
 // LastRecordedVersion is the highest function version among the request records, or else the first.
-// In format 1 it is the only sign of what wrote the group. A later one may have, since migrations, letters and timers leave no record.
+// In format 1 it is the only sign of what wrote the group. A later one may have, since migrations, messages and timers leave no record.
 func (a *Archive) LastRecordedVersion() uint64 {
 	version := uint64(1)
 	for _, ch := range a.Keys {

@@ -11,9 +11,9 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A receipt says only how far a sender's attempts have come, and a sender that is turned back may give their numbers to other letters.
+// A receipt says only how far a sender's attempts have come, and a sender that is turned back may give their numbers to other messages.
 // So its mail to a receiver that isn't turned back with it must not go back either. The sender as it stands knows which
-// of the backup's letters still wait. journal/kept-receiver-runs-a-message-again.md has the reasons.
+// of the backup's messages still wait. journal/kept-receiver-runs-a-message-again.md has the reasons.
 
 // archived is an archive's keys, which are in order.
 type archived []Change
@@ -34,7 +34,7 @@ func (a archived) Scan(from, to string, visit func(key, value []byte) bool) {
 	}
 }
 
-// Receipts say how far each sender's letters may have run at a group. The zero value has taken none.
+// Receipts say how far each sender's messages may have run at a group. The zero value has taken none.
 type Receipts struct {
 	last    map[Group]uint64
 	horizon uint64
@@ -68,22 +68,22 @@ func (r Receipts) reach(from Group) uint64 {
 	return r.horizon
 }
 
-// waiting gives the letters that the archive's group would send other groups unasked, by receiver.
-func (a *Archive) waiting() map[Group][]*Letter {
-	letters := map[Group][]*Letter{}
+// waiting gives the messages that the archive's group would send other groups unasked, by receiver.
+func (a *Archive) waiting() map[Group][]*OutboxMessage {
+	messages := map[Group][]*OutboxMessage{}
 	for _, ch := range a.Keys {
-		if !strings.Contains(letterKinds, ch.Key[:1]) {
+		if !strings.Contains(messageKinds, ch.Key[:1]) {
 			continue
 		}
-		l := new(Letter)
+		l := new(OutboxMessage)
 		if wire.MustDecode(ch.Value, l); !l.Unsure && !l.To.Endpoint() {
-			letters[l.To] = append(letters[l.To], l)
+			messages[l.To] = append(messages[l.To], l)
 		}
 	}
-	return letters
+	return messages
 }
 
-// Receivers names the groups that letters wait for.
+// Receivers names the groups that messages wait for.
 func (a *Archive) Receivers() (groups []call.Group) {
 	for to := range a.waiting() {
 		groups = append(groups, to.Public())
@@ -91,14 +91,14 @@ func (a *Archive) Receivers() (groups []call.Group) {
 	return groups
 }
 
-// Reconcile readies a group's backup for the receivers that a restore keeps. Present is the group as it stands, with its letters held,
-// and is empty if there is none. A letter that has run since is left out. One of which that can't be told is kept as unsure, and counted.
+// Reconcile readies a group's backup for the receivers that a restore keeps. Present is the group as it stands, with its messages held,
+// and is empty if there is none. A message that has run since is left out. One of which that can't be told is kept as unsure, and counted.
 func (a *Archive) Reconcile(group call.Group, present *Archive, kept map[call.Group]Receipts, now int64) (unsure int) {
 	d := NewDraft(Header{}, archived(a.Keys))
-	for to, letters := range a.waiting() {
+	for to, messages := range a.waiting() {
 		reach := kept[to.Public()].reach(GroupOf(group))
 		if old, _ := channelTo(d, to); reach > old.Used && !mutant.On("mail to a kept receiver is turned back") {
-			unsure += d.catchUp(letters, archived(present.Keys), present.Born == a.Born, reach, now)
+			unsure += d.catchUp(messages, archived(present.Keys), present.Born == a.Born, reach, now)
 		}
 	}
 	var keys []Change
@@ -110,9 +110,9 @@ func (a *Archive) Reconcile(group call.Group, present *Archive, kept map[call.Gr
 	return unsure
 }
 
-// catchUp is Reconcile for the letters to one receiver, at which attempts up to reach may have run.
-func (d *Draft) catchUp(letters []*Letter, present Keys, sameGroup bool, reach uint64, now int64) (unsure int) {
-	to := letters[0].To
+// catchUp is Reconcile for the messages to one receiver, at which attempts up to reach may have run.
+func (d *Draft) catchUp(messages []*OutboxMessage, present Keys, sameGroup bool, reach uint64, now int64) (unsure int) {
+	to := messages[0].To
 	old, _ := channelTo(d, to)
 	ch, _ := channelTo(present, to)
 	tried, open := ch.Used, NextAttempt(present, to)
@@ -121,13 +121,13 @@ func (d *Draft) catchUp(letters []*Letter, present Keys, sameGroup bool, reach u
 	}
 	sameEra := sameGroup && ch.Era != 0 && ch.Era == old.Era
 	stillOpen := false
-	for _, l := range letters {
+	for _, l := range messages {
 		d.delete(l.key(outboxKeys))
 		d.delete(l.key(failedKeys))
-		kind, held := sameLetter(present, l)
+		kind, held := sameMessage(present, l)
 		switch {
 		case held != nil && (sameEra || reach <= tried):
-			stillOpen = stillOpen || open != nil && open.Letter.Number == l.Number
+			stillOpen = stillOpen || open != nil && open.OutboxMessage.Number == l.Number
 		case sameEra:
 			continue
 		default:
@@ -137,7 +137,7 @@ func (d *Draft) catchUp(letters []*Letter, present Keys, sameGroup bool, reach u
 			unsure++
 		}
 	}
-	// An open attempt may have run, so its number stays with its letter, or is never used again.
+	// An open attempt may have run, so its number stays with its message, or is never used again.
 	if !stillOpen {
 		if ch.Used, ch.Through = max(tried, old.Used, ch.Through), 0; reach != UnknownReceipts.horizon {
 			ch.Used = max(ch.Used, reach)
@@ -148,10 +148,10 @@ func (d *Draft) catchUp(letters []*Letter, present Keys, sameGroup bool, reach u
 	return unsure
 }
 
-// sameLetter finds a letter in a state, or gives nil.
-func sameLetter(keys Keys, l *Letter) (kind string, held *Letter) {
+// sameMessage finds a message in a state, or gives nil.
+func sameMessage(keys Keys, l *OutboxMessage) (kind string, held *OutboxMessage) {
 	for _, kind := range []string{outboxKeys, failedKeys, unsureKeys} {
-		if held = new(Letter); load(keys, l.key(kind), held) && held.Method == l.Method && bytes.Equal(held.Argument, l.Argument) {
+		if held = new(OutboxMessage); load(keys, l.key(kind), held) && held.Method == l.Method && bytes.Equal(held.Argument, l.Argument) {
 			return kind, held
 		}
 	}

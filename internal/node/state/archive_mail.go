@@ -13,14 +13,14 @@ import (
 
 // The kinds of key that hold a group's mail.
 const (
-	countKinds  = inboxKeys + ledgerKey + sentKeys // these outlive a deleted group
-	letterKinds = failedKeys + outboxKeys          // these count in Header.Bytes
-	mailKinds   = countKinds + letterKinds
+	countKinds   = inboxKeys + ledgerKey + sentKeys // these outlive a deleted group
+	messageKinds = failedKeys + outboxKeys          // these count in Header.Bytes
+	mailKinds    = countKinds + messageKinds
 )
 
 func importableMail(ch Change) bool {
-	var letter Letter
-	toSystem := strings.Contains(letterKinds, ch.Key[:1]) && wire.Decode(ch.Value, &letter) == nil && !letter.To.takesLetters()
+	var message OutboxMessage
+	toSystem := strings.Contains(messageKinds, ch.Key[:1]) && wire.Decode(ch.Value, &message) == nil && !message.To.takesMessages()
 	return strings.Contains(mailKinds, ch.Key[:1]) && !toSystem
 }
 
@@ -28,9 +28,9 @@ func importableMail(ch Change) bool {
 func (a *Archive) Needs() version.Cluster {
 	for _, ch := range a.Keys {
 		var sent channel
-		var l Letter
+		var l OutboxMessage
 		if strings.HasPrefix(ch.Key, sentKeys) && wire.Decode(ch.Value, &sent) == nil && sent.Through != 0 ||
-			strings.Contains(letterKinds, ch.Key[:1]) && wire.Decode(ch.Value, &l) == nil && (l.Reply != "" || l.To.Endpoint()) {
+			strings.Contains(messageKinds, ch.Key[:1]) && wire.Decode(ch.Value, &l) == nil && (l.Reply != "" || l.To.Endpoint()) {
 			return version.Second
 		}
 	}
@@ -39,8 +39,8 @@ func (a *Archive) Needs() version.Cluster {
 
 // SortOutMail readies a part's mail for a group, unless it is a restore's or the group's own.
 //
-// A receipt counts one sender's letters to one receiver, so another's would have letters that are yet to run taken for repeats.
-// Under the same name in another cluster, or no name, a group that has had no mail takes them, for the letters that its senders import.
+// A receipt counts one sender's messages to one receiver, so another's would have messages that are yet to run taken for repeats.
+// Under the same name in another cluster, or no name, a group that has had no mail takes them, for the messages that its senders import.
 func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	if a.Exact || a.Source == group && a.Born == header.Born {
 		return
@@ -48,7 +48,7 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	for i, ch := range a.Keys {
 		switch ch.Key[:1] {
 		case failedKeys, outboxKeys:
-			a.Keys[i].Value = edited(ch.Value, func(l *Letter) { l.Imported = true })
+			a.Keys[i].Value = edited(ch.Value, func(l *OutboxMessage) { l.Imported = true })
 		case inboxKeys:
 			a.Keys[i].Value = edited(ch.Value, func(r *receipt) { r.Foreign = true })
 		}
@@ -74,21 +74,21 @@ func edited[T any, P interface {
 	return wire.Encode(value)
 }
 
-// importMail adds an archive's letter or count to the group's own, which never go back. Keys come in order.
-// A letter that the group has sent before is left out: it has it still, or the letter has run.
+// importMail adds an archive's message or count to the group's own, which never go back. Keys come in order.
+// A message that the group has sent before is left out: it has it still, or the message has run.
 func (d *Draft) importMail(ch Change, now int64) {
 	l := ledgerOf(d)
 	switch kind, peer := ch.Key[:1], Group(ch.Key[1:]); kind {
 	case failedKeys, outboxKeys:
-		var letter Letter
-		wire.MustDecode(ch.Value, &letter)
-		own, exists := channelTo(d, letter.To)
+		var message OutboxMessage
+		wire.MustDecode(ch.Value, &message)
+		own, exists := channelTo(d, message.To)
 		if !exists {
 			own.Own = l.Floor
 		} else if kind == failedKeys { // they come before the archive's channels
 			own.Own = own.Sent
 		}
-		if letter.Number > own.Own {
+		if message.Number > own.Own {
 			d.store(ch.Key, ch.Value)
 			d.Header.recheck(now)
 		}
@@ -96,7 +96,7 @@ func (d *Draft) importMail(ch Change, now int64) {
 		var theirs receipt
 		wire.MustDecode(ch.Value, &theirs)
 		own := receipt{Number: l.Horizon}
-		// A letter may have run since the part was staged, and its receipt must stay one for all letters.
+		// A message may have run since the part was staged, and its receipt must stay one for all messages.
 		if had := load(d, ch.Key, &own); theirs.Number > own.Number && (!had || own.Foreign || !theirs.Foreign) {
 			theirs.Age, theirs.Untaken = d.Header.Requests.Age, theirs.Untaken && (!had || own.Untaken)
 			d.set(ch.Key, wire.Encode(&theirs))
@@ -111,7 +111,7 @@ func (d *Draft) importMail(ch Change, now int64) {
 		own, exists := channelTo(d, peer)
 		if !exists {
 			own = channel{Sent: l.Floor, Used: max(theirs.Used, l.Floor), Version: theirs.Version, Untaken: true, Through: theirs.Through}
-			if firstLetter(d, failedKeys, peer, 0) != nil {
+			if firstMessage(d, failedKeys, peer, 0) != nil {
 				own.Held = theirs.Held
 			}
 		}
@@ -123,14 +123,14 @@ func (d *Draft) importMail(ch Change, now int64) {
 	d.setLedger(l)
 }
 
-// recountMail ends an import. It works out what follows from the letters, timers and counts, and has the failed ones tried again.
+// recountMail ends an import. It works out what follows from the messages, timers and counts, and has the failed ones tried again.
 func (d *Draft) recountMail(now int64) {
 	l := ledgerOf(d)
 	l.Failed, l.Counts, l.TidyAt, l.Cursor, l.Kept = 0, countCounts(d), 0, "", 0
 	bytes := map[Group]int64{}
 	scanFailed(d, "", func(f Failed) bool {
-		if l.Failed++; f.Letter != nil && !f.Letter.Unsure {
-			bytes[f.Letter.To] += f.Letter.failedBytes()
+		if l.Failed++; f.OutboxMessage != nil && !f.OutboxMessage.Unsure {
+			bytes[f.OutboxMessage.To] += f.OutboxMessage.failedBytes()
 		}
 		return true
 	})
@@ -146,8 +146,8 @@ func (d *Draft) recountMail(now int64) {
 // Counts are the numbers of a group's last attempts to and from one other. Delivered is the last whose outcome it has heard.
 type Counts struct {
 	Sent, Delivered, Received uint64
-	Untaken                   bool // the group knows of no letter between the two that has run
-	Unproven                  bool // or all that says otherwise is a bounced or vague receipt, or an earlier release's channel, whose letters may all have failed
+	Untaken                   bool // the group knows of no message between the two that has run
+	Unproven                  bool // or all that says otherwise is a bounced or vague receipt, or an earlier release's channel, whose messages may all have failed
 }
 
 // Mail has a group's Counts for each peer.
@@ -157,7 +157,7 @@ type Mail map[call.Group]Counts
 type ArchiveInfo struct {
 	Level call.Level
 	Mail  Mail
-	Busy  bool  // it has letters or timers, so it may send as soon as it is imported
+	Busy  bool  // it has messages or timers, so it may send as soon as it is imported
 	Lack  error // as Archive.Lack gives it
 }
 
@@ -176,7 +176,7 @@ func (a *Archive) Info() ArchiveInfo {
 		change(&counts)
 		info.Mail[peer.Public()] = counts
 	}
-	open := map[Group]channel{} // with no hold, and whose first letter has yet to come
+	open := map[Group]channel{} // with no hold, and whose first message has yet to come
 	for _, ch := range a.Keys { // in order, so the outbox comes after the channels
 		switch peer := Group(ch.Key[1:]); ch.Key[:1] {
 		case inboxKeys:
@@ -195,7 +195,7 @@ func (a *Archive) Info() ArchiveInfo {
 				c.Unproven = c.Unproven && !sent.Taken
 			})
 		case outboxKeys:
-			var l Letter
+			var l OutboxMessage
 			wire.MustDecode(ch.Value, &l)
 			if sent, ok := open[l.To]; ok {
 				count(l.To, func(c *Counts) { c.Sent = max(sent.numberOf(&l), sent.Through) })
@@ -214,7 +214,7 @@ func (a *Archive) Took(from Group, batch []Attempt) int {
 	for _, ch := range a.Keys {
 		var last receipt
 		if ch.Key == inboxKeys+string(from) && wire.Decode(ch.Value, &last) == nil {
-			at := slices.IndexFunc(batch, func(a Attempt) bool { return last.Number == a.Number && (!last.Foreign || a.Letter.Imported) })
+			at := slices.IndexFunc(batch, func(a Attempt) bool { return last.Number == a.Number && (!last.Foreign || a.OutboxMessage.Imported) })
 			if last.Bounced {
 				return max(at, 0)
 			}

@@ -8,9 +8,9 @@ import (
 
 // Census counts what a disk holds, so that a start needs no scan.
 type Census struct {
-	Slots        uint64
-	Seats, Owned int64
-	// Records is the sum of the hashes of all seat records and tombstones. Each seat's header has the checksum of its keys,
+	Slots         uint64
+	Voters, Owned int64
+	// Records is the sum of the hashes of all voter records and tombstones. Each voter's header has the checksum of its keys,
 	// so this one number stands for all that the disk has voted for. Disk format 2 lacks it.
 	Records uint32
 	Summed  bool
@@ -19,7 +19,7 @@ type Census struct {
 // Code implements wire.Value.
 func (n *Census) Code(c *wire.Coder) {
 	wire.Uint(c, &n.Slots)
-	wire.Int(c, &n.Seats)
+	wire.Int(c, &n.Voters)
 	wire.Int(c, &n.Owned)
 	if n.Summed = !c.AtEnd(); n.Summed {
 		wire.Fixed32(c, &n.Records)
@@ -29,7 +29,7 @@ func (n *Census) Code(c *wire.Coder) {
 // take adds one lane's changes.
 func (n *Census) take(was, is *Census) {
 	n.Slots, n.Summed = max(n.Slots, is.Slots), n.Summed || is.Summed
-	n.Seats, n.Owned, n.Records = n.Seats+is.Seats-was.Seats, n.Owned+is.Owned-was.Owned, n.Records+is.Records-was.Records
+	n.Voters, n.Owned, n.Records = n.Voters+is.Voters-was.Voters, n.Owned+is.Owned-was.Owned, n.Records+is.Records-was.Records
 }
 
 // storedCensus is the census as the disk has it, and the lanes that change it.

@@ -8,9 +8,9 @@ import (
 
 // A group keeps a count for each peer: a channel for a receiver, a receipt for a sender. One that has many forgets the idle ones.
 //
-// A sender forgets a channel with no letters, and from then on numbers all new channels above it. A receiver forgets a receipt
+// A sender forgets a channel with no messages, and from then on numbers all new channels above it. A receiver forgets a receipt
 // once the sender has said that it has heard the outcome, and from then on bounces any such number from a sender that it doesn't know.
-// So no letter runs twice, whatever the clocks say. journal/message-counts.md has the reasons. Times are in milliseconds.
+// So no message runs twice, whatever the clocks say. journal/message-counts.md has the reasons. Times are in milliseconds.
 const (
 	ledgerKey = "l"
 
@@ -24,7 +24,7 @@ const (
 type ledger struct {
 	Horizon             uint64 // the highest number in a forgotten receipt
 	Floor, ArchiveFloor uint64 // the same for channels: the group's own, and those of archives that it has imported
-	Failed              int64  // letters and timers
+	Failed              int64  // messages and timers
 	Planned             int64  // the latest time at which a retry was planned
 
 	Counts int64  // about how many there are that could be forgotten in time
@@ -175,7 +175,7 @@ func (d *Draft) Tidy(t *Tidying, now int64) {
 		}
 	}
 	for _, to := range t.receivers {
-		if ch, _ := channelTo(d, to); d.isIdle(l, ch.Age) && ch.FailedBytes == 0 && firstLetter(d, outboxKeys, to, 0) == nil {
+		if ch, _ := channelTo(d, to); d.isIdle(l, ch.Age) && ch.FailedBytes == 0 && firstMessage(d, outboxKeys, to, 0) == nil {
 			l.Floor = max(l.Floor, ch.Sent, ch.Used)
 			d.delete(sentKeys + string(to))
 		} else {
@@ -194,7 +194,7 @@ func HasHeard(keys Keys, to Group, number uint64) bool {
 	if !exists {
 		return number <= ledgerOf(keys).floor()
 	}
-	if first := firstLetter(keys, outboxKeys, to, 0); first != nil {
+	if first := firstMessage(keys, outboxKeys, to, 0); first != nil {
 		return number < ch.numberOf(first)
 	}
 	return number <= max(ch.Sent, ch.Used)

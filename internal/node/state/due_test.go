@@ -107,7 +107,7 @@ func TestTimesAtTheEndsOfTheRangeDoNotWrap(t *testing.T) {
 		for second := range int64(10) {
 			fires += len(group.tend(now + 1000*second))
 		}
-		// Seats add a grace period to Wake.
+		// Voters add a grace period to Wake.
 		if wake := group.header.Wake; fires != c.fires || wake+1<<20 < now {
 			t.Errorf("%+v fired %d times, and next wakes at %d", c.effect, fires, wake)
 		}

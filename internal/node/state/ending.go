@@ -11,13 +11,13 @@ import (
 // ending is the record of a stream that was sealed although its site may have made more writes. It stays for good,
 // since a session token has no expiry. A session that has seen a later write is lost, and such writes are kept if they ever come.
 type ending struct {
-	Position
+	StreamPosition
 	Kept  uint64 // the last position that has come since, or zero
 	Cause string // why those can't be merged; empty if the stream's disks were retired
 }
 
 func (e *ending) Code(c *wire.Coder) {
-	if e.Position.Code(c); wire.More(c, e.Kept != 0 || e.Cause != "") {
+	if e.StreamPosition.Code(c); wire.More(c, e.Kept != 0 || e.Cause != "") {
 		wire.Uint(c, &e.Kept)
 		wire.String(c, &e.Cause)
 	}
@@ -41,7 +41,7 @@ func (d *Draft) CutShort(s *Stream, writes []Write, cause string, now int64, not
 
 func (d *Draft) setEnding(s *Stream, cause string) {
 	if !mutant.On("a sealed stream is taken for whole") {
-		d.set(endKey(s.ID), wire.Encode(&ending{Position: Position{Stream: s.ID, At: s.Position}, Cause: cause}))
+		d.set(endKey(s.ID), wire.Encode(&ending{StreamPosition: StreamPosition{Stream: s.ID, At: s.Position}, Cause: cause}))
 	}
 }
 
@@ -53,9 +53,9 @@ func endOf(keys Keys, id uint64) uint64 {
 	return whole
 }
 
-func endsOf(keys Keys) (ends []Position) {
+func endsOf(keys Keys) (ends []StreamPosition) {
 	for _, end := range loadAll[ending](keys, endKeys, math.MaxInt) {
-		ends = append(ends, end.Position)
+		ends = append(ends, end.StreamPosition)
 	}
 	return ends
 }

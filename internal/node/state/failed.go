@@ -7,10 +7,10 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A letter or a timer that fails is kept, and tried again until it runs or an operator discards it.
+// A message or a timer that fails is kept, and tried again until it runs or an operator discards it.
 //
-// A failed letter leaves the outbox, and goes back for each retry. At first it holds up the letters behind it, so that
-// a short trouble changes no order. After that they pass it, and a receiver's failed letters are tried in rounds,
+// A failed message leaves the outbox, and goes back for each retry. At first it holds up the messages behind it, so that
+// a short trouble changes no order. After that they pass it, and a receiver's failed messages are tried in rounds,
 // from the first to the last. journal/failed-messages.md has the reasons. Times are in milliseconds.
 const (
 	failedKeys = "f" // receiver, number
@@ -20,11 +20,11 @@ const (
 	heldOverruns                 = 3         // as do these runs, of 10 s each
 
 	maxCauseBytes = 1 << 10
-	// MaxFailedBytes bounds the failed letters for one receiver, which would otherwise leave their sender no room.
+	// MaxFailedBytes bounds the failed messages for one receiver, which would otherwise leave their sender no room.
 	MaxFailedBytes = 2 << 20
 )
 
-// Failure is the history of a letter or a timer that has failed.
+// Failure is the history of a message or a timer that has failed.
 type Failure struct {
 	Cause    string // the last
 	Version  uint64 // of the function that failed last, or zero if there was no such function
@@ -53,7 +53,7 @@ func (f *Failure) backoff() int64 {
 	return min(int64(firstBackoff)<<min(f.Attempts-1, 16), longestBackoff)
 }
 
-// FailedCount is how many of a group's letters and timers have failed.
+// FailedCount is how many of a group's messages and timers have failed.
 func FailedCount(keys Keys) int64 { return ledgerOf(keys).Failed }
 
 func (d *Draft) countFailed(n int64) {
@@ -77,21 +77,21 @@ const ClockSlack = 2000
 // RetriesArePutOff reports whether a clock that was ahead has planned a retry.
 func RetriesArePutOff(keys Keys, now int64) bool { return ledgerOf(keys).Planned > now+ClockSlack }
 
-// Jammed reports whether a receiver has so many failed letters that it may be sent no more.
+// Jammed reports whether a receiver has so many failed messages that it may be sent no more.
 // Once a second one holds up the others, those that wait count too, since each may take as long.
 func Jammed(keys Keys, to Group) bool {
 	ch, _ := channelTo(keys, to)
 	return ch.FailedBytes > MaxFailedBytes ||
-		ch.Young != 0 && ch.FailedBytes+ch.Waiting > MaxFailedBytes && passesFailed(keys, &Letter{To: to, Number: ch.Young})
+		ch.Young != 0 && ch.FailedBytes+ch.Waiting > MaxFailedBytes && passesFailed(keys, &OutboxMessage{To: to, Number: ch.Young})
 }
 
-func (l *Letter) bytes() int64 {
+func (l *OutboxMessage) bytes() int64 {
 	return int64(len(l.key(failedKeys)) + len(l.To) + len(l.Method) + len(l.Argument))
 }
 
-func (l *Letter) failedBytes() int64 { return l.bytes() + int64(len(l.Failure.Cause)) }
+func (l *OutboxMessage) failedBytes() int64 { return l.bytes() + int64(len(l.Failure.Cause)) }
 
-func passesFailed(keys Keys, l *Letter) bool {
+func passesFailed(keys Keys, l *OutboxMessage) bool {
 	passes := false
 	keys.Scan(queueOf(failedKeys, l.To), l.key(failedKeys), func(_, _ []byte) bool {
 		passes = true
@@ -100,7 +100,7 @@ func passesFailed(keys Keys, l *Letter) bool {
 	return passes
 }
 
-func (d *Draft) removeLetter(ch *channel, kind string, l *Letter) {
+func (d *Draft) removeMessage(ch *channel, kind string, l *OutboxMessage) {
 	if d.remove(l.key(kind)); l.Failure != nil {
 		ch.FailedBytes -= l.failedBytes()
 		d.countFailed(-1)
@@ -112,19 +112,19 @@ func (d *Draft) removeLetter(ch *channel, kind string, l *Letter) {
 	}
 }
 
-// failLetter moves a letter from the outbox to the failed ones.
-func (d *Draft) failLetter(ch *channel, l *Letter, bounce *Bounce, now int64) *Failure {
-	d.removeLetter(ch, outboxKeys, l)
+// failMessage moves a message from the outbox to the failed ones.
+func (d *Draft) failMessage(ch *channel, l *OutboxMessage, bounce *Bounce, now int64) *Failure {
+	d.removeMessage(ch, outboxKeys, l)
 	l.Failure = l.Failure.again(bounce.Cause, bounce.Version, now)
-	if mutant.On("failed letter is dropped") {
+	if mutant.On("failed message is dropped") {
 		return l.Failure
 	}
 	wait := l.Failure.hold(bounce.Overran, now)
-	if bounce.Missing && missingForLong(d, l, now) { // so this letter has been bound to fail ever since it was sent
+	if bounce.Missing && missingForLong(d, l, now) { // so this message has been bound to fail ever since it was sent
 		wait = min(wait, int64(l.Number/numbersPerMilli)+holdFor-now)
 	}
 	wait = max(wait, min(bounce.Wait, longestBackoff))
-	if wait > 0 && !mutant.On("failed letter holds up nothing") {
+	if wait > 0 && !mutant.On("failed message holds up nothing") {
 		ch.Held, ch.Young, ch.HeldUntil = l.Number, l.Number, d.planRetry(sentKeys+string(l.To), now, wait)
 	}
 	d.store(l.key(failedKeys), wire.Encode(l))
@@ -133,10 +133,10 @@ func (d *Draft) failLetter(ch *channel, l *Letter, bounce *Bounce, now int64) *F
 	return l.Failure
 }
 
-// missingForLong reports whether an earlier letter has outlasted its hold with the failure that this one has just had.
-func missingForLong(keys Keys, l *Letter, now int64) (found bool) {
+// missingForLong reports whether an earlier message has outlasted its hold with the failure that this one has just had.
+func missingForLong(keys Keys, l *OutboxMessage, now int64) (found bool) {
 	keys.Scan(queueOf(failedKeys, l.To), l.key(failedKeys), func(_, value []byte) bool {
-		var earlier Letter
+		var earlier OutboxMessage
 		wire.MustDecode(value, &earlier)
 		f := earlier.Failure
 		found = f.Cause == l.Failure.Cause && f.Version == l.Failure.Version && f.Attempts > heldAttempts && f.Since <= now-holdFor
@@ -145,7 +145,7 @@ func missingForLong(keys Keys, l *Letter, now int64) (found bool) {
 	return found
 }
 
-// hold is how long a letter that has just failed holds up those behind it, if at all.
+// hold is how long a message that has just failed holds up those behind it, if at all.
 func (f *Failure) hold(overran bool, now int64) int64 {
 	switch {
 	case f.Attempts <= heldAttempts && (!overran || f.Attempts <= heldOverruns): // which an outage or a wrong clock can't use up
@@ -156,26 +156,26 @@ func (f *Failure) hold(overran bool, now int64) int64 {
 	return min(f.backoff(), f.Since+holdFor-now)
 }
 
-// retryFrom ends a hold, and puts the first failed letter from a number on back in the outbox. No attempt may be open.
+// retryFrom ends a hold, and puts the first failed message from a number on back in the outbox. No attempt may be open.
 func (d *Draft) retryFrom(ch *channel, to Group, from uint64, now int64) {
 	ch.Held, ch.HeldUntil, ch.Resume = 0, 0, 0
-	if l := firstLetter(d, failedKeys, to, from); l != nil {
+	if l := firstMessage(d, failedKeys, to, from); l != nil {
 		d.remove(l.key(failedKeys))
 		d.store(l.key(outboxKeys), wire.Encode(l))
 	}
 	d.Header.recheck(now)
 }
 
-// continueRound follows a letter's run, or its failure. While nothing has changed, retries take turns with new letters,
+// continueRound follows a message's run, or its failure. While nothing has changed, retries take turns with new messages,
 // which a long round would otherwise hold up.
-func (d *Draft) continueRound(ch *channel, l *Letter, failure *Failure, now int64) {
+func (d *Draft) continueRound(ch *channel, l *OutboxMessage, failure *Failure, now int64) {
 	if l.Failure == nil {
 		if ch.Resume != 0 {
 			d.retryFrom(ch, l.To, ch.Resume, now)
 		}
 		return
 	}
-	if next := firstLetter(d, outboxKeys, l.To, 0); ch.Young == 0 && next != nil && next.Failure == nil && failure != nil && failure.Version == l.Failure.Version {
+	if next := firstMessage(d, outboxKeys, l.To, 0); ch.Young == 0 && next != nil && next.Failure == nil && failure != nil && failure.Version == l.Failure.Version {
 		ch.Resume = l.Number + 1
 	} else {
 		d.retryFrom(ch, l.To, l.Number+1, now)
@@ -189,10 +189,10 @@ func (d *Draft) advance(ch *channel, to Group, now int64) {
 		ch.RetryAt, ch.Version, ch.Resume, ch.Young, ch.Waiting = 0, 0, 0, 0, 0
 		return
 	}
-	if first := firstLetter(d, outboxKeys, to, 0); ch.Held == 0 && first != nil && (first.Failure != nil || ch.Resume != 0) {
+	if first := firstMessage(d, outboxKeys, to, 0); ch.Held == 0 && first != nil && (first.Failure != nil || ch.Resume != 0) {
 		return // a round is under way
 	}
-	first := firstLetter(d, failedKeys, to, 0)
+	first := firstMessage(d, failedKeys, to, 0)
 	switch {
 	case ch.RetryAt != 0 && ch.RetryAt <= now:
 		ch.RetryAt = 0

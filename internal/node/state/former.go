@@ -39,7 +39,7 @@ func (d *Draft) KeepFormer(to uint64) {
 }
 
 func (d *Draft) noteMigration(to uint64) *migration {
-	m := &migration{To: to, Seq: d.Header.Stamp.Seq, Age: d.Header.Requests.Age}
+	m := &migration{To: to, Seq: d.Header.Position.Seq, Age: d.Header.Requests.Age}
 	d.dropFormer(m, func(int) bool { return true }) // an import can take a group through one migration twice
 	d.set(m.key(), wire.Encode(m))
 	return m

@@ -13,7 +13,7 @@ func TestFormerValuesAreForgottenInParts(t *testing.T) {
 	for i := range 40 {
 		g.apply(0, function.Effect{Op: function.Put, Key: strconv.Itoa(i) + strings.Repeat("k", 100_000)})
 	}
-	g.header.Stamp.Seq = g.sites[0].stream
+	g.header.Position.Seq = g.sites[0].stream
 	g.change(func(d *Draft) { d.KeepFormer(2) })
 	for writes := 0; MigratedTo(g.keys, 1) != 0; writes++ {
 		g.change(func(d *Draft) {

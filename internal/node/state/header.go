@@ -9,20 +9,20 @@ import (
 
 // Header is all of a state but its keys. It travels whole with every update.
 type Header struct {
-	Stamp Stamp
-	// Base is the stamp of the last write that changed a key. Replicas with one Base hold the same keys,
+	Position Position
+	// Base is the position of the last write that changed a key. Replicas with one Base hold the same keys,
 	// so one that missed only takeovers catches up without a copy.
-	Base     Stamp
+	Base     Position
 	Checksum Checksum // of the keys
 
 	Config    Config
 	Published uint64       // the highest config number that the directory is known to hold
-	Former    *[]member.ID // nodes that lost their seats since then, or nil. They are rare, and a slice would fill each replica's memory
+	Former    *[]member.ID // nodes that lost their voters since then, or nil. They are rare, and a slice would fill each replica's memory
 
 	Born      uint64 // random: tells this group from one of the same name in another cluster
 	Level     call.Level
 	Deleted   bool
-	Busy      bool      // letters or timers are under way, so Wake is no more than a moment off
+	Busy      bool      // messages or timers are under way, so Wake is no more than a moment off
 	Importing bool      // an archive is being installed, and no call may see the keys
 	TakenFrom member.ID // the owner before the last change, if that was a takeover
 	Restored  bool      // an archive has been imported, so the keys hold a Lineage
@@ -44,19 +44,19 @@ type Header struct {
 
 // Code implements wire.Value.
 func (h *Header) Code(c *wire.Coder) {
-	h.Stamp.Code(c)
+	h.Position.Code(c)
 	h.Base.Code(c)
-	h.codeAfterStamps(c)
+	h.codeAfterPositions(c)
 }
 
 // CodeUnder is Code in a message that has named a ballot.
 func (h *Header) CodeUnder(c *wire.Coder, named *Ballot) {
-	h.Stamp.CodeUnder(c, named)
+	h.Position.CodeUnder(c, named)
 	h.Base.CodeUnder(c, named)
-	h.codeAfterStamps(c)
+	h.codeAfterPositions(c)
 }
 
-func (h *Header) codeAfterStamps(c *wire.Coder) {
+func (h *Header) codeAfterPositions(c *wire.Coder) {
 	h.Config.Code(c)
 	wire.Uint(c, &h.Published)
 	h.codeFormer(c)
@@ -122,10 +122,10 @@ func (h *Header) FormerNodes() []member.ID {
 	return *h.Former
 }
 
-// Exists is false of a seat that has yet to receive any state.
+// Exists is false of a voter that has yet to receive any state.
 func (h *Header) Exists() bool { return h.Config.Number > 0 }
 
-// Settled reports whether no change of seats has work left.
+// Settled reports whether no change of voters has work left.
 func (h *Header) Settled() bool { return h.Exists() && h.Published == h.Config.Number }
 
 // SnapshotBytes is about how much a copy of the whole state takes.
@@ -192,7 +192,7 @@ const (
 	timerKeys   = "p" // name
 	endOfExport = "q"
 	moveKeys    = "q"                         // number
-	holdKey     = "r"                         // the time until which no letter leaves or arrives
+	holdKey     = "r"                         // the time until which no message leaves or arrives
 	streamKeys  = "s"                         // ID
 	namedKeys   = string(env.FirstRecordKind) // a request ID that is any string
 	timedKeys   = "u"                         // a request ID that is a UUIDv7

@@ -143,7 +143,7 @@ func TestWhatASkippedRunHidOutlastsTheNextDelete(t *testing.T) {
 }
 
 // The releases' deletes don't say which copy they ran on.
-func TestADeleteThatAReleaseSpooledSparesWhatASkippedRunHid(t *testing.T) {
+func TestADeleteThatAReleaseLoggedSparesWhatASkippedRunHid(t *testing.T) {
 	g := newCausalGroup(2)
 	a, b, id := g.sites[0], g.sites[1], g.newID()
 	g.run(a, g.newID(), addTo(5, 0))

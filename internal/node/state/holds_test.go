@@ -2,20 +2,20 @@ package state
 
 import "testing"
 
-func TestEachFailingLetterHoldsUpThoseBehindIt(t *testing.T) {
+func TestEachFailingMessageHoldsUpThoseBehindIt(t *testing.T) {
 	const to, step = Group("f/a"), 50
 	for _, retries := range []bool{false, true} {
 		sender, firstFailure := newReplica(), map[string]int64{}
 		sender.apply(year2030, sending(to, "bad"), sending(to, "worse"), sending(to, "good"))
 		for now := int64(year2030); NextReceiver(sender.keys, "") != ""; now += step {
-			// An operator's retry begins a round from the first letter, in the middle of the second's hold.
+			// An operator's retry begins a round from the first message, in the middle of the second's hold.
 			if since, failed := firstFailure["worse"]; retries && failed && now == since+20*step {
 				sender.change(0, func(d *Draft) { d.Retry(func(Failed) bool { return true }, now) })
 			}
 			sender.tend(now)
 			for a := NextAttempt(sender.keys, to); a != nil; a = NextAttempt(sender.keys, to) {
-				name, bounce := string(a.Letter.Argument), &Bounce{Cause: "no", Version: 1}
-				if a.Letter.Failure == nil {
+				name, bounce := string(a.OutboxMessage.Argument), &Bounce{Cause: "no", Version: 1}
+				if a.OutboxMessage.Failure == nil {
 					for earlier, since := range firstFailure {
 						if now-since < holdFor {
 							t.Fatalf("with retries %v, %q passes %q after %d ms", retries, name, earlier, now-since)
@@ -29,7 +29,7 @@ func TestEachFailingLetterHoldsUpThoseBehindIt(t *testing.T) {
 				sender.change(0, func(d *Draft) { d.Conclude(a, bounce, now) })
 			}
 			if now > year2030+3*holdFor {
-				t.Fatalf("with retries %v, the good letter is never sent", retries)
+				t.Fatalf("with retries %v, the good message is never sent", retries)
 			}
 		}
 	}
@@ -41,17 +41,17 @@ func TestLongFailingRunsCountTowardAHold(t *testing.T) {
 	sender.apply(now, sending(to, "endless"), sending(to, "good"))
 	for ; now < year2030+2*holdFor; now += 100 {
 		sender.tend(now)
-		if a := NextAttempt(sender.keys, to); a != nil && string(a.Letter.Argument) == "good" {
+		if a := NextAttempt(sender.keys, to); a != nil && string(a.OutboxMessage.Argument) == "good" {
 			return
 		} else if a != nil {
 			now += run
 			sender.change(0, func(d *Draft) { d.Conclude(a, &Bounce{Cause: "too long", Version: 1, Overran: true}, now) })
 		}
 	}
-	t.Error("the good letter still waits")
+	t.Error("the good message still waits")
 }
 
-func TestLettersToAMissingMethodShareOneHold(t *testing.T) {
+func TestMessagesToAMissingMethodShareOneHold(t *testing.T) {
 	const to = Group("f/a")
 	sender := newReplica()
 	for range 25 {
@@ -61,16 +61,16 @@ func TestLettersToAMissingMethodShareOneHold(t *testing.T) {
 	for now := int64(year2030); now < year2030+2*holdFor; now += 50 {
 		sender.tend(now)
 		for a := NextAttempt(sender.keys, to); a != nil; a = NextAttempt(sender.keys, to) {
-			if string(a.Letter.Argument) == "good" {
+			if string(a.OutboxMessage.Argument) == "good" {
 				if now < year2030+holdFor {
-					t.Errorf("the good letter passes after %d ms", now-year2030)
+					t.Errorf("the good message passes after %d ms", now-year2030)
 				}
 				return
 			}
 			sender.change(0, func(d *Draft) { d.Conclude(a, &Bounce{Cause: "no such method", Version: 1, Missing: true}, now) })
 		}
 	}
-	t.Error("the good letter still waits")
+	t.Error("the good message still waits")
 }
 
 func TestARequestWaitsAsLongAsItsEndpointAsksUpToTheLongestBackoff(t *testing.T) {

@@ -131,7 +131,7 @@ func (d *Draft) clear(from string, exact bool) (next string) {
 		switch kind := key[:1]; {
 		case kind >= namedKeys:
 			d.unrecord(RequestID(key))
-		case strings.Contains(mailKinds, kind) && !exact: // or other groups would take its new letters for repeats
+		case strings.Contains(mailKinds, kind) && !exact: // or other groups would take its new messages for repeats
 		case strings.Contains(keptKinds, kind) && !exact: // only an operator gives those up
 		case strings.Contains(dueKeys+countKinds+keptKinds, kind):
 			d.delete(key)
@@ -176,7 +176,7 @@ func (d *Draft) adopt(id RequestID, value []byte) {
 	if _, known := d.Recorded(id); !known {
 		var record Record
 		wire.MustDecode(value, &record)
-		record.Node, record.Epoch, record.Version = d.Header.Stamp.Ballot.Owner, d.Header.Epoch, d.Header.Version
+		record.Node, record.Epoch, record.Version = d.Header.Position.Ballot.Owner, d.Header.Epoch, d.Header.Version
 		d.Record(id, record)
 	}
 }

@@ -31,7 +31,7 @@ func TestTheStagedPartsOfAnImportThatBrokeOffAreDropped(t *testing.T) {
 	}
 	for key, value := range group.keys {
 		if !wellFormed(key, value) {
-			t.Errorf("another seat would refuse %q", key)
+			t.Errorf("another voter would refuse %q", key)
 		}
 	}
 	if group.header.Wake == 0 {

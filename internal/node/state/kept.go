@@ -127,6 +127,6 @@ func wellFormedKept(key string, value []byte) bool {
 		return strings.HasPrefix(string(value), keptKeys)
 	}
 	var k Kept
-	toSystem := func(e function.Effect) bool { return e.Op == function.Send && !GroupOf(e.To).takesLetters() }
+	toSystem := func(e function.Effect) bool { return e.Op == function.Send && !GroupOf(e.To).takesMessages() }
 	return wire.Decode(value, &k) == nil && key == k.key() && k.ID != "" && !slices.ContainsFunc(k.Effects, toSystem)
 }

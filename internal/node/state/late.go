@@ -112,7 +112,7 @@ func (l *Late) Doubt(before, after *function.Outcome) string {
 	return ""
 }
 
-// actsBeyond gives the letters and timers that only the second of two runs makes, and reports whether only the first makes any.
+// actsBeyond gives the messages and timers that only the second of two runs makes, and reports whether only the first makes any.
 func actsBeyond(before, after []function.Effect) (more []function.Effect, undone bool) {
 	acts := func(e function.Effect) bool { return !onValue(e) }
 	more = only(after, acts)

@@ -29,7 +29,7 @@ func (d *Draft) BeginLife(now int64) { d.set(lifeKey, binary.AppendVarint(nil, n
 // HasWork reports whether anything would be lost with a group besides its keys and its repeating timers, or whether a backup, a restore or an import is at it.
 func HasWork(h *Header, keys Keys, now int64) bool {
 	_, found := keys.Get(importKey)
-	if found || h.Failing || HasLetters(keys) || LettersHeld(keys, now) {
+	if found || h.Failing || HasMessages(keys) || MessagesHeld(keys, now) {
 		return true
 	}
 	keys.Scan(timerKeys, after(timerKeys), func(_, value []byte) bool {

@@ -16,8 +16,8 @@ import (
 // cut is the point of a group's history at which an archive was made.
 type cut struct {
 	Born, Seq, Version uint64
-	Streams            []Position // those that were not known to be whole
-	Until              uint64     // the Seq of the import that undid all in between, or forever
+	Streams            []StreamPosition // those that were not known to be whole
+	Until              uint64           // the Seq of the import that undid all in between, or forever
 }
 
 const forever = math.MaxUint64
@@ -31,7 +31,7 @@ func (k *cut) Code(c *wire.Coder) {
 }
 
 func (k *cut) reach(stream uint64) uint64 {
-	if i := slices.IndexFunc(k.Streams, func(p Position) bool { return p.Stream == stream }); i >= 0 {
+	if i := slices.IndexFunc(k.Streams, func(p StreamPosition) bool { return p.Stream == stream }); i >= 0 {
 		return k.Streams[i].At
 	}
 	if stream > k.Seq {
@@ -42,7 +42,7 @@ func (k *cut) reach(stream uint64) uint64 {
 
 func (k *cut) holds(p *Past) bool {
 	return (p.Seq <= k.Seq || p.NextVersion != 0 && p.NextVersion-1 <= k.Version) &&
-		!slices.ContainsFunc(p.Pending, func(seen Position) bool { return !holds(p, seen, Position{}, k.reach) })
+		!slices.ContainsFunc(p.Pending, func(seen StreamPosition) bool { return !holds(p, seen, StreamPosition{}, k.reach) })
 }
 
 // Lineage is the archives that a causal group's state descends from.
@@ -69,9 +69,9 @@ func LineageOf(header *Header, keys Keys) Lineage {
 	}
 	var r restored
 	load(keys, lineageKey, &r)
-	now := cut{header.Born, header.Stamp.Seq, header.Version, endsOf(keys), forever}
+	now := cut{header.Born, header.Position.Seq, header.Version, endsOf(keys), forever}
 	for _, s := range Streams(keys) {
-		now.Streams = append(now.Streams, Position{Stream: s.ID, At: s.Position})
+		now.Streams = append(now.Streams, StreamPosition{Stream: s.ID, At: s.Position})
 	}
 	return Lineage{append(r.cuts, now)}
 }
@@ -83,7 +83,7 @@ func (d *Draft) Descend(from Lineage) {
 	if h.Level != call.Causal {
 		return
 	}
-	r := restored{h.Stamp.Seq + 1, Lineage{slices.Clone(from.cuts)}}
+	r := restored{h.Position.Seq + 1, Lineage{slices.Clone(from.cuts)}}
 	i := slices.IndexFunc(r.cuts, func(k cut) bool { return k.Born == h.Born && k.Until == forever })
 	if i < 0 {
 		i, r.cuts = len(r.cuts), append(r.cuts, cut{Born: h.Born})

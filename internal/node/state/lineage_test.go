@@ -24,7 +24,7 @@ func (l life) write() Past {
 
 // idle commits something that no client can see.
 func (l life) idle() Past {
-	l.Header.Stamp.Seq++
+	l.Header.Position.Seq++
 	return l.Header.Past()
 }
 
@@ -36,7 +36,7 @@ func (l life) open() *Stream {
 
 func (l life) pending(s *Stream, at uint64) Past {
 	p := l.Header.Past()
-	p.Pending = []Position{{Stream: s.ID, At: at}}
+	p.Pending = []StreamPosition{{Stream: s.ID, At: at}}
 	return p
 }
 
@@ -59,10 +59,10 @@ func (l life) restore(from Lineage) Past {
 func (l life) want(t *testing.T, want Standing, pasts map[string]Past) {
 	t.Helper()
 	for name, p := range pasts {
-		if got, _ := l.Header.Judge(&p, storyGroup, l, Position{}); got != want {
+		if got, _ := l.Header.Judge(&p, storyGroup, l, StreamPosition{}); got != want {
 			t.Errorf("%s: the standing is %d, want %d", name, got, want)
 		}
-		if got, _ := l.Header.Judge(new(l.Header.Surviving(&p, l)), storyGroup, l, Position{}); got == Lost {
+		if got, _ := l.Header.Judge(new(l.Header.Surviving(&p, l)), storyGroup, l, StreamPosition{}); got == Lost {
 			t.Errorf("%s: what survives is lost too", name)
 		}
 	}
@@ -75,16 +75,16 @@ func TestASessionIsLostOnlyPastTheEndOfAStream(t *testing.T) {
 	l.commit(whole)
 	l.SealShort(short)
 	l.Seal(whole.ID)
-	resent := func(in Position) Past {
+	resent := func(in StreamPosition) Past {
 		p := l.pending(short, 2)
 		p.AddReruns(Rerun{Stream: short.ID, From: 2, To: 2, In: in})
 		return p
 	}
 	both := l.pending(short, 2)
 	both.Join(l.pending(other, 1))
-	l.want(t, Met, map[string]Past{"committed": l.pending(short, 1), "sealed whole": l.pending(whole, 1), "sent again": resent(Position{})})
-	l.want(t, Lost, map[string]Past{"past the end": l.pending(short, 2), "beside a pending write": both, "lost twice": resent(Position{Stream: short.ID, At: 3})})
-	l.want(t, Behind, map[string]Past{"sent again to a slow site": resent(Position{Stream: other.ID, At: 1}), "what survives": l.Header.Surviving(&both, l)})
+	l.want(t, Met, map[string]Past{"committed": l.pending(short, 1), "sealed whole": l.pending(whole, 1), "sent again": resent(StreamPosition{})})
+	l.want(t, Lost, map[string]Past{"past the end": l.pending(short, 2), "beside a pending write": both, "lost twice": resent(StreamPosition{Stream: short.ID, At: 3})})
+	l.want(t, Behind, map[string]Past{"sent again to a slow site": resent(StreamPosition{Stream: other.ID, At: 1}), "what survives": l.Header.Surviving(&both, l)})
 }
 
 func TestASessionOutlivesARestoreIfItsWritesDo(t *testing.T) {
@@ -96,7 +96,7 @@ func TestASessionOutlivesARestoreIfItsWritesDo(t *testing.T) {
 	kept["pending, then saved"] = l.pending(busy, 1)
 	lost["pending at the backup"] = l.pending(busy, 2)
 	l.commit(busy)
-	kept["of format 1"] = Past{Born: l.Header.Born, Seq: l.Header.Stamp.Seq}
+	kept["of format 1"] = Past{Born: l.Header.Born, Seq: l.Header.Position.Seq}
 	backup := l.export()
 	kept["read after the backup"] = l.idle()
 	stillPending := l.pending(quiet, 1)

@@ -11,29 +11,29 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Letters from one group to another run one at a time, each attempt under a higher number than the last.
-// The receiver gives a number one outcome for good: the letter ran, or it bounced. So a sender that has heard
-// a bounce may send the letter again, keep it or discard it, and no late copy of the attempt can run.
+// Messages from one group to another run one at a time, each attempt under a higher number than the last.
+// The receiver gives a number one outcome for good: the message ran, or it bounced. So a sender that has heard
+// a bounce may send the message again, keep it or discard it, and no late copy of the attempt can run.
 //
-// The sender's committed state fixes which letter has the next number: the first in its outbox. That changes only with
+// The sender's committed state fixes which message has the next number: the first in its outbox. That changes only with
 // an outcome, or while no attempt can be under way. failed.go has the bounces, mail_batch.go sends many at once, and counts.go forgets idle peers.
 
-// Letter is a message from one group to another.
-type Letter struct {
+// OutboxMessage is a message from one group to another.
+type OutboxMessage struct {
 	To Group
-	// Number orders the letters to one receiver. It is about the time of sending in microseconds, but nothing rests on that.
+	// Number orders the messages to one receiver. It is about the time of sending in microseconds, but nothing rests on that.
 	Number   uint64
 	Method   string
 	Argument []byte
 	Failure  *Failure
 	Imported bool // it came in an archive, so it may have run where that was made
 	Unsure   bool // a restore has brought it back, and it may have run. See unsure.go
-	// Reply, unless empty, is the sender's method that takes an endpoint's response, or the letter if its receiver is gone.
+	// Reply, unless empty, is the sender's method that takes an endpoint's response, or the message if its receiver is gone.
 	Reply string
 }
 
 // Code implements wire.Value.
-func (l *Letter) Code(c *wire.Coder) {
+func (l *OutboxMessage) Code(c *wire.Coder) {
 	wire.String(c, &l.To)
 	wire.Uint(c, &l.Number)
 	wire.String(c, &l.Method)
@@ -47,59 +47,59 @@ func (l *Letter) Code(c *wire.Coder) {
 	}
 }
 
-// Endpoint reports whether a receiver is outside the cluster, so that its letters are HTTP requests.
+// Endpoint reports whether a receiver is outside the cluster, so that its messages are HTTP requests.
 func (g Group) Endpoint() bool { return strings.HasPrefix(string(g), outbound.Function+"/") }
 
-// takesLetters is false of the platform's own groups.
-func (g Group) takesLetters() bool { return !g.System() || g.Endpoint() }
+// takesMessages is false of the platform's own groups.
+func (g Group) takesMessages() bool { return !g.System() || g.Endpoint() }
 
 const numbersPerMilli = 1000
 
-// queueOf is the prefix of a receiver's letters, among outboxKeys or failedKeys.
+// queueOf is the prefix of a receiver's messages, among outboxKeys or failedKeys.
 func queueOf(kind string, to Group) string { return kind + bigEndian(uint64(len(to))) + string(to) }
 
 func receiverIn(key []byte) Group { return Group(key[len(outboxKeys)+8 : len(key)-8]) }
 
-func (l *Letter) key(kind string) string {
+func (l *OutboxMessage) key(kind string) string {
 	if l.Unsure {
 		kind = unsureKeys
 	}
 	return queueOf(kind, l.To) + bigEndian(l.Number)
 }
 
-// firstLetter gives a queue's first letter from a number on, or nil.
-func firstLetter(keys Keys, kind string, to Group, from uint64) *Letter {
+// firstMessage gives a queue's first message from a number on, or nil.
+func firstMessage(keys Keys, kind string, to Group, from uint64) *OutboxMessage {
 	queue := queueOf(kind, to)
-	return firstLetterIn(keys, queue+bigEndian(from), after(queue))
+	return firstMessageIn(keys, queue+bigEndian(from), after(queue))
 }
 
-func firstLetterIn(keys Keys, from, to string) (l *Letter) {
+func firstMessageIn(keys Keys, from, to string) (l *OutboxMessage) {
 	keys.Scan(from, to, func(_, value []byte) bool {
-		l = new(Letter)
+		l = new(OutboxMessage)
 		wire.MustDecode(append([]byte(nil), value...), l)
 		return false
 	})
 	return l
 }
 
-// channel is what a sender knows of its letters to one receiver.
+// channel is what a sender knows of its messages to one receiver.
 type channel struct {
-	Sent uint64 // the last letter's Number
+	Sent uint64 // the last message's Number
 	Used uint64 // no attempt up to this number is still open
 	Age  int64  // the group's, at the last change
 	Own  uint64 // Sent, as it was before the last import
 
-	FailedBytes int64  // of the letters that have failed
+	FailedBytes int64  // of the messages that have failed
 	Version     uint64 // of the receiver's function, at the last bounce
-	RetryAt     int64  // when the failed letters are next tried, from the first
-	Held        uint64 // unless zero, nothing is sent until HeldUntil, and then this failed letter goes first
+	RetryAt     int64  // when the failed messages are next tried, from the first
+	Held        uint64 // unless zero, nothing is sent until HeldUntil, and then this failed message goes first
 	HeldUntil   int64
-	Resume      uint64 // unless zero, a round goes on from this number after the new letter that is under way
-	Young       uint64 // unless zero, no new letter may pass this failed one yet, though a round has ended its hold
-	Waiting     int64  // bytes of the letters that were sent behind failed ones, and have yet to be tried
-	Untaken     bool   // it has yet to hear that any letter has run
+	Resume      uint64 // unless zero, a round goes on from this number after the new message that is under way
+	Young       uint64 // unless zero, no new message may pass this failed one yet, though a round has ended its hold
+	Waiting     int64  // bytes of the messages that were sent behind failed ones, and have yet to be tried
+	Untaken     bool   // it has yet to hear that any message has run
 	Taken       bool   // it has heard that one has. An earlier release's count has neither
-	// Era is one more than the group's epoch when the channel began. A restore begins it anew, so within an era a letter leaves only by running or being discarded.
+	// Era is one more than the group's epoch when the channel began. A restore begins it anew, so within an era a message leaves only by running or being discarded.
 	Era uint64
 	// Through, unless zero, is the number of the last attempt in the open batch.
 	Through uint64
@@ -142,27 +142,27 @@ func (d *Draft) setChannel(to Group, ch *channel) {
 	d.set(sentKeys+string(to), wire.Encode(ch))
 }
 
-// numberOf is the number of the attempt at the first letter in the outbox.
-func (ch *channel) numberOf(first *Letter) uint64 { return max(first.Number, ch.Used+1) }
+// numberOf is the number of the attempt at the first message in the outbox.
+func (ch *channel) numberOf(first *OutboxMessage) uint64 { return max(first.Number, ch.Used+1) }
 
-// Send puts a letter at the end of the outbox, as a new one.
-func (d *Draft) Send(l Letter, now int64) {
+// Send puts a message at the end of the outbox, as a new one.
+func (d *Draft) Send(l OutboxMessage, now int64) {
 	to := l.To
 	ch, exists := channelTo(d, to)
 	if !exists {
 		ch.Sent, ch.Untaken = d.addCount(now).floor(), true
 	}
 	ch.Sent = max(ch.Sent+1, uint64(min(max(now, 0), endOfTime))*numbersPerMilli)
-	letter := Letter{To: to, Number: ch.Sent, Method: l.Method, Argument: l.Argument, Reply: l.Reply}
+	message := OutboxMessage{To: to, Number: ch.Sent, Method: l.Method, Argument: l.Argument, Reply: l.Reply}
 	if ch.FailedBytes > 0 {
-		ch.Waiting += letter.bytes()
+		ch.Waiting += message.bytes()
 	}
 	d.setChannel(to, &ch)
-	d.store(letter.key(outboxKeys), wire.Encode(&letter))
+	d.store(message.key(outboxKeys), wire.Encode(&message))
 	d.Header.recheck(now)
 }
 
-// NextReceiver gives the first group after previous for which letters are in the outbox, or "".
+// NextReceiver gives the first group after previous for which messages are in the outbox, or "".
 func NextReceiver(keys Keys, previous Group) (to Group) {
 	keys.Scan(after(queueOf(outboxKeys, previous)), after(outboxKeys), func(key, _ []byte) bool {
 		to = receiverIn(key)
@@ -171,16 +171,16 @@ func NextReceiver(keys Keys, previous Group) (to Group) {
 	return to
 }
 
-// HasLetters reports whether any letter is undelivered.
-func HasLetters(keys Keys) bool {
-	return NextReceiver(keys, "") != "" || firstLetterIn(keys, failedKeys, after(failedKeys)) != nil
+// HasMessages reports whether any message is undelivered.
+func HasMessages(keys Keys) bool {
+	return NextReceiver(keys, "") != "" || firstMessageIn(keys, failedKeys, after(failedKeys)) != nil
 }
 
-// Attempt is one try at delivering a letter.
+// Attempt is one try at delivering a message.
 type Attempt struct {
-	Letter *Letter
-	Number uint64
-	// Passes says that earlier letters have failed under Version. Under another they must be tried first.
+	OutboxMessage *OutboxMessage
+	Number        uint64
+	// Passes says that earlier messages have failed under Version. Under another they must be tried first.
 	Passes  bool
 	Version uint64
 }
@@ -191,7 +191,7 @@ func NextAttempt(keys Keys, to Group) *Attempt {
 	if ch.Held != 0 {
 		return nil
 	}
-	first := firstLetter(keys, outboxKeys, to, 0)
+	first := firstMessage(keys, outboxKeys, to, 0)
 	if first == nil {
 		return nil
 	}
@@ -200,11 +200,11 @@ func NextAttempt(keys Keys, to Group) *Attempt {
 
 // Bounce says that an attempt has not run, and never will.
 type Bounce struct {
-	Cause   string // of its failure. With none, the letter only needs another attempt
+	Cause   string // of its failure. With none, the message only needs another attempt
 	Version uint64 // of the receiver's function
 	Horizon uint64 // the receiver takes no number up to this
 	Overran bool   // the run met the limit on its time
-	Missing bool   // the receiver, its function or the method is, so the letter's argument and the receiver's keys had no part in it
+	Missing bool   // the receiver, its function or the method is, so the message's argument and the receiver's keys had no part in it
 	Wait    int64  // milliseconds for which an endpoint has asked to be left alone. It doesn't travel
 }
 
@@ -216,34 +216,34 @@ func (b *Bounce) Code(c *wire.Coder) {
 	wire.Flags(c, &b.Overran, &b.Missing)
 }
 
-// Conclude takes in the outcome of an attempt: a bounce, or nil if it ran. It gives the letter's Failure, if that is new.
+// Conclude takes in the outcome of an attempt: a bounce, or nil if it ran. It gives the message's Failure, if that is new.
 func (d *Draft) Conclude(a *Attempt, bounce *Bounce, now int64) (failure *Failure) {
-	letter := *a.Letter
-	ch, _ := channelTo(d, letter.To)
+	message := *a.OutboxMessage
+	ch, _ := channelTo(d, message.To)
 	ch.Used = a.Number
 	switch {
 	case bounce == nil:
 		ch.Untaken, ch.Taken = false, true
-		d.removeLetter(&ch, outboxKeys, &letter)
+		d.removeMessage(&ch, outboxKeys, &message)
 	case bounce.Cause == "":
 		ch.Used = max(ch.Used, bounce.Horizon)
 	default:
-		failure = d.failLetter(&ch, &letter, bounce, now)
+		failure = d.failMessage(&ch, &message, bounce, now)
 	}
 	if ch.batchGoesOn(d, a, bounce == nil) {
-		d.setChannel(letter.To, &ch)
+		d.setChannel(message.To, &ch)
 		return nil
 	}
 	if ch.Held == 0 && (bounce == nil || failure != nil) {
-		d.continueRound(&ch, a.Letter, failure, now)
+		d.continueRound(&ch, a.OutboxMessage, failure, now)
 	}
 	if bounce != nil && bounce.Version != 0 {
 		if a.Passes && bounce.Version != ch.Version {
-			d.retryFrom(&ch, letter.To, 0, now)
+			d.retryFrom(&ch, message.To, 0, now)
 		}
 		ch.Version = bounce.Version
 	}
-	d.advance(&ch, letter.To, now)
+	d.advance(&ch, message.To, now)
 	return failure
 }
 
@@ -252,9 +252,9 @@ type receipt struct {
 	Number           uint64
 	Age              int64 // the group's, at the time
 	Bounced, Overran bool
-	Foreign          bool // it came in an archive that may be another group's, so it speaks only of imported letters
+	Foreign          bool // it came in an archive that may be another group's, so it speaks only of imported messages
 	Untaken          bool // every attempt so far has bounced
-	Vague            bool // it is the first release's, whose letter may have run or been dropped
+	Vague            bool // it is the first release's, whose message may have run or been dropped
 	// Cause and Version are those of a failure, whose sender may have stopped waiting for it.
 	Cause   string
 	Version uint64
@@ -278,7 +278,7 @@ func Outcome(keys Keys, from Group, number uint64, imported bool) (bounce *Bounc
 	var last receipt
 	if !load(keys, inboxKeys+string(from), &last) || last.Foreign && !imported {
 		// It may be a late copy of an attempt that has been forgotten. If it isn't, its sender will hear this.
-		if horizon := mutant.Zero("forgotten letter runs again", ledgerOf(keys).Horizon); number <= horizon {
+		if horizon := mutant.Zero("forgotten message runs again", ledgerOf(keys).Horizon); number <= horizon {
 			return &Bounce{Horizon: horizon}, true
 		}
 		return nil, false
@@ -289,7 +289,7 @@ func Outcome(keys Keys, from Group, number uint64, imported bool) (bounce *Bounc
 	if number < last.Number && last.Untaken { // its sender may have been turned back by a restore
 		return &Bounce{Horizon: last.Number}, true
 	}
-	return nil, number <= mutant.Zero("letter is taken twice", last.Number)
+	return nil, number <= mutant.Zero("message is taken twice", last.Number)
 }
 
 // FixOutcome records that an attempt has run, or has bounced.
@@ -317,9 +317,9 @@ func (d *Draft) setReceipt(from Group, r receipt, now int64) {
 	d.set(key, wire.Encode(&r))
 }
 
-// HoldLetters lets no letter leave or arrive until a time. Zero ends the hold.
+// HoldMessages lets no message leave or arrive until a time. Zero ends the hold.
 // Otherwise only a restore shortens a restore's hold, since a backup may take its brief ones meanwhile.
-func (d *Draft) HoldLetters(until int64, restores bool) {
+func (d *Draft) HoldMessages(until int64, restores bool) {
 	old, _ := d.Get(holdKey)
 	oldUntil, size := binary.Uvarint(old)
 	switch value := binary.AppendUvarint(nil, uint64(until)); {
@@ -332,14 +332,14 @@ func (d *Draft) HoldLetters(until int64, restores bool) {
 	}
 }
 
-// LettersHeld reports whether a hold is in force.
-func LettersHeld(keys Keys, now int64) bool {
+// MessagesHeld reports whether a hold is in force.
+func MessagesHeld(keys Keys, now int64) bool {
 	value, _ := keys.Get(holdKey)
 	until, _ := binary.Uvarint(value)
 	return int64(until) > max(now, 0)
 }
 
-// Posts reports whether changes may let a letter leave.
+// Posts reports whether changes may let a message leave.
 func Posts(changes []Change) bool {
 	return slices.ContainsFunc(changes, func(ch Change) bool {
 		return strings.HasPrefix(ch.Key, outboxKeys) || strings.HasPrefix(ch.Key, sentKeys) || ch.Key == holdKey

@@ -13,26 +13,26 @@ import (
 // Two rules make an early attempt as good as one made in its turn. The sender commits how far the batch goes, and begins no retry
 // before that or a bounce. The receiver takes a later attempt only from the call whose previous one it has just run.
 // journal/messages-in-batches.md has the reasons.
-const batchLetters, batchBytes = 1024, 256 << 10
+const batchMessages, batchBytes = 1024, 256 << 10
 
-// Gather makes a batch of the letters that wait for a receiver, unless one is open. It follows Conclude, in the same write.
+// Gather makes a batch of the messages that wait for a receiver, unless one is open. It follows Conclude, in the same write.
 func (d *Draft) Gather(to Group) {
 	ch, _ := channelTo(d, to)
 	if ch.Through != 0 || to.Endpoint() {
 		return
 	}
 	first := NextAttempt(d, to)
-	if first == nil || first.Letter.Failure != nil {
+	if first == nil || first.OutboxMessage.Failure != nil {
 		return
 	}
 	nextFailed := uint64(math.MaxUint64) // so that all of the batch pass the same ones
-	if l := firstLetter(d, failedKeys, to, first.Letter.Number); l != nil {
+	if l := firstMessage(d, failedKeys, to, first.OutboxMessage.Number); l != nil {
 		nextFailed = l.Number
 	}
-	letters, bytes := 1, first.Letter.bytes()
+	messages, bytes := 1, first.OutboxMessage.bytes()
 	scanFollowers(d, first, func(next Attempt) bool {
-		letters, bytes = letters+1, bytes+next.Letter.bytes()
-		fits := letters <= batchLetters && bytes <= batchBytes && next.Letter.Failure == nil && next.Letter.Number < nextFailed
+		messages, bytes = messages+1, bytes+next.OutboxMessage.bytes()
+		fits := messages <= batchMessages && bytes <= batchBytes && next.OutboxMessage.Failure == nil && next.OutboxMessage.Number < nextFailed
 		if fits {
 			ch.Through = next.Number
 		}
@@ -45,11 +45,11 @@ func (d *Draft) Gather(to Group) {
 
 // scanFollowers visits the attempts that follow one if all run, until visit returns false.
 func scanFollowers(keys Keys, first *Attempt, visit func(Attempt) bool) {
-	queue, next := queueOf(outboxKeys, first.Letter.To), Attempt{Number: first.Number, Passes: first.Passes, Version: first.Version}
-	keys.Scan(queue+bigEndian(first.Letter.Number+1), after(queue), func(_, value []byte) bool {
-		next.Letter = new(Letter)
-		wire.MustDecode(slices.Clone(value), next.Letter)
-		next.Number = max(next.Letter.Number, next.Number+1)
+	queue, next := queueOf(outboxKeys, first.OutboxMessage.To), Attempt{Number: first.Number, Passes: first.Passes, Version: first.Version}
+	keys.Scan(queue+bigEndian(first.OutboxMessage.Number+1), after(queue), func(_, value []byte) bool {
+		next.OutboxMessage = new(OutboxMessage)
+		wire.MustDecode(slices.Clone(value), next.OutboxMessage)
+		next.Number = max(next.OutboxMessage.Number, next.Number+1)
 		return visit(next)
 	})
 }
@@ -87,10 +87,10 @@ func (p *Progress) Code(c *wire.Coder) {
 
 // ConcludeBatch is Conclude for each attempt that has an outcome.
 func (d *Draft) ConcludeBatch(batch []Attempt, p Progress, now int64) *Failure {
-	if to := batch[0].Letter.To; p.Last > 0 {
+	if to := batch[0].OutboxMessage.To; p.Last > 0 {
 		ch, _ := channelTo(d, to)
 		for _, a := range batch[:p.Last] {
-			d.removeLetter(&ch, outboxKeys, a.Letter)
+			d.removeMessage(&ch, outboxKeys, a.OutboxMessage)
 		}
 		ch.Untaken, ch.Taken = false, true
 		d.setChannel(to, &ch)
@@ -98,10 +98,10 @@ func (d *Draft) ConcludeBatch(batch []Attempt, p Progress, now int64) *Failure {
 	return d.Conclude(&batch[p.Last], p.Bounce, now)
 }
 
-// batchGoesOn follows an outcome. It ends the open batch, unless the next letter may have run as part of it.
+// batchGoesOn follows an outcome. It ends the open batch, unless the next message may have run as part of it.
 func (ch *channel) batchGoesOn(keys Keys, a *Attempt, ran bool) bool {
 	if ran && ch.Through > a.Number && !mutant.On("a retry takes a number from a batch") {
-		if next := firstLetter(keys, outboxKeys, a.Letter.To, a.Letter.Number+1); next != nil && ch.numberOf(next) <= ch.Through {
+		if next := firstMessage(keys, outboxKeys, a.OutboxMessage.To, a.OutboxMessage.Number+1); next != nil && ch.numberOf(next) <= ch.Through {
 			return true
 		}
 		ch.Used = ch.Through // a restore has taken the others back, but not their numbers

@@ -32,7 +32,7 @@ func (p *pair) arrive(batch []Attempt) (progress Progress) {
 			break
 		}
 		if !fixed {
-			bounce = p.run(string(a.Letter.Argument))
+			bounce = p.run(string(a.OutboxMessage.Argument))
 			p.receiver.change(0, func(d *Draft) { d.FixOutcome(batchSender, a.Number, bounce != nil, p.now) })
 		}
 		if progress = (Progress{uint64(i), bounce}); bounce != nil {
@@ -42,16 +42,16 @@ func (p *pair) arrive(batch []Attempt) (progress Progress) {
 	return progress
 }
 
-func (p *pair) run(letter string) *Bounce {
-	if !p.calm && p.IntN(8) == 0 || !p.calm && p.failed[letter] && p.IntN(8) > 0 {
-		p.failed[letter] = true
+func (p *pair) run(message string) *Bounce {
+	if !p.calm && p.IntN(8) == 0 || !p.calm && p.failed[message] && p.IntN(8) > 0 {
+		p.failed[message] = true
 		return &Bounce{Cause: "no", Version: 1, Overran: true}
 	}
-	earlier := p.sent[:max(slices.Index(p.sent, letter), 0)]
-	if p.ran[letter] || slices.ContainsFunc(earlier, func(e string) bool { return !p.ran[e] && !p.failed[e] }) {
-		p.Fatalf("seed %d: letter %s ran twice, or out of its turn", p.seed, letter)
+	earlier := p.sent[:max(slices.Index(p.sent, message), 0)]
+	if p.ran[message] || slices.ContainsFunc(earlier, func(e string) bool { return !p.ran[e] && !p.failed[e] }) {
+		p.Fatalf("seed %d: message %s ran twice, or out of its turn", p.seed, message)
 	}
-	p.ran[letter] = true
+	p.ran[message] = true
 	return nil
 }
 
@@ -74,7 +74,7 @@ func (p *pair) post() (size int) {
 	return len(batch)
 }
 
-func TestEachLetterOfABatchRunsOnceAndInItsTurn(t *testing.T) {
+func TestEachMessageOfABatchRunsOnceAndInItsTurn(t *testing.T) {
 	passing := 0
 	for seed := range uint64(500) {
 		p := &pair{T: t, Rand: rand.New(rand.NewPCG(seed, 4)), seed: seed, sender: newReplica(), receiver: newReplica(), now: year2030, ran: map[string]bool{}, failed: map[string]bool{}}
@@ -116,17 +116,17 @@ func TestEachLetterOfABatchRunsOnceAndInItsTurn(t *testing.T) {
 			p.sender.tend(p.now)
 			p.post()
 		}
-		if i := slices.IndexFunc(p.sent, func(letter string) bool { return !p.ran[letter] }); i >= 0 || p.sender.header.Bytes != 0 {
-			t.Fatalf("seed %d: letter %d never ran, or the sender keeps some: %+v", seed, i, p.sender.header)
+		if i := slices.IndexFunc(p.sent, func(message string) bool { return !p.ran[message] }); i >= 0 || p.sender.header.Bytes != 0 {
+			t.Fatalf("seed %d: message %d never ran, or the sender keeps some: %+v", seed, i, p.sender.header)
 		}
 	}
 	if passing == 0 {
-		t.Error("no batch ever passed a failed letter")
+		t.Error("no batch ever passed a failed message")
 	}
 }
 
 func TestTheRemainsOfAReceiverSayHowMuchOfABatchItTook(t *testing.T) {
-	batch := []Attempt{{Letter: new(Letter), Number: 10}, {Letter: new(Letter), Number: 11}, {Letter: new(Letter), Number: 20}}
+	batch := []Attempt{{OutboxMessage: new(OutboxMessage), Number: 10}, {OutboxMessage: new(OutboxMessage), Number: 11}, {OutboxMessage: new(OutboxMessage), Number: 20}}
 	for last, want := range map[receipt]int{{Number: 9}: 0, {Number: 10, Bounced: true}: 0, {Number: 11}: 2, {Number: 11, Bounced: true}: 1, {Number: 20}: 3} {
 		receiver := newReplica()
 		receiver.header.Level = call.Strict

@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/function"
 )
 
-// deliverOneEach has each receiver take a letter.
+// deliverOneEach has each receiver take a message.
 func deliverOneEach(d *Draft) {
 	for to := NextReceiver(d, ""); to != ""; to = NextReceiver(d, to) {
 		if a := NextAttempt(d, to); a != nil {
@@ -45,7 +45,7 @@ func sending(to Group, argument string) function.Effect {
 }
 
 // Any attempt that was ever made may arrive at any later time, any answer may be lost, and the clock jumps both ways.
-func TestEachLetterRunsOnceUnlessItIsDiscarded(t *testing.T) {
+func TestEachMessageRunsOnceUnlessItIsDiscarded(t *testing.T) {
 	const from, to = Group("f/sender"), Group("f/receiver")
 	for seed := range uint64(300) {
 		r, sender, receiver := rand.New(rand.NewPCG(seed, 2)), newReplica(), newReplica()
@@ -54,13 +54,13 @@ func TestEachLetterRunsOnceUnlessItIsDiscarded(t *testing.T) {
 		var attempts []*Attempt
 		var archives [][]byte
 		var fates []string
-		meet := func(letter int, fate string) {
-			if fates[letter] != "" {
-				t.Fatalf("seed %d: letter %d %s after it %s", seed, letter, fate, fates[letter])
+		meet := func(message int, fate string) {
+			if fates[message] != "" {
+				t.Fatalf("seed %d: message %d %s after it %s", seed, message, fate, fates[message])
 			}
-			fates[letter] = fate
+			fates[message] = fate
 		}
-		index := func(l *Letter) int {
+		index := func(l *OutboxMessage) int {
 			i, _ := strconv.Atoi(string(l.Argument))
 			return i
 		}
@@ -72,7 +72,7 @@ func TestEachLetterRunsOnceUnlessItIsDiscarded(t *testing.T) {
 			if failing && r.IntN(2) == 0 {
 				bounce = &Bounce{Cause: []string{"", "no"}[min(r.IntN(5), 1)], Version: 1 + r.Uint64N(2)}
 			} else {
-				meet(index(a.Letter), "ran")
+				meet(index(a.OutboxMessage), "ran")
 			}
 			receiver.change(age, func(d *Draft) { d.FixOutcome(from, a.Number, bounce != nil, now) })
 			return bounce
@@ -89,7 +89,7 @@ func TestEachLetterRunsOnceUnlessItIsDiscarded(t *testing.T) {
 			var failed []Failed
 			ScanFailed(sender.keys, "", func(f Failed) bool { failed = append(failed, f); return true })
 			if n := FailedCount(sender.keys); n != int64(len(failed)) || sender.header.Failing != (n > 0) {
-				t.Fatalf("seed %d: %d letters have failed, and the group counts %d", seed, len(failed), n)
+				t.Fatalf("seed %d: %d messages have failed, and the group counts %d", seed, len(failed), n)
 			}
 			switch r.IntN(16) {
 			case 0, 1:
@@ -112,7 +112,7 @@ func TestEachLetterRunsOnceUnlessItIsDiscarded(t *testing.T) {
 				sender.change(age, func(d *Draft) { ids, _ = d.Discard(ids, now) })
 				for _, f := range failed {
 					if slices.Contains(ids, f.ID) {
-						meet(index(f.Letter), "was discarded")
+						meet(index(f.OutboxMessage), "was discarded")
 					}
 				}
 			case 8:
@@ -131,13 +131,13 @@ func TestEachLetterRunsOnceUnlessItIsDiscarded(t *testing.T) {
 			sender.tend(now)
 			post()
 		}
-		if i := slices.Index(fates, ""); i >= 0 || HasLetters(sender.keys) || sender.header.Bytes != 0 || sender.header.Failing {
-			t.Fatalf("seed %d: letter %d never ran, or the sender keeps some: %+v", seed, i, sender.header)
+		if i := slices.Index(fates, ""); i >= 0 || HasMessages(sender.keys) || sender.header.Bytes != 0 || sender.header.Failing {
+			t.Fatalf("seed %d: message %d never ran, or the sender keeps some: %+v", seed, i, sender.header)
 		}
 	}
 }
 
-// The first release kept a bare number for each peer, and numbered letters from one.
+// The first release kept a bare number for each peer, and numbered messages from one.
 func TestTheFirstReleasesCountsHoldUntilTheyAreForgotten(t *testing.T) {
 	const from, to, now = Group("f/sender"), Group("f/hub"), year2030
 	sender, hub := newReplica(), newReplica()
@@ -160,19 +160,19 @@ func TestTheFirstReleasesCountsHoldUntilTheyAreForgotten(t *testing.T) {
 		t.Errorf("the hub keeps %d counts, and needs one", n)
 	}
 	if bounce, fixed := Outcome(hub.keys, from, NextAttempt(sender.keys, to).Number, false); !fixed || bounce != nil {
-		t.Errorf("a letter that has run gets %v, %v", bounce, fixed)
+		t.Errorf("a message that has run gets %v, %v", bounce, fixed)
 	}
 	if _, fixed := Outcome(hub.keys, "f/7", 9, false); !fixed {
-		t.Error("a forgotten sender's letter would run again")
+		t.Error("a forgotten sender's message would run again")
 	}
 }
 
-func TestFailedLettersForOneReceiverLeaveTheSenderRoom(t *testing.T) {
+func TestFailedMessagesForOneReceiverLeaveTheSenderRoom(t *testing.T) {
 	const jammed, other = Group("f/a"), Group("f/b")
 	sender := newReplica()
 	for now := int64(year2030); !Jammed(sender.keys, jammed); now += holdFor {
 		if sender.header.Bytes > call.MaxGroupBytes/2 {
-			t.Fatalf("failed letters take %d bytes", sender.header.Bytes)
+			t.Fatalf("failed messages take %d bytes", sender.header.Bytes)
 		}
 		sender.apply(now, sending(jammed, strings.Repeat("x", 300_000)))
 		sender.tend(now)
@@ -185,13 +185,13 @@ func TestFailedLettersForOneReceiverLeaveTheSenderRoom(t *testing.T) {
 	}
 }
 
-func TestNewLettersTakeTurnsWithALongRoundOfRetries(t *testing.T) {
+func TestNewMessagesTakeTurnsWithALongRoundOfRetries(t *testing.T) {
 	const to, now = Group("f/a"), year2030
 	sender := newReplica()
 	drain := func(now int64) (order string) {
 		for a := NextAttempt(sender.keys, to); a != nil; a = NextAttempt(sender.keys, to) {
 			bounce := &Bounce{Cause: "no", Version: 1}
-			if order += string(a.Letter.Argument); a.Letter.Argument[0] >= 'a' {
+			if order += string(a.OutboxMessage.Argument); a.OutboxMessage.Argument[0] >= 'a' {
 				bounce = nil
 			}
 			sender.change(0, func(d *Draft) { d.Conclude(a, bounce, now) })
@@ -207,19 +207,19 @@ func TestNewLettersTakeTurnsWithALongRoundOfRetries(t *testing.T) {
 	sender.tend(later)
 	sender.apply(later, sending(to, "a"), sending(to, "b"))
 	if order := drain(later); order != "1a2b34" {
-		t.Errorf("the letters went in the order %s", order)
+		t.Errorf("the messages went in the order %s", order)
 	}
 }
 
-func TestALetterThatHasOnlyBouncedStillRunsAfterItsSenderIsTurnedBack(t *testing.T) {
+func TestAMessageThatHasOnlyBouncedStillRunsAfterItsSenderIsTurnedBack(t *testing.T) {
 	const from, to, now = Group("f/sender"), Group("f/receiver"), year2030
 	sender, receiver := newReplica(), newReplica()
-	sender.change(0, func(d *Draft) { d.Send(Letter{To: to, Method: "m"}, now) })
+	sender.change(0, func(d *Draft) { d.Send(OutboxMessage{To: to, Method: "m"}, now) })
 	first := NextAttempt(sender.keys, to)
 	receiver.change(0, func(d *Draft) { d.FixBounce(from, first.Number+3, &Bounce{Cause: "not now"}, now) })
 	bounce, fixed := Outcome(receiver.keys, from, first.Number, false)
 	if !fixed || bounce == nil {
-		t.Fatalf("a letter that has never run gets %v, %v", bounce, fixed)
+		t.Fatalf("a message that has never run gets %v, %v", bounce, fixed)
 	}
 	sender.change(0, func(d *Draft) { d.Conclude(first, bounce, now) })
 	if bounce, fixed := Outcome(receiver.keys, from, NextAttempt(sender.keys, to).Number, false); fixed {
@@ -227,7 +227,7 @@ func TestALetterThatHasOnlyBouncedStillRunsAfterItsSenderIsTurnedBack(t *testing
 	}
 }
 
-func TestASendersCountProvesALinkOnceALetterHasRun(t *testing.T) {
+func TestASendersCountProvesALinkOnceAMessageHasRun(t *testing.T) {
 	const to = Group("f/a")
 	sender := newReplica()
 	sender.apply(year2030, sending(to, "x"))

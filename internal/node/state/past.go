@@ -10,14 +10,14 @@ import (
 
 // What a session token says of a causal group.
 type (
-	Position = session.Position
-	Rerun    = session.Rerun
-	Past     = session.Past
+	StreamPosition = session.Position
+	Rerun          = session.Rerun
+	Past           = session.Past
 )
 
 // Past is that of a client which has seen this state and no more.
 func (h *Header) Past() Past {
-	p := Past{Born: h.Born, Seq: h.Stamp.Seq}
+	p := Past{Born: h.Born, Seq: h.Position.Seq}
 	if h.Level == call.Causal {
 		p.NextVersion = h.Version + 1
 	}
@@ -39,12 +39,12 @@ const whole = math.MaxUint64
 
 // Judge says how a past stands to this state of the named group, with a site's own writes up to shown. If a stream lags, it gives that one,
 // and puts its position first: a call that waits asks again and again, and must cost few reads each time whatever its token.
-func (h *Header) Judge(p *Past, group Group, keys Keys, shown Position) (_ Standing, lagging *Stream) {
+func (h *Header) Judge(p *Past, group Group, keys Keys, shown StreamPosition) (_ Standing, lagging *Stream) {
 	if p.Born != h.Born && len(p.Parts) > 0 {
 		*p = p.Of(h.Born)
 	}
 	switch {
-	case p.Born == h.Born && p.Seq > h.Stamp.Seq:
+	case p.Born == h.Born && p.Seq > h.Position.Seq:
 		return Behind, nil
 	case undone(p, group, h, keys):
 		return Lost, nil
@@ -74,8 +74,8 @@ func (h *Header) Judge(p *Past, group Group, keys Keys, shown Position) (_ Stand
 }
 
 // holds reports whether a position is in a state that has each stream up to its reach, and one up to shown, or stands in for it.
-func holds(p *Past, seen, shown Position, reach func(stream uint64) uint64) bool {
-	isShown := func(q Position) bool { return q.Stream == shown.Stream && q.At <= shown.At }
+func holds(p *Past, seen, shown StreamPosition, reach func(stream uint64) uint64) bool {
+	isShown := func(q StreamPosition) bool { return q.Stream == shown.Stream && q.At <= shown.At }
 	if isShown(seen) {
 		return true
 	}
@@ -90,15 +90,15 @@ func holds(p *Past, seen, shown Position, reach func(stream uint64) uint64) bool
 }
 
 // gone reports whether no state to come can hold a position.
-func gone(p *Past, seen Position, keys Keys) bool {
-	return !holds(p, seen, Position{}, func(id uint64) uint64 { return endOf(keys, id) })
+func gone(p *Past, seen StreamPosition, keys Keys) bool {
+	return !holds(p, seen, StreamPosition{}, func(id uint64) uint64 { return endOf(keys, id) })
 }
 
 // Surviving gives what a session goes on with after a loss: the state, and the writes that it has seen which may yet commit.
 func (h *Header) Surviving(p *Past, keys Keys) Past {
 	rest := h.Past()
 	if p.Born == h.Born {
-		rest.Pending = slices.DeleteFunc(slices.Clone(p.Pending), func(seen Position) bool { return gone(p, seen, keys) })
+		rest.Pending = slices.DeleteFunc(slices.Clone(p.Pending), func(seen StreamPosition) bool { return gone(p, seen, keys) })
 		rest.Reruns = p.Reruns
 	}
 	return rest

@@ -9,7 +9,7 @@ func TestRerunsStandInOnlyForTheirOwnWrites(t *testing.T) {
 		d.SetStream(&Stream{ID: id, Position: 2})
 	}
 	rerun := func(at, stream, in uint64) Rerun {
-		return Rerun{Stream: old, From: at, To: at, In: Position{Stream: stream, At: in}}
+		return Rerun{Stream: old, From: at, To: at, In: StreamPosition{Stream: stream, At: in}}
 	}
 	for _, c := range []struct {
 		name   string
@@ -22,13 +22,13 @@ func TestRerunsStandInOnlyForTheirOwnWrites(t *testing.T) {
 		{"another's write comes between", []Rerun{rerun(3, 0, 0), rerun(5, 0, 0)}, false},
 		{"another's write comes last", []Rerun{rerun(3, 0, 0), rerun(4, 0, 0)}, false},
 		{"one is not shown yet", []Rerun{rerun(3, here, 3), rerun(4, here, 4), rerun(5, here, 5)}, false},
-		{"two sites stand in for each other", []Rerun{{Stream: old, From: 3, To: 5, In: Position{Stream: away, At: 5}}, {Stream: away, From: 3, To: 5, In: Position{Stream: old, At: 5}}}, false},
+		{"two sites stand in for each other", []Rerun{{Stream: old, From: 3, To: 5, In: StreamPosition{Stream: away, At: 5}}, {Stream: away, From: 3, To: 5, In: StreamPosition{Stream: old, At: 5}}}, false},
 	} {
-		past := Past{Born: 7, Pending: []Position{{Stream: old, At: 5}}}
+		past := Past{Born: 7, Pending: []StreamPosition{{Stream: old, At: 5}}}
 		for _, r := range c.reruns {
 			past.Join(Past{Reruns: []Rerun{r}})
 		}
-		if got, _ := d.Header.Judge(&past, "kv/a", d, Position{Stream: here, At: 4}); (got == Met) != c.want {
+		if got, _ := d.Header.Judge(&past, "kv/a", d, StreamPosition{Stream: here, At: 4}); (got == Met) != c.want {
 			t.Errorf("%s: the past is held: %v, want %v", c.name, got == Met, c.want)
 		}
 	}

@@ -52,5 +52,5 @@ func (d *Draft) FailMigration(cause string, version uint64, now int64) *Failure 
 // EndMigration follows one that has run, or is no longer needed.
 func (d *Draft) EndMigration() {
 	d.endPostponement()
-	d.endStall(Position{Stream: OwnMigration, At: whole})
+	d.endStall(StreamPosition{Stream: OwnMigration, At: whole})
 }

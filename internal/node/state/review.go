@@ -10,18 +10,18 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Failed is a letter, a timer, a stream or a write that has failed.
+// Failed is a message, a timer, a stream or a write that has failed.
 type Failed struct {
-	ID     string // for operators
-	Key    string // orders them
-	Letter *Letter
-	Timer  *Timer
-	Stall  *Stall
-	Kept   *Kept
+	ID            string // for operators
+	Key           string // orders them
+	OutboxMessage *OutboxMessage
+	Timer         *Timer
+	Stall         *Stall
+	Kept          *Kept
 	*Failure
 }
 
-// ScanFailed visits the failed letters and timers from a Key on, until visit returns false. Visit must not use the Keys.
+// ScanFailed visits the failed messages and timers from a Key on, until visit returns false. Visit must not use the Keys.
 func ScanFailed(keys Keys, from string, visit func(Failed) bool) {
 	if FailedCount(keys) > 0 {
 		scanFailed(keys, from, visit)
@@ -60,9 +60,9 @@ func decodeFailed(key string, value []byte) Failed {
 		wire.MustDecode(value, f.Timer)
 		f.Failure = f.Timer.Failure
 	default:
-		f.Letter = new(Letter)
-		wire.MustDecode(value, f.Letter)
-		f.Failure = f.Letter.Failure
+		f.OutboxMessage = new(OutboxMessage)
+		wire.MustDecode(value, f.OutboxMessage)
+		f.Failure = f.OutboxMessage.Failure
 	}
 	if f.Failure != nil { // the time tells a timer from an earlier one of its name
 		f.ID = fmt.Sprintf("%016x", xxhash.Sum64String(key[1:]+bigEndian(uint64(f.Since))))
@@ -70,7 +70,7 @@ func decodeFailed(key string, value []byte) Failed {
 	return f
 }
 
-// Retry makes the failed timers that pick chooses due at once, and all failed letters to the receivers of those that it chooses.
+// Retry makes the failed timers that pick chooses due at once, and all failed messages to the receivers of those that it chooses.
 // It gives how many it chose, which is all if RetriesArePutOff.
 func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 	var timers []Timer
@@ -89,8 +89,8 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 			timers = append(timers, *f.Timer)
 		case f.Stall != nil:
 			stalls = append(stalls, f.Stall)
-		case len(receivers) == 0 || receivers[len(receivers)-1] != f.Letter.To:
-			receivers = append(receivers, f.Letter.To)
+		case len(receivers) == 0 || receivers[len(receivers)-1] != f.OutboxMessage.To:
+			receivers = append(receivers, f.OutboxMessage.To)
 		}
 		chosen++
 		return true
@@ -112,8 +112,8 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 	return chosen
 }
 
-// Discard drops the failed letters and kept writes, and cancels the failed timers, that have the IDs. It gives the IDs of those,
-// and reports whether it has left a letter because an attempt at it may be open.
+// Discard drops the failed messages and kept writes, and cancels the failed timers, that have the IDs. It gives the IDs of those,
+// and reports whether it has left a message because an attempt at it may be open.
 func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool) {
 	var chosen []Failed
 	ScanFailed(d, "", func(f Failed) bool {
@@ -122,15 +122,15 @@ func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool)
 		}
 		return true
 	})
-	// The last go first, since the end of a hold may put the next failed letter back in the outbox.
+	// The last go first, since the end of a hold may put the next failed message back in the outbox.
 	for _, f := range slices.Backward(chosen) {
 		if f.Kept != nil {
 			d.Unkeep(f.Kept)
 		} else if f.Timer != nil {
 			d.cancelTimer(f.Timer.Name)
 		} else if f.unsure() {
-			d.removeUnsure(f.Letter)
-		} else if !d.discardLetter(f.Key[:1], f.Letter, now) {
+			d.removeUnsure(f.OutboxMessage)
+		} else if !d.discardMessage(f.Key[:1], f.OutboxMessage, now) {
 			open = true
 			continue
 		}
@@ -140,12 +140,12 @@ func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool)
 	return discarded, open
 }
 
-func (d *Draft) discardLetter(kind string, l *Letter, now int64) bool {
+func (d *Draft) discardMessage(kind string, l *OutboxMessage, now int64) bool {
 	ch, _ := channelTo(d, l.To)
 	if kind == outboxKeys && ch.Held == 0 && !mutant.On("open attempt is discarded") {
 		return false
 	}
-	if d.removeLetter(&ch, kind, l); ch.Held == l.Number {
+	if d.removeMessage(&ch, kind, l); ch.Held == l.Number {
 		d.retryFrom(&ch, l.To, l.Number, now)
 	}
 	d.setChannel(l.To, &ch)

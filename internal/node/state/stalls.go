@@ -3,16 +3,16 @@ package state
 import "tagalong/internal/wire"
 
 // Stall is a stream whose next writes the function's migration fails on. They have been acknowledged, so they are kept,
-// and tried again like a failed letter until a deploy mends the migration.
+// and tried again like a failed message until a deploy mends the migration.
 type Stall struct {
-	Position // the last that has committed
+	StreamPosition // the last that has committed
 	Failure
 	RetryAt int64
 }
 
 // Code implements wire.Value.
 func (s *Stall) Code(c *wire.Coder) {
-	s.Position.Code(c)
+	s.StreamPosition.Code(c)
 	s.Failure.Code(c)
 	wire.Int(c, &s.RetryAt)
 }
@@ -34,16 +34,16 @@ func (d *Draft) Stall(stream *Stream, cause string, version uint64, now int64) *
 		d.countFailed(1)
 	}
 	failure := earlier.again(cause, version, now)
-	d.set(stallKey(stream.ID), wire.Encode(&Stall{Position{Stream: stream.ID, At: stream.Position}, *failure, now + failure.backoff()}))
+	d.set(stallKey(stream.ID), wire.Encode(&Stall{StreamPosition{Stream: stream.ID, At: stream.Position}, *failure, now + failure.backoff()}))
 	return failure
 }
 
 // endStall follows a stream's coming to a position.
-func (d *Draft) endStall(reached Position) {
+func (d *Draft) endStall(reached StreamPosition) {
 	if !d.Header.Failing {
 		return
 	}
-	if s := new(Stall); load(d, stallKey(reached.Stream), s) && s.Position != reached {
+	if s := new(Stall); load(d, stallKey(reached.Stream), s) && s.StreamPosition != reached {
 		d.delete(stallKey(reached.Stream))
 		d.countFailed(-1)
 	}

@@ -10,10 +10,10 @@ import (
 
 // Stream is the committed record of one causal site's writes. It exists from before the site's first write until no more can come.
 type Stream struct {
-	ID       uint64   // the Seq of the write that opened it
-	Nonce    uint64   // the site's, so that a repeated request opens only one
-	Holders  []SeatID // the site, then its buddies
-	Drained  uint64   // bit i: holder i will bring nothing more
+	ID       uint64    // the Seq of the write that opened it
+	Nonce    uint64    // the site's, so that a repeated request opens only one
+	Holders  []VoterID // the site, then its buddies
+	Drained  uint64    // bit i: holder i will bring nothing more
 	Position uint64
 	Seen     int64  // every write still to come was run on a state of at least this Age
 	Lineage  uint64 // of the site's disk, or zero if an earlier release opened it
@@ -29,7 +29,7 @@ type Stream struct {
 func (s *Stream) Code(c *wire.Coder) {
 	wire.Uint(c, &s.ID)
 	wire.Fixed64(c, &s.Nonce)
-	codeSeats(c, &s.Holders)
+	codeVoters(c, &s.Holders)
 	wire.Uint(c, &s.Drained)
 	wire.Uint(c, &s.Position)
 	leased := s.Lease != Lease{}
@@ -82,13 +82,13 @@ func (d *Draft) Open(s *Stream, functionVersion uint64) {
 // SetStream opens or updates a stream.
 func (d *Draft) SetStream(s *Stream) {
 	d.set(streamKeys+bigEndian(s.ID), wire.Encode(s))
-	d.endStall(Position{Stream: s.ID, At: s.Position})
+	d.endStall(StreamPosition{Stream: s.ID, At: s.Position})
 }
 
 // Seal ends a stream, all of whose writes have committed.
 func (d *Draft) Seal(id uint64) {
 	d.delete(streamKeys + bigEndian(id))
-	d.endStall(Position{Stream: id, At: whole})
+	d.endStall(StreamPosition{Stream: id, At: whole})
 	d.ForgetFormer()
 	if d.Header.unwritten() && len(Streams(d)) == 0 { // it is new again, and has nothing to migrate
 		d.Header.FunctionVersion = 0

@@ -73,7 +73,7 @@ func (g *causalGroup) newID() RequestID {
 	return ParseRequestID(strconv.FormatUint(g.sent, 10))
 }
 
-// run makes a write at a site, and sends it through the encoding of a spool.
+// run makes a write at a site, and sends it through the encoding of a pending log.
 func (g *causalGroup) run(s *testSite, id RequestID, effects ...function.Effect) {
 	Values{s.view(), g.now}.Witness(effects, s.stream)
 	var w Write
@@ -253,7 +253,7 @@ func TestEndedKeysAreHiddenBeforeTheSweep(t *testing.T) {
 	}
 }
 
-// These bytes are as the first release stored and spooled them.
+// These bytes are as the first release stored and logged them.
 func TestFirstReleasesValuesAndEffectsAreRead(t *testing.T) {
 	g := newCausalGroup(0)
 	g.change(func(d *Draft) { d.store(valueKeys+"k", []byte("\x00\x05\x00\x00\x00\x00\x00\x00\x00")) })

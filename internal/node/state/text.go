@@ -8,14 +8,14 @@ func (b Ballot) String() string {
 	return fmt.Sprintf("%d.%02x.%d@%d", b.Round, b.Run>>56, b.Hop, b.Owner)
 }
 
-func (s Stamp) String() string { return fmt.Sprintf("%v#%d", s.Ballot, s.Seq) }
+func (s Position) String() string { return fmt.Sprintf("%v#%d", s.Ballot, s.Seq) }
 
-func (s SeatID) String() string { return fmt.Sprintf("%d/%d/%x", s.Node, s.Incarnation, s.Serial) }
+func (s VoterID) String() string { return fmt.Sprintf("%d/%d/%x", s.Node, s.Incarnation, s.Serial) }
 
-func (c Config) String() string { return fmt.Sprintf("config%d%v%v", c.Number, c.Seats, c.Next) }
+func (c Config) String() string { return fmt.Sprintf("config%d%v%v", c.Number, c.Voters, c.Next) }
 
 func (h Header) String() string {
-	return fmt.Sprintf("{%v base=%v %v published=%d epoch=%d version=%d}", h.Stamp, h.Base, h.Config, h.Published, h.Epoch, h.Version)
+	return fmt.Sprintf("{%v base=%v %v published=%d epoch=%d version=%d}", h.Position, h.Base, h.Config, h.Published, h.Epoch, h.Version)
 }
 
 func (ch Change) String() string { return fmt.Sprintf("%.8q", ch.Key) }

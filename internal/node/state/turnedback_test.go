@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/call"
 )
 
-func TestNoLetterRunsTwiceAtAReceiverThatARestoreKeeps(t *testing.T) {
+func TestNoMessageRunsTwiceAtAReceiverThatARestoreKeeps(t *testing.T) {
 	const from, to, now = Group("f/sender"), Group("f/receiver"), year2030
 	sender, receiver, ran := newReplica(), newReplica(), ""
 	sender.header.Level, receiver.header.Level = call.Strict, call.Strict
@@ -23,14 +23,14 @@ func TestNoLetterRunsTwiceAtAReceiverThatARestoreKeeps(t *testing.T) {
 			if fails {
 				bounce = &Bounce{Cause: "no", Version: 1}
 			} else {
-				ran += string(a.Letter.Argument)
+				ran += string(a.OutboxMessage.Argument)
 			}
 			receiver.change(0, func(d *Draft) { d.FixOutcome(from, a.Number, fails, now) })
 		}
 		sender.change(0, func(d *Draft) { d.Conclude(a, bounce, now) })
 		return true
 	}
-	// The backup comes when the first letter has failed for long, and the second has just begun to.
+	// The backup comes when the first message has failed for long, and the second has just begun to.
 	sender.apply(now, sending(to, "1"))
 	at := int64(now)
 	for range heldAttempts + 2 {
@@ -47,12 +47,12 @@ func TestNoLetterRunsTwiceAtAReceiverThatARestoreKeeps(t *testing.T) {
 	}
 
 	if unsure := sender.restoreBeside(t, backup, from, receiver, to, at); unsure != 0 {
-		t.Errorf("%d letters are in doubt", unsure)
+		t.Errorf("%d messages are in doubt", unsure)
 	}
 	for sender.tend(at + holdFor); attempt(at+holdFor, false); {
 	}
-	if ran != "21" || HasLetters(sender.keys) {
-		t.Errorf("the letters that ran are %q", ran)
+	if ran != "21" || HasMessages(sender.keys) {
+		t.Errorf("the messages that ran are %q", ran)
 	}
 }
 
@@ -70,18 +70,18 @@ func (r *replica) restoreBeside(t *testing.T, backup *Archive, from Group, recei
 	return unsure
 }
 
-func (r *replica) unsure() (letters []Failed) {
+func (r *replica) unsure() (messages []Failed) {
 	ScanFailed(r.keys, "", func(f Failed) bool {
 		if f.unsure() {
-			letters = append(letters, f)
+			messages = append(messages, f)
 		}
 		return true
 	})
-	return letters
+	return messages
 }
 
-// Letters fail at the receiver or for want of it, answers are lost, counts are forgotten, and any backup may be restored at any time.
-func TestEachLetterOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
+// Messages fail at the receiver or for want of it, answers are lost, counts are forgotten, and any backup may be restored at any time.
+func TestEachMessageOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
 	const from, to = Group("f/sender"), Group("f/receiver")
 	listed := 0
 	for seed := range uint64(1000) {
@@ -101,7 +101,7 @@ func TestEachLetterOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
 				return
 			}
 			bounce, fixed := Outcome(receiver.keys, from, a.Number, false)
-			switch letter := string(a.Letter.Argument); {
+			switch message := string(a.OutboxMessage.Argument); {
 			case fixed:
 			case failing && r.IntN(4) == 0: // the receiver never hears of it
 				sender.change(age, func(d *Draft) { d.Conclude(a, &Bounce{Cause: "no function", Missing: true}, now) })
@@ -109,10 +109,10 @@ func TestEachLetterOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
 			case failing && r.IntN(2) == 0:
 				bounce = &Bounce{Cause: "no", Version: 1, Overran: true}
 				receiver.change(age, func(d *Draft) { d.FixBounce(from, a.Number, bounce, now) })
-			case ran[letter]:
-				t.Fatalf("seed %d: letter %s ran twice", seed, letter)
+			case ran[message]:
+				t.Fatalf("seed %d: message %s ran twice", seed, message)
 			default:
-				ran[letter] = true
+				ran[message] = true
 				receiver.change(age, func(d *Draft) { d.FixOutcome(from, a.Number, false, now) })
 			}
 			if !failing || r.IntN(3) > 0 {
@@ -123,7 +123,7 @@ func TestEachLetterOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
 			switch now++; r.IntN(20) {
 			case 0, 1, 2:
 				sent = append(slices.Clip(sent), strconv.Itoa(step))
-				sender.change(age, func(d *Draft) { d.Send(Letter{To: to, Method: "m", Argument: []byte(strconv.Itoa(step))}, now) })
+				sender.change(age, func(d *Draft) { d.Send(OutboxMessage{To: to, Method: "m", Argument: []byte(strconv.Itoa(step))}, now) })
 			case 3, 4, 5, 6:
 				now, age = now+r.Int64N(40_000), age+r.Int64N(2*keepUsually)
 				sender.tend(now)
@@ -142,7 +142,7 @@ func TestEachLetterOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
 				}
 				b := backups[r.IntN(len(backups))]
 				if sent = b.sent; sender.restoreBeside(t, b.Archive, from, receiver, to, now) > 0 && restores == 0 && seed%2 == 1 {
-					t.Fatalf("seed %d: a first restore has left letters in doubt", seed)
+					t.Fatalf("seed %d: a first restore has left messages in doubt", seed)
 				}
 				restores++
 			default:
@@ -157,20 +157,20 @@ func TestEachLetterOfABackupRunsOnceAtAKeptReceiverOrIsListed(t *testing.T) {
 		}
 		var ids []string
 		for _, f := range sender.unsure() {
-			ids, ran[string(f.Letter.Argument)] = append(ids, f.ID), true
+			ids, ran[string(f.OutboxMessage.Argument)] = append(ids, f.ID), true
 		}
 		listed += len(ids)
 		sender.change(age, func(d *Draft) { d.Discard(ids, now) })
-		if i := slices.IndexFunc(sent, func(letter string) bool { return !ran[letter] }); i >= 0 || HasLetters(sender.keys) || sender.header.Bytes != 0 || sender.header.Failing {
-			t.Fatalf("seed %d: letter %d of %v never ran, or the sender keeps some: %+v", seed, i, sent, sender.header)
+		if i := slices.IndexFunc(sent, func(message string) bool { return !ran[message] }); i >= 0 || HasMessages(sender.keys) || sender.header.Bytes != 0 || sender.header.Failing {
+			t.Fatalf("seed %d: message %d of %v never ran, or the sender keeps some: %+v", seed, i, sent, sender.header)
 		}
 	}
 	if listed == 0 {
-		t.Error("no letter was ever in doubt")
+		t.Error("no message was ever in doubt")
 	}
 }
 
-func TestAnEarlierReleasesLetterThatMayHaveRunIsSentOnlyByItsID(t *testing.T) {
+func TestAnEarlierReleasesMessageThatMayHaveRunIsSentOnlyByItsID(t *testing.T) {
 	const from, to, now = Group("f/sender"), Group("f/hub"), year2030
 	sender, hub := newReplica(), newReplica()
 	sender.header.Level, hub.header.Level = call.Strict, call.Strict
@@ -182,23 +182,23 @@ func TestAnEarlierReleasesLetterThatMayHaveRunIsSentOnlyByItsID(t *testing.T) {
 	sender.change(0, deliverOneEach)
 	hub.change(0, func(d *Draft) { d.set(inboxKeys+string(from), []byte{5}) })
 	if unsure := sender.restoreBeside(t, backup, from, hub, to, now); unsure != 1 || FailedCount(sender.keys) != 1 {
-		t.Fatalf("%d letters are in doubt", unsure)
+		t.Fatalf("%d messages are in doubt", unsure)
 	}
 	sender.change(0, func(d *Draft) {
 		if n := d.Retry(func(Failed) bool { return true }, now) + d.Resend(nil, now); n != 0 {
-			t.Errorf("%d letters were chosen unasked", n)
+			t.Errorf("%d messages were chosen unasked", n)
 		}
 	})
 	if sender.tend(now + longestBackoff); NextAttempt(sender.keys, to) != nil {
 		t.Fatal("it is sent unasked")
 	}
 	sender.change(0, func(d *Draft) { d.Resend([]string{sender.unsure()[0].ID}, now) })
-	if a := NextAttempt(sender.keys, to); a == nil || a.Letter.Method != "m" || a.Number <= 5 || FailedCount(sender.keys) != 0 {
+	if a := NextAttempt(sender.keys, to); a == nil || a.OutboxMessage.Method != "m" || a.Number <= 5 || FailedCount(sender.keys) != 0 {
 		t.Errorf("its retry is %+v", a)
 	}
 }
 
-func TestTheFirstReleasesReceiptProvesNoLinkUntilALetterRuns(t *testing.T) {
+func TestTheFirstReleasesReceiptProvesNoLinkUntilAMessageRuns(t *testing.T) {
 	const from, now = Group("f/sender"), year2030
 	old, imported := newReplica(), newReplica()
 	old.header.Level = call.Strict
@@ -214,7 +214,7 @@ func TestTheFirstReleasesReceiptProvesNoLinkUntilALetterRuns(t *testing.T) {
 		}
 		receiver.change(0, func(d *Draft) { d.FixOutcome(from, 6, false, now) })
 		if c := counts(); c.Untaken || c.Unproven {
-			t.Errorf("after a letter, the %s group gives %+v", name, c)
+			t.Errorf("after a message, the %s group gives %+v", name, c)
 		}
 	}
 }

@@ -6,31 +6,31 @@ import (
 	"tagalong/internal/node/mutant"
 )
 
-// A letter that may have run is kept among the failed ones, but in no receiver's queue, so no round of retries meets it.
+// A message that may have run is kept among the failed ones, but in no receiver's queue, so no round of retries meets it.
 const (
 	unsureKeys  = failedKeys + "u" // receiver, number. A queue's key has a zero byte there
 	unsureCause = "it may have run: a restore has turned back its sender and kept its receiver. Retry it by its ID, or discard it"
 )
 
-// doubted gives the letter as one that may have run.
-func (l Letter) doubted(now int64) *Letter {
+// doubted gives the message as one that may have run.
+func (l OutboxMessage) doubted(now int64) *OutboxMessage {
 	l.Unsure, l.Failure = true, &Failure{Cause: unsureCause, Since: now}
 	return &l
 }
 
-func (f Failed) unsure() bool { return f.Letter != nil && f.Letter.Unsure }
+func (f Failed) unsure() bool { return f.OutboxMessage != nil && f.OutboxMessage.Unsure }
 
-func (d *Draft) removeUnsure(l *Letter) {
+func (d *Draft) removeUnsure(l *OutboxMessage) {
 	d.remove(l.key(failedKeys))
 	d.countFailed(-1)
 }
 
-// Resend sends the letters that may have run and that have the IDs, as new ones. It gives how many.
+// Resend sends the messages that may have run and that have the IDs, as new ones. It gives how many.
 func (d *Draft) Resend(ids []string, now int64) int {
-	var chosen []*Letter
+	var chosen []*OutboxMessage
 	ScanFailed(d, unsureKeys, func(f Failed) bool {
-		if f.unsure() && (slices.Contains(ids, f.ID) || mutant.On("letter that may have run is sent unasked")) {
-			chosen = append(chosen, f.Letter)
+		if f.unsure() && (slices.Contains(ids, f.ID) || mutant.On("message that may have run is sent unasked")) {
+			chosen = append(chosen, f.OutboxMessage)
 		}
 		return f.unsure()
 	})

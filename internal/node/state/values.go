@@ -231,7 +231,7 @@ func (d *Draft) Apply(effects []function.Effect, now int64) {
 		case function.Add, function.AddFor:
 			d.add(d.open(valueKeys+e.Key), e, now)
 		case function.Send:
-			d.Send(Letter{To: GroupOf(e.To), Method: e.Method, Argument: e.Value, Reply: e.Key}, now)
+			d.Send(OutboxMessage{To: GroupOf(e.To), Method: e.Method, Argument: e.Value, Reply: e.Key}, now)
 		case function.SetTimer:
 			d.setTimer(Timer{Name: e.Key, Method: e.Method, Argument: e.Value, At: e.At, Every: e.N})
 		case function.CancelTimer:

@@ -28,7 +28,7 @@ func wellFormed(key string, value []byte) bool {
 		var t Timer
 		return wire.Decode(value, &t) == nil && key == timerKeys+t.Name
 	case outboxKeys, failedKeys:
-		var l Letter
+		var l OutboxMessage
 		return wire.Decode(value, &l) == nil && l.To != "" && key == l.key(key[:1]) && (l.Failure != nil || key[:1] == outboxKeys)
 	case keptKeys, keptRequestKeys:
 		return wellFormedKept(key, value)

@@ -19,7 +19,7 @@ type Write struct {
 	Run      Run
 }
 
-// Run is what it takes to run a write again. The first three releases spooled none, so their writes have no Method.
+// Run is what it takes to run a write again. The first three releases logged none, so their writes have no Method.
 type Run struct {
 	Method   string
 	Argument []byte

@@ -42,7 +42,7 @@ func TestAStreamKeepsItsDoubts(t *testing.T) {
 	}
 }
 
-func TestAValueThatCameInTheArgumentIsSpooledOnce(t *testing.T) {
+func TestAValueThatCameInTheArgumentIsLoggedOnce(t *testing.T) {
 	value := strings.Repeat("x", 1000)
 	argument := `{"value":"` + value + `"}`
 	w := Write{

@@ -35,7 +35,7 @@ type reading struct {
 
 type wishes struct {
 	wanted   bool
-	owed     bool          // a sync is wanted, at leisure
+	owed     bool          // a sync is wanted, lazily
 	wantedAt time.Duration // of a sync that has been put off briefly, or zero
 
 	gaplessUntil                   time.Duration

@@ -18,7 +18,7 @@ import (
 // Never is a time that doesn't come.
 const Never = time.Duration(math.MaxInt64)
 
-// These stand for the patience of sources that have less than none.
+// These stand for the timeout of sources that have less than none.
 const (
 	// Urgent sources never wait for the loop's Pace.
 	Urgent time.Duration = -2
@@ -75,11 +75,11 @@ type Loop struct {
 	endTurn   func() (wakeAt time.Duration)
 }
 
-// Watch has ready called between turns while a descriptor is readable, and within patience of its becoming so.
+// Watch has ready called between turns while a descriptor is readable, and within timeout of its becoming so.
 // Ready must read all there is without blocking, and may Queue. To end it, call forget and close the descriptor.
 // It works on Linux alone.
-func (l *Loop) Watch(fd int, patience time.Duration, ready func()) (forget func(), err error) {
-	return l.poller.watch(fd, patience, ready)
+func (l *Loop) Watch(fd int, timeout time.Duration, ready func()) (forget func(), err error) {
+	return l.poller.watch(fd, timeout, ready)
 }
 
 // UrgentFrom says that urgent sources have no news worth a wake-up before a time. It is called in a turn, and holds until it is called again.

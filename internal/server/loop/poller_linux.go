@@ -38,16 +38,16 @@ type poller struct {
 	events                  [128]unix.EpollEvent
 }
 
-// A tier is the sources whose patience is within a power of two. The first is the Keen ones, and the second those that have none.
+// A tier is the sources whose timeout is within a power of two. The first is the Keen ones, and the second those that have none.
 type tier struct {
 	epoll    int
-	shortest time.Duration // of its sources' patience
+	shortest time.Duration // of its sources' timeout
 }
 
 const (
 	canDoze       = true
 	tiers         = 6
-	leastPatience = 300 * time.Microsecond // that is worth hiding a wake-up in
+	leastTimeout  = 300 * time.Microsecond // that is worth hiding a wake-up in
 	thirdTierEnds = 1400 * time.Microsecond
 )
 
@@ -74,21 +74,21 @@ func newPoller(ring func()) (_ *poller, err error) {
 	return p, nil
 }
 
-func (p *poller) watch(fd int, patience time.Duration, ready func()) (forget func(), err error) {
+func (p *poller) watch(fd int, timeout time.Duration, ready func()) (forget func(), err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.sources == nil {
 		return nil, net.ErrClosed
 	}
 	own := p.urgent
-	if patience != Urgent {
-		t := &p.tiers[min(2+bits.Len64(uint64(patience/thirdTierEnds)), tiers-1)]
-		if patience == Keen {
+	if timeout != Urgent {
+		t := &p.tiers[min(2+bits.Len64(uint64(timeout/thirdTierEnds)), tiers-1)]
+		if timeout == Keen {
 			t = &p.tiers[0]
-		} else if patience < leastPatience {
+		} else if timeout < leastTimeout {
 			t = &p.tiers[1]
 		}
-		own, t.shortest = t.epoll, min(t.shortest, patience)
+		own, t.shortest = t.epoll, min(t.shortest, timeout)
 	}
 	p.added++
 	id := p.added

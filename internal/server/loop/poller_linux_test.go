@@ -9,14 +9,14 @@ import (
 )
 
 // watchedPair gives the far end of a socket that l watches. The length of each read comes on reads, by way of a turn.
-func watchedPair(t *testing.T, l *Loop, patience time.Duration, reads chan<- int) (far int) {
+func watchedPair(t *testing.T, l *Loop, timeout time.Duration, reads chan<- int) (far int) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	l.Do(func() {
 		var forget func()
-		if forget, err = l.Watch(ends[0], patience, func() {
+		if forget, err = l.Watch(ends[0], timeout, func() {
 			n, _ := unix.Read(ends[0], make([]byte, 16))
 			if l.Queue(func() { reads <- n }); n == 0 {
 				forget()
@@ -32,11 +32,11 @@ func watchedPair(t *testing.T, l *Loop, patience time.Duration, reads chan<- int
 
 // All comes during one turn, so one change in Go's poller stands for more than a poll can take, and for each end.
 func TestALoopWithNoTimerHearsAllThatCameAtOnce(t *testing.T) {
-	for _, patience := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond} {
+	for _, timeout := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond} {
 		l, reads := started(t, never), make(chan int, 1000)
 		fars := make([]int, len(l.poller.events)+10)
 		for i := range fars {
-			fars[i] = watchedPair(t, l, patience, reads)
+			fars[i] = watchedPair(t, l, timeout, reads)
 		}
 		l.Do(func() {
 			for _, far := range fars {
@@ -49,7 +49,7 @@ func TestALoopWithNoTimerHearsAllThatCameAtOnce(t *testing.T) {
 			bytes += <-reads
 		}
 		if bytes != len(fars) {
-			t.Errorf("with patience %v, %d of %d bytes were read", patience, bytes, len(fars))
+			t.Errorf("with timeout %v, %d of %d bytes were read", timeout, bytes, len(fars))
 		}
 	}
 }
@@ -70,7 +70,7 @@ func TestALoopThatWasBusyCanBeWokenAgain(t *testing.T) {
 
 // The source has rung before, and becomes readable again between the last poll and the sleep.
 func TestWhatComesJustBeforeASleepIsNotMissed(t *testing.T) {
-	for _, patience := range []time.Duration{0, time.Millisecond} {
+	for _, timeout := range []time.Duration{0, time.Millisecond} {
 		rings := make(chan struct{}, 100)
 		p, err := newPoller(func() { rings <- struct{}{} })
 		if err != nil {
@@ -81,7 +81,7 @@ func TestWhatComesJustBeforeASleepIsNotMissed(t *testing.T) {
 		fd, _ := unix.Eventfd(0, unix.EFD_NONBLOCK)
 		t.Cleanup(func() { _ = unix.Close(fd) })
 		one := []byte{1, 0, 0, 0, 0, 0, 0, 0}
-		if _, err := p.watch(fd, patience, func() { _, _ = unix.Read(fd, make([]byte, 8)) }); err != nil {
+		if _, err := p.watch(fd, timeout, func() { _, _ = unix.Read(fd, make([]byte, 8)) }); err != nil {
 			t.Fatal(err)
 		}
 		p.sleep(Never)
@@ -91,7 +91,7 @@ func TestWhatComesJustBeforeASleepIsNotMissed(t *testing.T) {
 		p.mute()
 		_, _ = unix.Write(fd, one)
 		if p.sleep(Never) {
-			t.Errorf("with patience %v, the loop went to sleep on a readable source", patience)
+			t.Errorf("with timeout %v, the loop went to sleep on a readable source", timeout)
 		}
 	}
 }
@@ -100,8 +100,8 @@ func TestWhatComesJustBeforeASleepIsNotMissed(t *testing.T) {
 func TestNoWakeUpIsLostAmongBusySpellsAndTimers(t *testing.T) {
 	l, reads := started(t, never), make(chan int, 1)
 	var fars []int
-	for _, patience := range []time.Duration{0, 400 * time.Microsecond, 2 * time.Millisecond} {
-		fars = append(fars, watchedPair(t, l, patience, reads))
+	for _, timeout := range []time.Duration{0, 400 * time.Microsecond, 2 * time.Millisecond} {
+		fars = append(fars, watchedPair(t, l, timeout, reads))
 	}
 	for range 3000 {
 		far, busyFor := fars[rand.IntN(len(fars))], rand.N(borrowFor/4)
@@ -134,10 +134,10 @@ func TestAPatientSourceMayWakeOnlyALongerSleep(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer p.close()
-	for _, patience := range []time.Duration{time.Millisecond, 10 * time.Millisecond} {
+	for _, timeout := range []time.Duration{time.Millisecond, 10 * time.Millisecond} {
 		fd, _ := unix.Eventfd(0, 0)
 		t.Cleanup(func() { _ = unix.Close(fd) })
-		if _, err := p.watch(fd, patience, func() {}); err != nil {
+		if _, err := p.watch(fd, timeout, func() {}); err != nil {
 			t.Fatal(err)
 		}
 	}

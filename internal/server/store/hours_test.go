@@ -18,27 +18,27 @@ import (
 //	go test ./internal/server/store -run '^$' -bench Hours/edge -benchtime 1x -v
 func BenchmarkHours(b *testing.B) {
 	for _, p := range []play{
-		{name: "edge", memoryMiB: 248, seats: 67_000, writes: 1000, syncs: 315, lasts: 4 * time.Hour},
-		{name: "regional", memoryMiB: 2040, seats: 1_500_000, writes: 7500, syncs: 130, lasts: 30 * time.Minute},
+		{name: "edge", memoryMiB: 248, voters: 67_000, writes: 1000, syncs: 315, lasts: 4 * time.Hour},
+		{name: "regional", memoryMiB: 2040, voters: 1_500_000, writes: 7500, syncs: 130, lasts: 30 * time.Minute},
 	} {
 		b.Run(p.name, p.run)
 	}
 }
 
-// play is a node's load. A fifth of its seats are in use, and their request records are forgotten after ten minutes.
+// play is a node's load. A fifth of its voters are in use, and their request records are forgotten after ten minutes.
 type play struct {
-	name                            string
-	memoryMiB, seats, writes, syncs int // the last two each second
-	lasts                           time.Duration
+	name                             string
+	memoryMiB, voters, writes, syncs int // the last two each second
+	lasts                            time.Duration
 
 	*Store
 	random  *rand.ChaCha8
-	records [][]time.Duration // by seat
+	records [][]time.Duration // by voter
 	posted  chan func()
 }
 
 func (p *play) open(b *testing.B) {
-	p.random, p.records, p.posted = rand.NewChaCha8([32]byte{}), make([][]time.Duration, p.seats/5), make(chan func(), 16)
+	p.random, p.records, p.posted = rand.NewChaCha8([32]byte{}), make([][]time.Duration, p.voters/5), make(chan func(), 16)
 	var err error
 	p.Store, err = Open(Options{
 		Dir: b.TempDir(), MemoryBytes: int64(p.memoryMiB) << 20, Post: func(f func()) { p.posted <- f },
@@ -52,14 +52,14 @@ func (p *play) open(b *testing.B) {
 
 // BenchmarkBulk fills an edge's store with 10,000 groups of 200 values, as seeding or a restore does.
 func BenchmarkBulk(b *testing.B) {
-	p := play{memoryMiB: 248, seats: 10_000}
+	p := play{memoryMiB: 248, voters: 10_000}
 	p.open(b)
 	before := p.spent(b)
-	for seat := range p.seats {
+	for voter := range p.voters {
 		for item := range time.Duration(200) {
-			p.Set(p.key(seat, 'a', item), append(p.noise(40), make([]byte, 100)...))
+			p.Set(p.key(voter, 'a', item), append(p.noise(40), make([]byte, 100)...))
 		}
-		if p.Set(p.seatKey(seat), p.noise(140)); seat%10 == 0 {
+		if p.Set(p.voterKey(voter), p.noise(140)); voter%10 == 0 {
 			p.EndTurn()
 			p.settle()
 		}
@@ -70,9 +70,9 @@ func BenchmarkBulk(b *testing.B) {
 func (p play) run(b *testing.B) {
 	p.open(b)
 	before := p.spent(b)
-	for seat := range p.seats {
-		p.Set(p.key(seat, 'a', 1), p.noise(1700))
-		if p.Set(p.seatKey(seat), p.noise(140)); seat%100 == 0 {
+	for voter := range p.voters {
+		p.Set(p.key(voter, 'a', 1), p.noise(1700))
+		if p.Set(p.voterKey(voter), p.noise(140)); voter%100 == 0 {
 			p.EndTurn()
 			p.settle()
 		}
@@ -101,26 +101,26 @@ func (p play) run(b *testing.B) {
 
 func (p *play) write(user int, now time.Duration) {
 	const keep = 10 * time.Minute
-	seat, records := 5*user, p.records[user]
+	voter, records := 5*user, p.records[user]
 	if len(records) > 0 && now-records[0] > keep+keep/8 {
 		for len(records) > 0 && now-records[0] > keep {
-			p.Delete(p.key(seat, 'u', records[0]))
+			p.Delete(p.key(voter, 'u', records[0]))
 			records = records[1:]
 		}
 	}
 	p.records[user] = append(records, now)
-	p.Set(p.key(seat, 'u', now), append(p.noise(12), "player-000000 {}"...))
-	p.Set(p.key(seat, 'a', 0), p.noise(8))
-	p.Set(p.seatKey(seat), append(p.noise(40), make([]byte, 100)...))
+	p.Set(p.key(voter, 'u', now), append(p.noise(12), "player-000000 {}"...))
+	p.Set(p.key(voter, 'a', 0), p.noise(8))
+	p.Set(p.voterKey(voter), append(p.noise(40), make([]byte, 100)...))
 }
 
-// scanSome reads a few whole seats, as moves do, and gives the mean time.
+// scanSome reads a few whole voters, as moves do, and gives the mean time.
 func (p *play) scanSome() time.Duration {
 	const scans = 10
 	began := time.Now()
 	for range scans {
-		seat := 5 * int(p.random.Uint64()%uint64(len(p.records)))
-		p.Scan(p.key(seat, 'a', 0), p.key(seat, 'v', 0), func(_, _ []byte) bool { return true })
+		voter := 5 * int(p.random.Uint64()%uint64(len(p.records)))
+		p.Scan(p.key(voter, 'a', 0), p.key(voter, 'v', 0), func(_, _ []byte) bool { return true })
 	}
 	return time.Since(began) / scans
 }
@@ -148,12 +148,12 @@ func (p *play) settle() {
 	}
 }
 
-func (p *play) key(seat int, kind byte, at time.Duration) []byte {
-	key := append(binary.BigEndian.AppendUint64([]byte{env.SlotSpace}, uint64(seat)), kind)
+func (p *play) key(voter int, kind byte, at time.Duration) []byte {
+	key := append(binary.BigEndian.AppendUint64([]byte{env.SlotSpace}, uint64(voter)), kind)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, uint64(at)), uint64(at)*0x9e3779b97f4a7c15)
 }
 
-func (p *play) seatKey(seat int) []byte { return fmt.Appendf(nil, "ginventory/p%d/5f3a9c", seat) }
+func (p *play) voterKey(voter int) []byte { return fmt.Appendf(nil, "ginventory/p%d/5f3a9c", voter) }
 
 func (p *play) noise(size int) []byte {
 	noise := make([]byte, size)

@@ -13,7 +13,7 @@ import (
 	"tagalong/internal/node/keyspace"
 )
 
-// fillSlot writes values that don't compress, and a seat, to both the store and the model.
+// fillSlot writes values that don't compress, and a voter, to both the store and the model.
 func (m model) fillSlot(r *rand.Rand, s *Store, slot uint64, keys int) {
 	set := func(key []byte) {
 		value := make([]byte, 100)
@@ -26,7 +26,7 @@ func (m model) fillSlot(r *rand.Rand, s *Store, slot uint64, keys int) {
 	for range keys {
 		set(keyspace.Data.Numbered(slot, fmt.Sprintf("a%08x", r.Uint32())))
 	}
-	set(keyspace.Seat.Key(fmt.Sprint(slot)))
+	set(keyspace.Voter.Key(fmt.Sprint(slot)))
 }
 
 func TestSlotsThatComeInBulkAreNotRewritten(t *testing.T) {
@@ -39,7 +39,7 @@ func TestSlotsThatComeInBulkAreNotRewritten(t *testing.T) {
 		s.sync()
 		s.endRetirement(true)
 	}
-	fill(0, 10) // too few for a table, so Pebble gets slots and seats together
+	fill(0, 10) // too few for a table, so Pebble gets slots and voters together
 	s.retire(false)
 	s.endRetirement(true)
 	if err := s.db.Compact(t.Context(), placeKey, []byte{0xff}, false); err != nil {

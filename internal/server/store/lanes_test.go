@@ -14,7 +14,7 @@ import (
 	"tagalong/internal/env"
 )
 
-// laneUser has a slot and some seats to itself.
+// laneUser has a slot and some voters to itself.
 type laneUser struct {
 	*Lane
 	rand     *rand.Rand

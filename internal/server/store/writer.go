@@ -9,7 +9,7 @@ import (
 // errRefused is how the kernel says that it can't make a write in the way that was asked.
 const errRefused = syscall.EINVAL
 
-type watcher = func(fd int, patience time.Duration, ready func()) (forget func(), err error)
+type watcher = func(fd int, timeout time.Duration, ready func()) (forget func(), err error)
 
 // writer makes one write at a time durable, without holding up its caller.
 type writer struct {

@@ -83,8 +83,8 @@ func (n *Network) pathFrom(c *conn) *path {
 	return p
 }
 
-// patience is how long a frame can lie in the socket without being late.
-func (p *path) patience() time.Duration {
+// timeout is how long a frame can lie in the socket without being late.
+func (p *path) timeout() time.Duration {
 	if p == nil || !p.sameClock && !p.stamped {
 		return 0
 	}

@@ -44,15 +44,15 @@ func (r *resolver) resolve(ctx context.Context, host string) ([]netip.Addr, erro
 		}
 		return nil, err
 	})
-	var impatience <-chan time.Time
+	var timeout <-chan time.Time
 	if _, known := r.last.Load(host); known {
-		impatience = time.After(freshWithin)
+		timeout = time.After(freshWithin)
 	}
 	var err error
 	select {
 	case result := <-fresh:
 		err = result.Err
-	case <-impatience:
+	case <-timeout:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

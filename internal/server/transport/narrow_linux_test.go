@@ -41,7 +41,7 @@ func TestAPathThatDropsFullSizePacketsIsUsedAndNamed(t *testing.T) {
 	a.inTurn(func() { a.Learn("b", unevenPath(t, b.address, drop)) })
 	long := strings.Repeat("x", 5000)
 	var named []string
-	for until := time.Now().Add(patience); !slices.Equal(named, []string{"b"}); time.Sleep(100 * time.Millisecond) {
+	for until := time.Now().Add(timeout); !slices.Equal(named, []string{"b"}); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(until) {
 			t.Fatal("the path was never named")
 		}

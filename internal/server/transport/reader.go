@@ -38,7 +38,7 @@ func (c *conn) detach() bool {
 func (r *reader) poll() {
 	c := r.conn
 	var unwatched error
-	_ = c.socket.Control(func(fd uintptr) { c.forget, unwatched = r.network.cfg.Loop.Watch(int(fd), c.path.patience(), r.step) })
+	_ = c.socket.Control(func(fd uintptr) { c.forget, unwatched = r.network.cfg.Loop.Watch(int(fd), c.path.timeout(), r.step) })
 	if unwatched != nil {
 		r.end(unwatched)
 	}

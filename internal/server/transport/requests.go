@@ -14,8 +14,8 @@ import (
 // requestProtocol carries an operator's HTTP request from an edge to a regional. Its client port may be out of the edge's reach, or have no TLS.
 const requestProtocol = "tagalong-request/1"
 
-// requestPatience lets an operator read an answer slowly.
-const requestPatience = time.Minute
+// requestTimeout lets an operator read an answer slowly.
+const requestTimeout = time.Minute
 
 // DialRegional opens a connection for a request. Any goroutine may.
 func (n *Network) DialRegional(ctx context.Context, name, address string) (net.Conn, error) {
@@ -48,6 +48,6 @@ func (n *Network) acceptedProtocols(lanes []string) []string {
 }
 
 func (n *Network) serveRequest(c *conn) {
-	_ = c.socket.SetPatience(requestPatience)     // it fails only if the socket is closed
+	_ = c.socket.SetTimeout(requestTimeout)       // it fails only if the socket is closed
 	n.cfg.ServeRequest(struct{ net.Conn }{c.tls}) // or net/http would take the protocol for one of its own
 }

@@ -24,7 +24,7 @@ import (
 	"tagalong/internal/server/pki"
 )
 
-const patience = 30 * time.Second
+const timeout = 30 * time.Second
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -100,7 +100,7 @@ func (s *station) next() arrival {
 	select {
 	case a := <-s.arrivals:
 		return a
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		s.t.Fatalf("nothing reached %s", s.cfg.Name)
 		panic("unreachable")
 	}
@@ -117,7 +117,7 @@ func (s *station) expect(from, frame string) arrival {
 
 func (s *station) until(what string, holds func() bool) {
 	s.t.Helper()
-	for deadline, held := time.Now().Add(patience), false; ; time.Sleep(time.Millisecond) {
+	for deadline, held := time.Now().Add(timeout), false; ; time.Sleep(time.Millisecond) {
 		if s.inTurn(func() { held = holds() }); held {
 			return
 		}
@@ -159,7 +159,7 @@ func TestAConnectionWhoseEndAWriteFindsIsGivenUp(t *testing.T) {
 		way := func() *conn { return a.peer("b").links[env.Prompt].conn }
 		a.inTurn(func() { // no socket is polled meanwhile
 			b.stop()
-			for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 				if _, err := way().tls.Write([]byte("x")); err != nil {
 					return
 				}

@@ -61,7 +61,7 @@ func move(bytes int) func(context.Context, *rig) ([]Figure, error) {
 		var moves, firsts timings
 		err := r.alone(ctx, shape{call.Strict, repeats, 1, bytes}, repeats, func(c *counters, callers []caller, i int) error {
 			info, err := r.admin.Inspect(ctx, function, c.groupNames[i].Name)
-			to := 0 // an edge without a seat, if there is one
+			to := 0 // an edge without a voter, if there is one
 			for to < len(r.entries)-1 && slices.Contains(info.Replicas, r.entries[to].Name) {
 				to++
 			}

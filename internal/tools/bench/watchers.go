@@ -79,13 +79,13 @@ func quietSockets(ctx context.Context, r *rig) (figures []Figure, _ error) {
 		return nil, err
 	}
 	for _, phase := range []struct {
-		name     string
-		patience time.Duration
+		name    string
+		timeout time.Duration
 	}{{"silent", time.Hour}, {"listening", 400 * time.Millisecond}} {
-		_, err1 := sound(ctx, sockets, phase.patience, 3*time.Second) // settles
+		_, err1 := sound(ctx, sockets, phase.timeout, 3*time.Second) // settles
 		before, err2 := r.usage(ctx)
 		began := time.Now()
-		pings, err3 := sound(ctx, sockets, phase.patience, r.Duration)
+		pings, err3 := sound(ctx, sockets, phase.timeout, r.Duration)
 		after, err4 := r.usage(ctx)
 		if err := cmp.Or(err1, err2, err3, err4); err != nil {
 			return nil, err
@@ -97,11 +97,11 @@ func quietSockets(ctx context.Context, r *rig) (figures []Figure, _ error) {
 }
 
 // sound looks at each socket ten times a second, and pings it if it has been silent too long.
-func sound(ctx context.Context, sockets []quietSocket, patience, duration time.Duration) (pings int, err error) {
+func sound(ctx context.Context, sockets []quietSocket, timeout, duration time.Duration) (pings int, err error) {
 	ping := new(record.Record{Type: record.Ping}).Append(nil)
 	for i, began := 0, time.Now(); time.Since(began) < duration && err == nil; i++ {
 		sleepUntil(began.Add(time.Duration(i) * time.Second / 10 / time.Duration(len(sockets))))
-		if k, now := &sockets[i%len(sockets)], time.Now().UnixNano(); now-k.heard.Load() >= max(int64(patience), k.rest.Load()) {
+		if k, now := &sockets[i%len(sockets)], time.Now().UnixNano(); now-k.heard.Load() >= max(int64(timeout), k.rest.Load()) {
 			k.heard.Store(now)
 			pings, err = pings+1, k.Write(ctx, websocket.MessageBinary, ping)
 		}

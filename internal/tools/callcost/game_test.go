@@ -36,8 +36,8 @@ var actions = []action{
 	{"causal-write", "presence", "write", 15}, {"causal-read", "presence", "read", 20},
 }
 
-// seat is one player's use of one group.
-type seat struct {
+// membership is one player's use of one group.
+type membership struct {
 	entry   *machine
 	request call.Request
 	done    func(call.Reply)
@@ -46,12 +46,12 @@ type seat struct {
 type game struct {
 	*metro
 	rand           *rand.Rand
-	seats          map[string][]*seat // by function
+	memberships    map[string][]*membership // by function
 	sent, answered int
 }
 
 func newGame(tb testing.TB, players int) *game {
-	g := &game{metro: newMetro(tb, edges), rand: rand.New(rand.NewPCG(1, 1)), seats: map[string][]*seat{}}
+	g := &game{metro: newMetro(tb, edges), rand: rand.New(rand.NewPCG(1, 1)), memberships: map[string][]*membership{}}
 	cells := slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return m.Kind != member.Edge })
 	for _, name := range slices.Sorted(maps.Keys(levels)) {
 		manifest := function.Manifest{Level: levels[name], Methods: map[string]function.Method{"write": {Write: true}, "read": {}}}
@@ -64,7 +64,7 @@ func newGame(tb testing.TB, players int) *game {
 		g.pass(2 * time.Second)
 		for player := range players {
 			number := map[string]int{"inventory": player, "score": player % (players / playersOfATeam), "presence": player / playersOfATile}[name]
-			s := &seat{entry: cells[player*len(cells)/players], request: call.Request{
+			s := &membership{entry: cells[player*len(cells)/players], request: call.Request{
 				Group: call.Group{Function: name, Name: fmt.Sprintf("p%d/5f3a9c-%s", number, name)}, FreshID: true,
 				Argument: fmt.Appendf(nil, `%08d,"lat":52.5200000000,"lon":13.407540}`, player),
 			}}
@@ -75,7 +75,7 @@ func newGame(tb testing.TB, players int) *game {
 				s.request.Session = reply.Session
 				g.answered++
 			}
-			g.seats[name] = append(g.seats[name], s)
+			g.memberships[name] = append(g.memberships[name], s)
 			g.call(s, "write")
 		}
 	}
@@ -83,7 +83,7 @@ func newGame(tb testing.TB, players int) *game {
 	return g
 }
 
-func (g *game) call(s *seat, method string) {
+func (g *game) call(s *membership, method string) {
 	s.request.Method, s.request.ID, s.request.Sent = method, "", s.entry.Wall()
 	if method == "write" {
 		s.request.ID = g.newID(s.entry.Wall())
@@ -111,8 +111,8 @@ func (g *game) play(mix []action, calls int) {
 	}
 	for range calls {
 		a := lots[g.rand.IntN(len(lots))]
-		seats := g.seats[a.function]
-		g.call(seats[g.rand.IntN(len(seats))], a.method)
+		memberships := g.memberships[a.function]
+		g.call(memberships[g.rand.IntN(len(memberships))], a.method)
 	}
 }
 

@@ -23,7 +23,7 @@ type Options struct {
 	// Zero means DefaultMinAnswered, and a negative share demands nothing.
 	MinAnswered float64
 	// GroupTimeout is how long one group may take before it counts as undecided. Zero means DefaultGroupTimeout.
-	// Once groups have failed, the others get less: see circumstances.patience.
+	// Once groups have failed, the others get less: see circumstances.timeout.
 	GroupTimeout time.Duration
 
 	room int // the bytes that a search may fill beyond one straight pass. Zero means defaultRoom
@@ -55,9 +55,9 @@ type circumstances struct {
 	wasted     atomic.Int64 // nanoseconds, on groups that did not pass
 }
 
-// patience is how long a group may take. Once the history has failed, hard groups share about two timeouts
+// timeout is how long a group may take. Once the history has failed, hard groups share about two timeouts
 // instead of taking one each. Every group keeps time enough for a check that needs little search.
-func (c *circumstances) patience(timeout time.Duration, ops int) time.Duration {
+func (c *circumstances) timeout(timeout time.Duration, ops int) time.Duration {
 	least := 100*time.Millisecond + time.Duration(ops)*200*time.Microsecond
 	return max(timeout-time.Duration(c.wasted.Load())/2, min(timeout, least))
 }
@@ -107,7 +107,7 @@ func (c *circumstances) judge(ctx context.Context, records []history.Record, opt
 	for _, g := range groups {
 		if len(g.ops)+len(g.changes)+len(g.dumps) > 0 {
 			began := time.Now()
-			limited, cancel := context.WithTimeout(ctx, g.readingTime()+c.patience(cmp.Or(options.GroupTimeout, DefaultGroupTimeout), len(g.ops)))
+			limited, cancel := context.WithTimeout(ctx, g.readingTime()+c.timeout(cmp.Or(options.GroupTimeout, DefaultGroupTimeout), len(g.ops)))
 			if !g.judge(limited, &report) {
 				c.wasted.Add(int64(time.Since(began)))
 			}

@@ -127,21 +127,21 @@ func TestRunningOutOfTimeOrRoomDoesNotPass(t *testing.T) {
 	}
 }
 
-func TestOnlyFailedGroupsUseUpPatience(t *testing.T) {
+func TestOnlyFailedGroupsUseUpTimeout(t *testing.T) {
 	var c circumstances
 	c.judge(t.Context(), starved("score/g", call.Bounded, 500, 1), frugal)
-	if got := c.patience(time.Minute, 1); got != time.Minute {
+	if got := c.timeout(time.Minute, 1); got != time.Minute {
 		t.Errorf("after a pass, a group gets %v", got)
 	}
 	c.judge(t.Context(), tangle(t, "kv/g"), frugal)
-	if got := c.patience(time.Minute, 1); got >= time.Minute {
+	if got := c.timeout(time.Minute, 1); got >= time.Minute {
 		t.Errorf("after a failure, a group gets %v", got)
 	}
 	c.wasted.Store(0)
 	for range 100 {
-		c.wasted.Add(int64(c.patience(time.Minute, 1000)))
+		c.wasted.Add(int64(c.timeout(time.Minute, 1000)))
 	}
-	if total := time.Duration(c.wasted.Load()); total > 3*time.Minute || c.patience(time.Minute, 1000) <= 0 {
-		t.Errorf("a hundred hopeless groups get %v, and the next %v", total, c.patience(time.Minute, 1000))
+	if total := time.Duration(c.wasted.Load()); total > 3*time.Minute || c.timeout(time.Minute, 1000) <= 0 {
+		t.Errorf("a hundred hopeless groups get %v, and the next %v", total, c.timeout(time.Minute, 1000))
 	}
 }

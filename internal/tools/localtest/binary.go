@@ -20,8 +20,8 @@ import (
 	"time"
 )
 
-// Patience is how long a test waits for something that should happen soon. It allows for a busy machine.
-const Patience = 90 * time.Second
+// Timeout is how long a test waits for something that should happen soon. It allows for a busy machine.
+const Timeout = 90 * time.Second
 
 var scratch string
 
@@ -155,7 +155,7 @@ func (p *Process) Wait() Result {
 	p.t.Helper()
 	select {
 	case <-p.ended:
-	case <-time.After(3 * Patience):
+	case <-time.After(3 * Timeout):
 		_ = p.cmd.Process.Kill()
 		p.t.Fatalf("%v did not end:\n%s", p.cmd.Args[1:], p.Output())
 	}
@@ -179,16 +179,16 @@ func (t *transcript) String() string {
 	return t.text.String()
 }
 
-// Eventually repeats check until it passes, and fails the test with its last error after Patience.
+// Eventually repeats check until it passes, and fails the test with its last error after Timeout.
 func Eventually(t testing.TB, check func() error) {
 	t.Helper()
 	if err := persist(check); err != nil {
-		t.Fatalf("after %v: %v", Patience, err)
+		t.Fatalf("after %v: %v", Timeout, err)
 	}
 }
 
 func persist(check func() error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	for {
 		err := check()

@@ -13,7 +13,7 @@ import (
 	"github.com/google/uuid"
 )
 
-var httpClient = &http.Client{Timeout: Patience, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+var httpClient = &http.Client{Timeout: Timeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 // Response is an HTTP reply. If none came, Status is zero and Body says why.
 type Response struct {
@@ -112,7 +112,7 @@ func (c *Cluster) Call(node, group, method, argument string, headers ...string) 
 	return c.Do(node, http.MethodPost, "/v1/call/"+Escape(group)+"/"+method, argument, headers...)
 }
 
-// Settle repeats a request until its answer is final, or Patience runs out.
+// Settle repeats a request until its answer is final, or Timeout runs out.
 func Settle(request func() Response) (r Response) {
 	_ = persist(func() error {
 		if r = request(); r.Transient() {

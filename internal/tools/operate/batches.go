@@ -18,10 +18,10 @@ import (
 const (
 	groupsInBatch, bytesInBatch = 128, 1 << 20
 	// A batch is as slow as its slowest group, and so takes twice as long as a bulk call.
-	slowBatch     = 2 * bulk.Slow
-	batchPatience = 45 * time.Second
-	busyPatience  = 30 * time.Second // with a node that has no room for a request
-	shunFor       = time.Minute      // an entry that didn't answer
+	slowBatch    = 2 * bulk.Slow
+	batchTimeout = 45 * time.Second
+	busyTimeout  = 30 * time.Second // with a node that has no room for a request
+	shunFor      = time.Minute      // an entry that didn't answer
 )
 
 // bulkJob is work on very many small groups.
@@ -134,7 +134,7 @@ func (b *batches) nextEntry() *client.Admin {
 func (b *batches) try(entry *client.Admin, items []client.BulkItem) (done []client.BulkItem, refused bool) {
 	at := func(a *client.Admin) error {
 		return whenThereIsRoom(b.ctx, func() (err error) {
-			ctx, cancel := context.WithTimeout(b.ctx, batchPatience)
+			ctx, cancel := context.WithTimeout(b.ctx, batchTimeout)
 			defer cancel()
 			done, err = b.request(a, ctx, items)
 			if client.CodeOf(err) == client.Unavailable {
@@ -153,7 +153,7 @@ func (b *batches) try(entry *client.Admin, items []client.BulkItem) (done []clie
 // whenThereIsRoom repeats a request for a while, if a busy node refuses it.
 func whenThereIsRoom(ctx context.Context, request func() error) error {
 	for began := time.Now(); ; time.Sleep(rand.N(pollEvery)) {
-		if err := request(); client.CodeOf(err) != client.Overloaded || time.Since(began) > busyPatience || !pause(ctx) {
+		if err := request(); client.CodeOf(err) != client.Overloaded || time.Since(began) > busyTimeout || !pause(ctx) {
 			return err
 		}
 	}

@@ -84,7 +84,7 @@ func (c *Cluster) Clocks(ctx context.Context) (Clocks, error) {
 
 // AcceptClocks has the cluster's time jump to the regionals' clocks, and waits until it has. It gives how far that was.
 func (c *Cluster) AcceptClocks(ctx context.Context, mayGoBack bool) (jumpMs int64, after Clocks, _ error) {
-	const patience = 30 * time.Second
+	const timeout = 30 * time.Second
 	before, err := c.Clocks(ctx)
 	switch {
 	case err != nil:
@@ -100,7 +100,7 @@ func (c *Cluster) AcceptClocks(ctx context.Context, mayGoBack bool) (jumpMs int6
 	if err := c.Change(ctx, func(a *client.Admin) error { return a.AcceptClocks(ctx) }); err != nil {
 		return 0, before, err
 	}
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && pause(ctx); {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && pause(ctx); {
 		if after, err = c.Clocks(ctx); err == nil && after.AheadMs != nil && *after.AheadMs == 0 {
 			return *before.AheadMs, after, nil
 		}

@@ -60,7 +60,7 @@ func (c *cut) round(ctx context.Context, hold time.Duration, list func(context.C
 
 func (c *cut) save(ctx context.Context, g call.Group, hold time.Duration) error {
 	began := c.clock.Add(1)
-	attempt, cancel := c.patience(ctx)
+	attempt, cancel := c.timeout(ctx)
 	defer cancel()
 	state, deleted, err := c.export(attempt, g, hold)
 	return c.keep(ctx, g, began, state, deleted, err)

@@ -52,7 +52,7 @@ func (p *postOffice) step() {
 		return
 	}
 	sender := p.group(from)
-	defer func() { p.deleted[from] = p.IntN(15) == 0 && !state.HasLetters(sender) }()
+	defer func() { p.deleted[from] = p.IntN(15) == 0 && !state.HasMessages(sender) }()
 	sender.Apply([]function.Effect{{Op: function.Send, To: to, Method: "m"}}, 1)
 	for range p.IntN(3) + 1 {
 		attempt := state.NextAttempt(sender, state.GroupOf(to))

@@ -39,13 +39,13 @@ func (c *Cluster) Reinstate(ctx context.Context, node string) error {
 
 // Drain has a node give all its replicas away, and waits until it has. It tells progress how many are left.
 // A causal site counts as one, and so do the writes that it holds for one.
-func (c *Cluster) Drain(ctx context.Context, node string, progress func(seats int64)) error {
+func (c *Cluster) Drain(ctx context.Context, node string, progress func(voters int64)) error {
 	_, err := c.drain(ctx, node, progress)
 	return err
 }
 
 // Remove drains a node, and takes it out of the cluster.
-func (c *Cluster) Remove(ctx context.Context, node string, progress func(seats int64)) error {
+func (c *Cluster) Remove(ctx context.Context, node string, progress func(voters int64)) error {
 	drained, err := c.drain(ctx, node, progress)
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func (c *Cluster) Remove(ctx context.Context, node string, progress func(seats i
 }
 
 // drain gives the node as it was once it held nothing. A drain that it begins and can't finish, it calls off.
-func (c *Cluster) drain(ctx context.Context, node string, progress func(seats int64)) (client.Member, error) {
+func (c *Cluster) drain(ctx context.Context, node string, progress func(voters int64)) (client.Member, error) {
 	n, err := c.nodeStatus(ctx, node)
 	switch {
 	case err != nil:
@@ -90,7 +90,7 @@ func (c *Cluster) drain(ctx context.Context, node string, progress func(seats in
 	return drained, fmt.Errorf("%w; the drain is called off", err)
 }
 
-func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, progress func(seats int64)) (client.Member, error) {
+func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, progress func(voters int64)) (client.Member, error) {
 	const maxSilences = 5
 	for silences := 0; pause(ctx); {
 		n, err := c.nodeStatus(ctx, draining.Name)
@@ -103,14 +103,14 @@ func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, prog
 			if silences++; silences == maxSilences {
 				return n.Member, errSilent(n.Name)
 			}
-		case n.Status.Draining && n.Status.Seats+n.Status.Streams == 0 && n.Status.DrainAwaits == "" && n.Revision >= draining.Revision:
+		case n.Status.Draining && n.Status.Voters+n.Status.Streams == 0 && n.Status.DrainAwaits == "" && n.Revision >= draining.Revision:
 			return n.Member, nil
-		case n.Status.Remnants > 0 && n.Status.Seats+n.Status.Streams == n.Status.Remnants:
+		case n.Status.Remnants > 0 && n.Status.Voters+n.Status.Streams == n.Status.Remnants:
 			return n.Member, fmt.Errorf("%s holds %d replicas of groups that have lost most of their disks, and can't hand those over: "+
 				"to give them up, stop the node and use `tagalong remove --dead %[1]s`", n.Name, n.Status.Remnants)
 		default:
 			silences = 0
-			progress(n.Status.Seats + n.Status.Streams)
+			progress(n.Status.Voters + n.Status.Streams)
 		}
 	}
 	return draining, ctx.Err()

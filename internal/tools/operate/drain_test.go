@@ -17,10 +17,10 @@ import (
 func TestADrainEndsWhenOnlyRemnantsOfLostGroupsAreLeft(t *testing.T) {
 	var n client.NodeStatus
 	n.Name, n.Kind, n.Standing = "e1", member.Edge, member.Draining
-	n.Status = &service.Status{Draining: true, Seats: 5, Streams: 1, Remnants: 2}
+	n.Status = &service.Status{Draining: true, Voters: 5, Streams: 1, Remnants: 2}
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/status" {
-			n.Status.Seats = max(n.Status.Seats-1, 1)
+			n.Status.Voters = max(n.Status.Voters-1, 1)
 			_ = json.NewEncoder(w).Encode(client.ClusterStatus{Nodes: []client.NodeStatus{n}})
 		}
 	}))
@@ -28,7 +28,7 @@ func TestADrainEndsWhenOnlyRemnantsOfLostGroupsAreLeft(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	err := Connect([]string{node.URL}, "token").Remove(ctx, "e1", func(int64) {})
-	if err == nil || !strings.Contains(err.Error(), "remove --dead e1") || n.Status.Seats != 1 {
-		t.Errorf("with %d seats left: %v", n.Status.Seats, err)
+	if err == nil || !strings.Contains(err.Error(), "remove --dead e1") || n.Status.Voters != 1 {
+		t.Errorf("with %d voters left: %v", n.Status.Voters, err)
 	}
 }

@@ -17,8 +17,8 @@ const (
 	groupsAtOnce = 64 // requests in flight
 	// After maxFaultsInARow the cluster is asked whether it is out, or only some of its groups are.
 	maxFaultsInARow = 4 * groupsAtOnce
-	// A group that is out takes over a minute to fail. Amid many such, each is given only briefPatience.
-	briefPatience = 5 * time.Second
+	// A group that is out takes over a minute to fail. Amid many such, each is given only briefTimeout.
+	briefTimeout = 5 * time.Second
 )
 
 // Failure is a group that a backup or a restore had to leave out.
@@ -60,12 +60,12 @@ func (f *failures) note(ctx context.Context, g call.Group, err error) error {
 	return nil
 }
 
-// patience gives the context for reading one more group.
-func (f *failures) patience(ctx context.Context) (context.Context, context.CancelFunc) {
+// timeout gives the context for reading one more group.
+func (f *failures) timeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	f.lock.Lock()
 	defer f.lock.Unlock()
 	if f.faultsInARow >= groupsAtOnce {
-		return context.WithTimeout(ctx, briefPatience)
+		return context.WithTimeout(ctx, briefTimeout)
 	}
 	return ctx, func() {}
 }

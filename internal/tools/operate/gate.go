@@ -15,8 +15,8 @@ const usualOutage = 0.05
 
 // AwaitRestart waits until a domain is back from a restart, and the next may follow. A large cluster is never wholly healthy,
 // so a few edges of other domains may be out: the Health lists them as a Problem, and is still Healthy.
-func (c *Cluster) AwaitRestart(ctx context.Context, remedy Remedy, domain string, patience time.Duration) (Health, error) {
-	return awaitHealthy(ctx, patience, func() (Health, error) {
+func (c *Cluster) AwaitRestart(ctx context.Context, remedy Remedy, domain string, timeout time.Duration) (Health, error) {
+	return awaitHealthy(ctx, timeout, func() (Health, error) {
 		health, err := c.Health(ctx, remedy)
 		if err != nil {
 			return health, err

@@ -60,15 +60,15 @@ func answered(status client.ClusterStatus) (count int) {
 	return count
 }
 
-// AwaitHealth waits for a healthy cluster. When patience runs out, it gives what it last saw.
-func (c *Cluster) AwaitHealth(ctx context.Context, remedy Remedy, patience time.Duration) (Health, error) {
-	return awaitHealthy(ctx, patience, func() (Health, error) { return c.Health(ctx, remedy) })
+// AwaitHealth waits for a healthy cluster. When the timeout runs out, it gives what it last saw.
+func (c *Cluster) AwaitHealth(ctx context.Context, remedy Remedy, timeout time.Duration) (Health, error) {
+	return awaitHealthy(ctx, timeout, func() (Health, error) { return c.Health(ctx, remedy) })
 }
 
-func awaitHealthy(ctx context.Context, patience time.Duration, look func() (Health, error)) (Health, error) {
+func awaitHealthy(ctx context.Context, timeout time.Duration, look func() (Health, error)) (Health, error) {
 	// Nodes are asked at slightly different moments, and a repair begins just after its cause is learnt.
 	const calmLooks = 3
-	deadline, calm := time.Now().Add(patience), 0
+	deadline, calm := time.Now().Add(timeout), 0
 	for {
 		health, err := look()
 		if calm++; !health.Healthy {
@@ -181,10 +181,10 @@ func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.No
 	if n.Status.Ready && n.Usage.Loading > 0 {
 		h.note("still compiling functions", "wait; it passes calls on meanwhile, and compiles first what is called", n.Name)
 	}
-	if n.Standing == member.Draining && n.Status.Seats+n.Status.Streams > 0 {
+	if n.Standing == member.Draining && n.Status.Voters+n.Status.Streams > 0 {
 		h.note("draining, and still holding replicas", "wait; if it lasts, add a node that can take them", n.Name)
 	}
-	if n.Status.Seats == 0 && n.Status.DrainAwaits != "" {
+	if n.Status.Voters == 0 && n.Status.DrainAwaits != "" {
 		h.note("draining, but "+n.Status.DrainAwaits, "wait; if a node is out, bring it back or remove it", n.Name)
 	}
 	if n.Process.RSSBytes > int64(n.MemoryMiB)<<20 {

@@ -23,7 +23,7 @@ const (
 	// Without a bound for each cell, the whole window gathers at the slowest.
 	windowPerCell = 384
 	seedTries     = 4
-	seedPatience  = 30 * time.Second // with a busy node, before those tries
+	seedTimeout   = 30 * time.Second // with a busy node, before those tries
 )
 
 // pacer runs untimed calls as fast as the cluster takes them.
@@ -141,7 +141,7 @@ func (r *run) seedOne(ctx context.Context, s *step) error {
 
 // worthRetrying reports whether a refused call should go on trying. Among thousands, one may be unlucky for long while the others get through.
 func (r *run) worthRetrying(began time.Time) bool {
-	return min(time.Since(began), time.Since(time.UnixMilli(r.seededAt.Load()))) < seedPatience
+	return min(time.Since(began), time.Since(time.UnixMilli(r.seededAt.Load()))) < seedTimeout
 }
 
 // meter shows how far a batch of calls has come.

@@ -108,8 +108,8 @@ func (b *blame) misplaced(res *result, travel time.Duration) bool {
 	return travel > report.Deadline || res.latency-detour <= report.Deadline && detour >= res.latency-travel
 }
 
-// lacksNearSeat says whether an owner had reason to commit through a regional. If not, a latency that fits one is a slow sync's.
-func (b *blame) lacksNearSeat(owner int, res *result) bool {
+// lacksNearVoter says whether an owner had reason to commit through a regional. If not, a latency that fits one is a slow sync's.
+func (b *blame) lacksNearVoter(owner int, res *result) bool {
 	return slices.ContainsFunc(b.net.partners[owner], func(node int) bool { return b.wasOut(node, res) })
 }
 
@@ -153,7 +153,7 @@ func (b *blame) cause(res *result, owner int) report.Cause {
 	case path&(call.ColdRoute|call.Rerouted|call.CaughtUp) != 0:
 		return report.ColdRoute
 	}
-	if far := b.travel(res, entry, runner, b.net.farQuorum); needsQuorum(res) && res.latency >= far && res.latency <= far+quorumSlack && far+quorumSlack/2 > report.Deadline && b.lacksNearSeat(runner, res) {
+	if far := b.travel(res, entry, runner, b.net.farQuorum); needsQuorum(res) && res.latency >= far && res.latency <= far+quorumSlack && far+quorumSlack/2 > report.Deadline && b.lacksNearVoter(runner, res) {
 		return report.FarQuorum
 	}
 	return report.Queueing

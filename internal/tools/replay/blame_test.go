@@ -49,7 +49,7 @@ func TestEachMissGetsItsCause(t *testing.T) {
 	for want, change := range causes {
 		check(want, change)
 	}
-	check(report.Queueing, func(res *result) { res.latency = 33 * ms }) // as slow as a far quorum, but with every near seat up
+	check(report.Queueing, func(res *result) { res.latency = 33 * ms }) // as slow as a far quorum, but with every near voter up
 	// The standby answered at the first attempt, and the way there doesn't explain so long a wait.
 	check(report.Queueing, func(res *result) {
 		res.at, res.reply.Entry, res.reply.Node = 10500*ms, neighbour, neighbour

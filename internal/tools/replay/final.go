@@ -20,8 +20,8 @@ import (
 const (
 	// convergence is how long replicas may differ after the last fault and the last write.
 	convergence = 30 * time.Second
-	// readPatience is how long after that the final reads go on while none of them succeeds.
-	readPatience = 30 * time.Second
+	// readTimeout is how long after that the final reads go on while none of them succeeds.
+	readTimeout = 30 * time.Second
 	// idleGroupsRead is about how many groups get a final read even if no timed call touches them.
 	idleGroupsRead = 10_000
 	pollEvery      = 250 * time.Millisecond
@@ -97,7 +97,7 @@ type finalReads struct {
 func (f *finalReads) exhausted() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.ctx.Err() != nil || time.Since(f.start) > max(f.succeeded, f.converged)+readPatience
+	return f.ctx.Err() != nil || time.Since(f.start) > max(f.succeeded, f.converged)+readTimeout
 }
 
 func (f *finalReads) insist(groups []call.Group) {

@@ -23,11 +23,11 @@ func (r *run) scrape(ctx context.Context, node int, s *service.Status) {
 		return
 	}
 	defer func() { _ = resp.Body.Close() }()
-	s.Messages, s.MovesByReason, s.ReseatsByReason = map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
+	s.Messages, s.MovesByReason, s.ReconfigurationsByReason = map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
 	formats := map[string]map[string]uint64{
 		"tagalong_peer_messages_total{kind=%q} %g":     s.Messages,
 		"tagalong_moves_by_reason_total{reason=%q} %g": s.MovesByReason,
-		"tagalong_reseats_total{reason=%q} %g":         s.ReseatsByReason,
+		"tagalong_reseats_total{reason=%q} %g":         s.ReconfigurationsByReason,
 	}
 	for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
 		for format, counts := range formats {

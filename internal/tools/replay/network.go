@@ -27,7 +27,7 @@ type network struct {
 	// For each node: the nearest one in another domain, and the round trips to that and to the nearest regional.
 	neighbour             []int
 	nearQuorum, farQuorum []time.Duration
-	partners              [][]int // for each node: the few nearest in other domains, where its groups are likely to have seats
+	partners              [][]int // for each node: the few nearest in other domains, where its groups are likely to have voters
 	// For each node: itself, and then the entries that the cluster names for a phone there.
 	entries [][]client.Entry
 }

@@ -69,7 +69,7 @@ type watch struct {
 }
 
 func (r *run) newWatch() *watch {
-	w := &watch{run: r, sum: report.Cluster{Messages: map[string]int64{}, MovesByReason: map[string]int64{}, ReseatsByReason: map[string]int64{}, Snapshots: service.Snapshots{}}, links: map[string]uint64{}}
+	w := &watch{run: r, sum: report.Cluster{Messages: map[string]int64{}, MovesByReason: map[string]int64{}, ReconfigurationsByReason: map[string]int64{}, Snapshots: service.Snapshots{}}, links: map[string]uint64{}}
 	w.first = w.sampleAll()
 	return w
 }
@@ -130,7 +130,7 @@ func (w *watch) add(node int, last *client.NodeStatus) {
 	sum.Frames += now.Frames - then.Frames
 	addGrowth(sum.Messages, first.Status.Messages, last.Status.Messages)
 	addGrowth(sum.MovesByReason, first.Status.MovesByReason, last.Status.MovesByReason)
-	addGrowth(sum.ReseatsByReason, first.Status.ReseatsByReason, last.Status.ReseatsByReason)
+	addGrowth(sum.ReconfigurationsByReason, first.Status.ReconfigurationsByReason, last.Status.ReconfigurationsByReason)
 	sum.Repairs += now.Repairs - then.Repairs
 	sum.Evictions += now.Evictions - then.Evictions
 	sum.BytesCopied += now.BytesCopied - then.BytesCopied
@@ -157,7 +157,7 @@ func (w *watch) add(node int, last *client.NodeStatus) {
 // newborn is the status of a process that has just started.
 func newborn() *client.NodeStatus {
 	var fresh client.NodeStatus
-	fresh.Status = &service.Status{Messages: map[string]uint64{}, MovesByReason: map[string]uint64{}, ReseatsByReason: map[string]uint64{}}
+	fresh.Status = &service.Status{Messages: map[string]uint64{}, MovesByReason: map[string]uint64{}, ReconfigurationsByReason: map[string]uint64{}}
 	return &fresh
 }
 

@@ -90,7 +90,7 @@ var _ = tell(
 		s.wantVersion(s.g.Group, restored, "the write has run again")
 	}, []string{"a restore leaves no barrier"}},
 
-	story{"a copy of a letter comes after the restore that undid it", posting, func(s *stage) {
+	story{"a copy of a message comes after the restore that undid it", posting, func(s *stage) {
 		to := s.addReceiver()
 		s.mail(to, argument{})
 		s.awaitGot(to.Group, 1, time.Second)
@@ -102,10 +102,10 @@ var _ = tell(
 		s.importUnder(barrier, to.Group, receiver)
 		restored := s.versionOf(to.Group)
 		deliver()
-		s.wantVersion(to.Group, restored, "the letter has run again")
+		s.wantVersion(to.Group, restored, "the message has run again")
 	}, nil},
 
-	story{"a kept sender hears late of a letter that a restore has undone", posting, func(s *stage) {
+	story{"a kept sender hears late of a message that a restore has undone", posting, func(s *stage) {
 		to := s.addReceiver()
 		receiver := s.saved(to.Group)
 		lift := s.hold(anyone, s.owner, wire.Answer)
@@ -125,7 +125,7 @@ var _ = tell(
 			s.failf("the release gave %v", err)
 		}
 		s.awaitGot(to.Group, 1, progressWithin)
-	}, []string{"sender drops a letter under a restore's hold"}},
+	}, []string{"sender drops a message under a restore's hold"}},
 
 	story{"a backup's short hold comes amid a restore's", posting, func(s *stage) {
 		to := s.addReceiver()
@@ -143,7 +143,7 @@ var _ = tell(
 		s.awaitGot(to.Group, 1, progressWithin)
 	}, nil},
 
-	story{"a letter that a restore undid comes to a group which that restore never saw", posting, func(s *stage) {
+	story{"a message that a restore undid comes to a group which that restore never saw", posting, func(s *stage) {
 		to, sender := s.addReceiver(), s.saved(s.g.Group) // the receiver stands for one that is first written after the restore
 		written := s.versionOf(to.Group)
 		lift := s.hold(s.owner, anyone, wire.Call)
@@ -160,10 +160,10 @@ var _ = tell(
 			s.failf("the import gave %v", err)
 		}
 		lift()
-		s.wantVersion(to.Group, written, "the letter has run")
+		s.wantVersion(to.Group, written, "the message has run")
 	}, nil},
 
-	story{"a letter that a restore undid comes to a node which has yet to hear of that restore", posting, func(s *stage) {
+	story{"a message that a restore undid comes to a node which has yet to hear of that restore", posting, func(s *stage) {
 		to, sender := s.addReceiver(), s.saved(s.g.Group)
 		written := s.versionOf(to.Group)
 		lift := s.hold(s.owner, anyone, wire.Call)
@@ -172,14 +172,14 @@ var _ = tell(
 		s.drop(anyone, s.c, wire.Changes)
 		s.restoreSender(sender)
 		lift()
-		s.wantVersion(to.Group, written, "the letter has run")
-	}, []string{"letter runs at a node that is behind"}},
+		s.wantVersion(to.Group, written, "the message has run")
+	}, []string{"message runs at a node that is behind"}},
 
-	story{"a letter that a restore undid would begin a minted group at a node that was paused", posting, func(s *stage) {
+	story{"a message that a restore undid would begin a minted group at a node that was paused", posting, func(s *stage) {
 		to := call.Group{Function: "post", Name: s.mint(s.c, "post")}
 		s.pass(time.Second)
 		sender := s.saved(s.g.Group)
-		// The letter is on its way to the first seat, and nothing else reaches that.
+		// The message is on its way to the first voter, and nothing else reaches that.
 		deliver := s.delay(s.owner, s.c, wire.Call, func() { s.write(s.g.Group, "send", argument{Key: to.Name}) })
 		for _, m := range s.machines {
 			if m != s.c {
@@ -192,9 +192,9 @@ var _ = tell(
 		deliver()
 		s.pass(2 * time.Second)
 		if got := s.countIn(to, "got/"+s.g.Name); got != 0 {
-			s.failf("the letter has run")
+			s.failf("the message has run")
 		}
-	}, []string{"letter runs in an unlisted group unasked"}},
+	}, []string{"message runs in an unlisted group unasked"}},
 
 	story{"a restore's step begins among idle nodes", strict, func(s *stage) {
 		s.pass(5 * time.Second)

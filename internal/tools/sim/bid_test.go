@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Random seeds seldom break a bid's rules, so each has a story. In all of them the group has five seats,
+// Random seeds seldom break a bid's rules, so each has a story. In all of them the group has five voters,
 // a can't reach the owner, and a's bid goes to d and c alone.
 func (s *stage) setUpBid() (rejoin func()) {
 	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -41,7 +41,7 @@ func (s *stage) bidWith(r *request) {
 	s.drop(s.a, anyone, wire.Prepare, wire.Nudge)
 }
 
-// leaveTo cuts some seats off, has another stand, and reads.
+// leaveTo cuts some voters off, has another stand, and reads.
 func (s *stage) leaveTo(candidate *machine, without ...*machine) {
 	s.heal()
 	s.isolate(without...)
@@ -96,12 +96,12 @@ func (s *stage) loseWonBid(meanwhile func()) {
 	s.leaveTo(s.a, s.d, s.c)
 }
 
-// otherGroup seats a group that no checker looks at, and gives a write to it.
-func (s *stage) otherGroup(name string, seats ...*machine) call.Request {
+// otherGroup voters a group that no checker looks at, and gives a write to it.
+func (s *stage) otherGroup(name string, voters ...*machine) call.Request {
 	write := invoking(named("kv", name), "add", `{"key":"n","n":1}`, "")
-	s.callAt(seats[0], write)
+	s.callAt(voters[0], write)
 	s.pass(time.Second)
-	s.seat(&group{Group: write.Group}, seats...)
+	s.voter(&group{Group: write.Group}, voters...)
 	s.pass(2 * time.Second)
 	return write
 }
@@ -139,7 +139,7 @@ var _ = tell(
 		s.pass(300 * ms)
 		s.do(s.owner, s.put())
 		s.leaveTo(s.c, s.owner)
-	}, []string{"voter makes no claim on a promise"}},
+	}, []string{"voter keeps no unconfirmed write for a promise"}},
 
 	story{"a candidate crashes before its promise to its own bid is durable", strict, func(s *stage) {
 		rejoin := s.setUpBid()
@@ -177,7 +177,7 @@ var _ = tell(
 		s.bidToForgetfulVoters(func() {})
 		s.do(s.owner, s.put())
 		s.leaveTo(s.a, s.owner)
-	}, []string{"candidate makes no claim on a promise"}},
+	}, []string{"candidate keeps no unconfirmed write for a promise"}},
 
 	story{"both voters crash before their promises are durable, and the candidate loses its disk", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -192,7 +192,7 @@ var _ = tell(
 		})
 		s.do(s.owner, s.put())
 		s.leaveTo(s.b, s.owner)
-	}, []string{"provisional winner feeds other seats"}},
+	}, []string{"provisional winner feeds other voters"}},
 
 	story{"a voter promises another candidate before it has seen a bid's quorum", strict, func(s *stage) {
 		s.setUpBid()
@@ -226,7 +226,7 @@ var _ = tell(
 	story{"a winner's disk goes back to before the write that it bid", strict, func(s *stage) {
 		s.setUpBid()
 		s.loseWonBid(func() {})
-	}, []string{"voter makes no claim on a candidate"}},
+	}, []string{"voter keeps no unconfirmed write for a candidate"}},
 
 	story{"a candidate syncs a thousand times before it wins, and its disk then goes back", strict, func(s *stage) {
 		// Some groups have a sync for each call, and another then shows the voters how far it has got.
@@ -245,7 +245,7 @@ var _ = tell(
 			s.send(s.a, shown, func(call.Reply) {})
 			s.pass(20 * ms)
 		})
-	}, []string{"bid outlives its claims"}},
+	}, []string{"bid outlives its unconfirmed writes"}},
 
 	story{"a voter's disk goes back after its answer to a bid has overtaken a promise", strict, func(s *stage) {
 		s.setUpBid()
@@ -261,7 +261,7 @@ var _ = tell(
 		toCandidate()
 		s.pass(30 * ms)
 		s.leaveTo(s.d, s.a, s.c)
-	}, []string{"early answer leaves no testimony"}},
+	}, []string{"early answer leaves no stored count"}},
 
 	story{"the voters accept a bid whose candidate never hears of it", strict, func(s *stage) {
 		s.setUpBid()
@@ -283,12 +283,12 @@ func TestBidsAmidShortFaults(t *testing.T) {
 }
 
 func rivalBids(s *stage) {
-	seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
-	s.settleOn(seats...)
-	seat := func() *machine { return pick(s.rand, seats...) }
-	victim, copied, lifts := seat(), (*disk)(nil), []func(){}
+	voters := []*machine{s.owner, s.a, s.d, s.c, s.b}
+	s.settleOn(voters...)
+	voter := func() *machine { return pick(s.rand, voters...) }
+	victim, copied, lifts := voter(), (*disk)(nil), []func(){}
 	for range 10 + s.rand.IntN(30) {
-		m, kind := seat(), pick(s.rand, wire.Update, wire.Update, wire.Ack, wire.Prepare, wire.Promise, wire.Promise, wire.Promise)
+		m, kind := voter(), pick(s.rand, wire.Update, wire.Update, wire.Ack, wire.Prepare, wire.Promise, wire.Promise, wire.Promise)
 		switch s.rand.IntN(12) {
 		case 0, 1, 2:
 			m.suspect(s.g)
@@ -296,9 +296,9 @@ func rivalBids(s *stage) {
 		case 3:
 			s.begin(m, pick(s.rand, s.put, s.put, s.dump)())
 		case 4, 5:
-			lifts = append(lifts, s.drop(pick(s.rand, m, anyone), seat(), kind))
+			lifts = append(lifts, s.drop(pick(s.rand, m, anyone), voter(), kind))
 		case 6:
-			lifts = append(lifts, s.hold(pick(s.rand, m, anyone), seat(), kind))
+			lifts = append(lifts, s.hold(pick(s.rand, m, anyone), voter(), kind))
 		case 7:
 			lifts = append(lifts, s.once(m.stallDisk()))
 		case 8:
@@ -317,6 +317,6 @@ func rivalBids(s *stage) {
 		}
 		s.pass(s.upTo(pick(s.rand, 2*ms, 6*ms, 6*ms, 40*ms)))
 	}
-	s.rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
-	s.leaveTo(seats[0], seats[3:]...)
+	s.rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	s.leaveTo(voters[0], voters[3:]...)
 }

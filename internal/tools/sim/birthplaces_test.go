@@ -22,10 +22,10 @@ var _ = tell(story{"a node mints while the root and one of its partners are out 
 	kept := s.groups
 	s.mint(s.c, "kv")
 	s.pass(5 * time.Second) // for the first era
-	seats := s.spare(s.c)
+	voters := s.spare(s.c)
 	s.groups = kept
 	s.hush(s.c)
-	for _, m := range seats[1:] {
+	for _, m := range voters[1:] {
 		if m.Kind != member.Regional {
 			m.crash()
 			break

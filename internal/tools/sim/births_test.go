@@ -40,7 +40,7 @@ func TestBirthsOutlastTheFoundersMetro(t *testing.T) {
 	}
 }
 
-func TestABirthGoesStraightToItsFirstSeat(t *testing.T) {
+func TestABirthGoesStraightToItsFirstVoter(t *testing.T) {
 	t.Parallel()
 	w := newWorld(calm(smallCity(city.Far, 3, 3, 9, 1)), rand.New(rand.NewPCG(1, 1)), nil)
 	s := &stage{world: w}
@@ -51,7 +51,7 @@ func TestABirthGoesStraightToItsFirstSeat(t *testing.T) {
 			s.g = w.addGroup("kv", call.Strict)
 			reply := outcome(w, func(then func(call.Reply)) { s.stranger().attempt(s.put(), w.byName["e1"], progressWithin, then) })
 			if reply.Err != nil || reply.Path&call.Rerouted != 0 {
-				w.failf("%s was born by way of another seat: %+v", s.g, reply)
+				w.failf("%s was born by way of another voter: %+v", s.g, reply)
 			}
 		}
 	})

@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// moveToFiveAfterTwoBoots has the joint config be the first update that the booted seats see.
+// moveToFiveAfterTwoBoots has the joint config be the first update that the booted voters see.
 func (s *stage) moveToFiveAfterTwoBoots() {
 	s.keepsMemory, s.blind = false, false
 	s.settleOn(s.b, s.a, s.c)
@@ -19,7 +19,7 @@ func (s *stage) moveToFiveAfterTwoBoots() {
 	s.pass(3 * time.Second)
 	s.drop(s.a, anyone, wire.Call) // or they would ask a shard directly
 	s.drop(s.c, anyone, wire.Call)
-	s.seat(s.g, s.b, s.owner, s.d, s.byName["r1"], s.byName["r2"])
+	s.voter(s.g, s.b, s.owner, s.d, s.byName["r1"], s.byName["r2"])
 	s.pass(time.Second)
 }
 
@@ -31,18 +31,18 @@ func TestAMoveAfterTwoBootsNeedsNoDirectory(t *testing.T) {
 	}})
 }
 
-// endMoveAtTwoSeats moves the group to c, d and b, and lets only the first two hear that the move has ended.
-func (s *stage) endMoveAtTwoSeats() (lift func()) {
+// endMoveAtTwoVoters moves the group to c, d and b, and lets only the first two hear that the move has ended.
+func (s *stage) endMoveAtTwoVoters() (lift func()) {
 	ended := func(m *machine) bool {
-		seat := m.disk.seatOf(s.g.Group)
-		return seat != nil && len(seat.Header.FormerNodes()) > 0 && !seat.Header.Config.Joint()
+		voter := m.disk.voterOf(s.g.Group)
+		return voter != nil && len(voter.Header.FormerNodes()) > 0 && !voter.Header.Config.Joint()
 	}
 	lift = s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return from == s.c && to != s.d && ended(s.c) }}))
-	s.seat(s.g, s.c, s.d, s.b)
+	s.voter(s.g, s.c, s.d, s.b)
 	s.within(3*time.Second, func() bool { return ended(s.d) })
 	s.pass(10 * ms)
 	if !ended(s.d) || ended(s.a) || ended(s.b) {
-		s.failf("the end of the move is not at just two seats")
+		s.failf("the end of the move is not at just two voters")
 	}
 	return lift
 }
@@ -51,7 +51,7 @@ func TestAStaleCandidateStopsNoGroupWhoseNewVotersAreUp(t *testing.T) {
 	t.Parallel()
 	mustShow(t, "stale-candidate-blocks-booted-voters", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
 		s.keepsMemory = false
-		lift := s.endMoveAtTwoSeats()
+		lift := s.endMoveAtTwoVoters()
 		s.owner.crash()
 		s.restart(s.c)
 		s.restart(s.d)

@@ -24,7 +24,7 @@ var _ = tell([]story{
 		s.b.campaign(s.g)
 		s.pass(500 * ms)
 		s.do(s.b, s.dump())
-	}, []string{"a lane's claims are merged after the sync has started"}},
+	}, []string{"a lane's unconfirmed writes are merged after the sync has started"}},
 }...)
 
 func TestTheWatchOnALaneSeesAHiddenWrite(t *testing.T) {

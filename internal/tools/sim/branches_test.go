@@ -12,10 +12,10 @@ import (
 
 var _ = tell(
 	story{"a voter is left with the end of a move that the group has since turned back from", strict, func(s *stage) {
-		config := func(m *machine) uint64 { return m.disk.seatOf(s.g.Group).Header.Config.Number }
+		config := func(m *machine) uint64 { return m.disk.voterOf(s.g.Group).Header.Config.Number }
 		s.remember()
 		last := config(s.owner) + 2
-		s.seat(s.g, s.a, s.c, s.d)
+		s.voter(s.g, s.a, s.c, s.d)
 		s.within(3*time.Second, func() bool { return config(s.a) == last })
 		back := s.isolate(s.a)
 		s.mustWriteAt(s.owner, failOverWithin)
@@ -34,7 +34,7 @@ var _ = tell(
 		s.mustWriteAt(s.a, failOverWithin)
 	}, nil},
 
-	story{"a seat that is behind keeps being evicted, and the nearest that is ahead reaches no quorum", strict, func(s *stage) {
+	story{"a voter that is behind keeps being evicted, and the nearest that is ahead reaches no quorum", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.memoryBytes = 1
 		s.restart(s.a)
@@ -53,7 +53,7 @@ var _ = tell(
 		s.pass(time.Second)
 		unasked()
 		s.mustWriteAt(s.a, failOverWithin)
-	}, []string{"evicted seat always asks the nearest", "seat waits for a ballot below its own"}},
+	}, []string{"evicted voter always asks the nearest", "voter waits for a ballot below its own"}},
 
 	story{"a birth is held up until one of its disks has been lost and repaired", strict, func(s *stage) {
 		s.g = s.addGroup(strict.function, strict.level)

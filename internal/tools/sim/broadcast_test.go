@@ -43,4 +43,4 @@ var _ = tell(story{"a broadcast fails, and its sender writes to a sound receiver
 		}
 		s.pass(300 * ms)
 	}
-}, []string{"a search for letters waits for the next wake"}})
+}, []string{"a search for messages waits for the next wake"}})

@@ -27,21 +27,21 @@ func (s *stage) withoutSnapshots(play func()) {
 	}
 	before := sent()
 	if play(); sent() != before {
-		s.failf("snapshots to lagging seats, lagging sites and former owners went from %v to %v", before, sent())
+		s.failf("snapshots to lagging voters, lagging sites and former owners went from %v to %v", before, sent())
 	}
 }
 
-func (s *stage) awaitLevel(seat, with *machine) {
-	stamp := with.disk.seatOf(s.g.Group).Header.Stamp
+func (s *stage) awaitLevel(voter, with *machine) {
+	position := with.disk.voterOf(s.g.Group).Header.Position
 	s.await(progressWithin, func() string {
-		if seat.disk.seatOf(s.g.Group).Header.Stamp.Less(stamp) {
-			return seat.Name + " doesn't catch up"
+		if voter.disk.voterOf(s.g.Group).Header.Position.Less(position) {
+			return voter.Name + " doesn't catch up"
 		}
 		return ""
 	})
 }
 
-func TestSitesAndSeatsCatchUpByChanges(t *testing.T) {
+func TestSitesAndVotersCatchUpByChanges(t *testing.T) {
 	t.Parallel()
 	for name, play := range map[string]func(*stage){
 		"after a site's outage": func(s *stage) {
@@ -60,7 +60,7 @@ func TestSitesAndSeatsCatchUpByChanges(t *testing.T) {
 		"after a handoff beside an outage": func(s *stage) {
 			back := s.isolate(s.b, s.c)
 			s.fill(s.owner, 3)
-			s.seat(s.g, s.a, s.owner, s.b)
+			s.voter(s.g, s.a, s.owner, s.b)
 			s.pass(10 * time.Second)
 			s.fill(s.a, 3)
 			back()
@@ -117,9 +117,9 @@ func TestASnapshotGoesOnAfterItsNodeHasBlinked(t *testing.T) {
 				s.net.tap, lift = nil, s.hold(s.d, anyone)
 			}
 		}
-		s.seat(s.g, s.owner, s.d, s.b)
+		s.voter(s.g, s.owner, s.d, s.b)
 		if !s.within(3*time.Second, func() bool { return slices.Contains(s.owner.status().Down, s.d.Name) }) {
-			s.failf("the new seat's node is never missed")
+			s.failf("the new voter's node is never missed")
 		}
 		s.pass(100 * ms)
 		lift()
@@ -131,16 +131,16 @@ func TestASnapshotGoesOnAfterItsNodeHasBlinked(t *testing.T) {
 	}}.takeAll(t)
 }
 
-var _ = tell(story{"an owner is lost while a seat is half caught up", strict, func(s *stage) {
+var _ = tell(story{"an owner is lost while a voter is half caught up", strict, func(s *stage) {
 	s.fill(s.owner, 3)
 	back := s.isolate(s.b)
 	s.fill(s.owner, 80)
-	s.seat(s.g, s.a, s.owner, s.b)
+	s.voter(s.g, s.a, s.owner, s.b)
 	s.fill(s.a, 80)
-	behind := s.b.disk.seatOf(s.g.Group).Header.Stamp
+	behind := s.b.disk.voterOf(s.g.Group).Header.Position
 	back()
 	s.begin(s.a, s.put())
-	s.within(5*time.Second, func() bool { return s.b.disk.seatOf(s.g.Group).Header.Stamp != behind })
+	s.within(5*time.Second, func() bool { return s.b.disk.voterOf(s.g.Group).Header.Position != behind })
 	s.drop(s.a, s.b, wire.Update)
 	s.isolate(s.a)
 	s.do(s.b, s.put())

@@ -165,7 +165,7 @@ var _ = tell(
 			s.callAt(s.c, p.request("buy", "ann", call.Order{}))
 			s.pass(200 * ms)
 		}
-		s.seat(&group{Group: p.name}, s.b, s.byName["r1"], s.byName["r2"])
+		s.voter(&group{Group: p.name}, s.b, s.byName["r1"], s.byName["r2"])
 		s.openFar(p.name, s.c)
 		s.isolate(s.c, s.d, s.a, s.owner)
 		jot := p.request("jot", "ann", call.Order{})

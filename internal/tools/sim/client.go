@@ -124,7 +124,7 @@ func (c *client) play() {
 		c.last = r
 		c.shareID(r)
 		if r.id != "" && c.chance(c.twice/2) {
-			c.after(between(c.rand, time.Microsecond, time.Second), func() { c.attempt(r, pick(c.rand, c.machines...), c.patience(), func(call.Reply) {}) })
+			c.after(between(c.rand, time.Microsecond, time.Second), func() { c.attempt(r, pick(c.rand, c.machines...), c.timeout(), func(call.Reply) {}) })
 		}
 	}
 	if r.watch || c.chance(c.overlap) {
@@ -143,11 +143,11 @@ func (c *client) moveTo(entry *machine) {
 	}
 }
 
-func (c *client) patience() time.Duration { return between(c.rand, 30*time.Millisecond, 2*time.Second) }
+func (c *client) timeout() time.Duration { return between(c.rand, 30*time.Millisecond, 2*time.Second) }
 
 // insist retries a request at one entry after another, until it is answered or the client gives up.
 func (c *client) insist(r *request, then func()) {
-	c.attempt(r, c.entry, c.patience(), func(reply call.Reply) {
+	c.attempt(r, c.entry, c.timeout(), func(reply call.Reply) {
 		if isFinal(reply) || r.forged != "" || c.chance(c.giveUp) || c.now >= c.nemesis.until {
 			then()
 			return

@@ -29,11 +29,11 @@ func (s *stage) asideAt(sites ...*machine) aside {
 	return g
 }
 
-// settle seats the group as the stage's own, and opens sites.
+// settle voters the group as the stage's own, and opens sites.
 func (g aside) settle(sites ...*machine) {
 	s := g.stage
 	s.await(progressWithin, func() string {
-		s.seat(&group{Group: g.Group}, s.owner, s.a, s.b)
+		s.voter(&group{Group: g.Group}, s.owner, s.a, s.b)
 		s.pass(300 * ms)
 		if info, _ := s.inspect(s.owner, &group{Group: g.Group}); !slices.Equal(info.Replicas, []string{s.owner.Name, s.a.Name, s.b.Name}) {
 			return "the group doesn't move"

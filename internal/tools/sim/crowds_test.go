@@ -141,7 +141,7 @@ func TestKeysThatEndTogetherAreRemovedOverSeveralTicks(t *testing.T) {
 			before := emptied
 			emptied = 0
 			for i := range groups {
-				if c.owner.disk.seatOf(named("crowd", fmt.Sprint(i))).Header.Bytes == 0 {
+				if c.owner.disk.voterOf(named("crowd", fmt.Sprint(i))).Header.Bytes == 0 {
 					emptied++
 				}
 			}

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A damaged disk keeps its identity and its count of syncs, so no peer's testimony exposes it. Only its checksums can.
+// A damaged disk keeps its identity and its count of syncs, so no peer's stored count exposes it. Only its checksums can.
 
 // harm spoils one key of a disk. Old is an earlier copy of that disk.
 type harm func(w *world, d, old *disk, key string)
@@ -56,10 +56,10 @@ func (n *nemesis) damage(m *machine) func() {
 	}
 	m.crash()
 	d, old := m.disk.afterCrash(0), pick(n.rand, n.copies[m]...)
-	values, records := d.keysUnder(keyspace.Data.Start()), slices.Concat(d.keysUnder(keyspace.Seat.Start()), d.keysUnder(keyspace.Tombstone.Start()))
+	values, records := d.keysUnder(keyspace.Data.Start()), slices.Concat(d.keysUnder(keyspace.Voter.Start()), d.keysUnder(keyspace.Tombstone.Start()))
 	g := pick(n.rand, n.groups...)
-	if seat := d.seatOf(g.Group); seat != nil && n.chance(0.7) {
-		values, records = d.keysUnder(slotPrefix(seat.Slot)), []string{string(keyspace.Seat.Key(g.String()))}
+	if voter := d.voterOf(g.Group); voter != nil && n.chance(0.7) {
+		values, records = d.keysUnder(slotPrefix(voter.Slot)), []string{string(keyspace.Voter.Key(g.String()))}
 	}
 	keys := pick(n.rand, values, values, values, records, slices.Concat(values, records))
 	if len(keys) > 0 && n.chance(0.7) {

@@ -29,7 +29,7 @@ func (s *stage) stored(d *disk, slot state.Slot, put *request) string {
 
 // lose takes what a put wrote out of a machine's replica, beneath any node that runs there.
 func (s *stage) lose(m *machine, put *request) {
-	m.disk.keys.Delete(s.stored(m.disk, m.disk.seatOf(s.g.Group).Slot, put))
+	m.disk.keys.Delete(s.stored(m.disk, m.disk.voterOf(s.g.Group).Slot, put))
 	m.oldDisk = true
 }
 
@@ -62,7 +62,7 @@ func (s *stage) awaitCondemned(n int64) {
 // awaitCopiedAgain is for a replica whose values are sound, so that its disk is kept.
 func (s *stage) awaitCopiedAgain(m *machine, damaged state.Slot) {
 	s.await(progressWithin, func() string {
-		if seat := m.disk.seatOf(s.g.Group); len(m.disk.keysUnder(slotPrefix(damaged))) > 0 || seat == nil || seat.Header.Version == 0 {
+		if voter := m.disk.voterOf(s.g.Group); len(m.disk.keysUnder(slotPrefix(damaged))) > 0 || voter == nil || voter.Header.Version == 0 {
 			return "the damaged replica has not been replaced"
 		}
 		return s.weakness()
@@ -119,7 +119,7 @@ var _ = tell(
 		s.pass(time.Second)
 	}, []string{"replica votes while it is checked"}},
 
-	story{"a large group is checked at every seat at once", strict, func(s *stage) {
+	story{"a large group is checked at every voter at once", strict, func(s *stage) {
 		s.makeLarge()
 		s.pass(time.Second)
 		for _, m := range s.machines {
@@ -133,7 +133,7 @@ var _ = tell(
 		s.do(s.owner, add)
 		s.pass(time.Second)
 		s.owner.crash()
-		damaged := s.owner.disk.seatOf(s.g.Group).Slot
+		damaged := s.owner.disk.voterOf(s.g.Group).Slot
 		for _, key := range s.owner.disk.keysUnder(append(slotPrefix(damaged), 'u')) {
 			s.owner.disk.keys.Delete(key)
 		}
@@ -149,13 +149,13 @@ var _ = tell(
 		s.drop(s.owner, s.b)
 		s.putEverywhere()
 		s.a.crash()
-		s.a.disk.keys.Delete(s.a.disk.keysUnder(append(slotPrefix(s.a.disk.seatOf(s.g.Group).Slot), 'u'))[0])
+		s.a.disk.keys.Delete(s.a.disk.keysUnder(append(slotPrefix(s.a.disk.voterOf(s.g.Group).Slot), 'u'))[0])
 		s.drop(s.owner, s.a, wire.Update, wire.Prepare)
 		s.a.start()
 		s.pass(time.Second)
 		s.isolate(s.owner)
 		s.standAndRead(s.b)
-	}, []string{"an emptied seat takes back its votes"}},
+	}, []string{"an emptied voter takes back its votes"}},
 
 	story{"an owner loses the record of a write that it alone holds, and has claimed", strict, func(s *stage) {
 		s.putEverywhere()
@@ -166,19 +166,19 @@ var _ = tell(
 		s.b.crash()
 		s.a.crash()
 		heard()
-		s.owner.disk.keys.Delete(s.owner.disk.keysUnder(append(slotPrefix(s.owner.disk.seatOf(s.g.Group).Slot), 'u'))[0])
-		s.drop(anyone, anyone, wire.Call) // so that only one seat has cause to stand
+		s.owner.disk.keys.Delete(s.owner.disk.keysUnder(append(slotPrefix(s.owner.disk.voterOf(s.g.Group).Slot), 'u'))[0])
+		s.drop(anyone, anyone, wire.Call) // so that only one voter has cause to stand
 		for _, m := range []*machine{s.owner, s.a, s.b} {
 			m.start()
 		}
 		s.pass(time.Second)
 		s.await(progressWithin, func() string {
-			if s.a.campaign(s.g); s.owner.disk.seatOf(s.g.Group).Header.Exists() {
+			if s.a.campaign(s.g); s.owner.disk.voterOf(s.g.Group).Header.Exists() {
 				return ""
 			}
-			return "no seat can win"
+			return "no voter can win"
 		})
-	}, []string{"an emptied seat's claims stand"}},
+	}, []string{"an emptied voter's unconfirmed writes stand"}},
 
 	story{"a damaged replica is never called", strict, func(s *stage) {
 		put := s.putEverywhere()
@@ -189,7 +189,7 @@ var _ = tell(
 		s.awaitCondemned(1)
 	}, []string{"idle replica isn't checked"}},
 
-	story{"a replica that is never called restarts with a request's record missing", strict, restartIdleAndDamaged, []string{"an emptied seat waits for a write"}},
+	story{"a replica that is never called restarts with a request's record missing", strict, restartIdleAndDamaged, []string{"an emptied voter waits for a write"}},
 
 	story{"a replica of a minted name that is never called restarts with a key missing", strict, func(s *stage) {
 		s.spareOn(s.c, s.a, s.b)
@@ -205,7 +205,7 @@ var _ = tell(
 		s.putEverywhere()
 		s.a.crash()
 		d := s.a.disk.afterCrash(0)
-		for _, key := range append(d.keysUnder(slotPrefix(d.seatOf(s.g.Group).Slot)), string(keyspace.Seat.Key(s.g.String()))) {
+		for _, key := range append(d.keysUnder(slotPrefix(d.voterOf(s.g.Group).Slot)), string(keyspace.Voter.Key(s.g.String()))) {
 			harms["stale"](s.world, d, old, key)
 		}
 		s.a.replaceDisk(d)
@@ -216,7 +216,7 @@ var _ = tell(
 
 	story{"a running owner loses a key, and its group moves", strict, func(s *stage) {
 		s.lose(s.owner, s.putEverywhere())
-		s.seat(s.g, s.c, s.d, s.b)
+		s.voter(s.g, s.c, s.d, s.b)
 		s.pass(2 * time.Second)
 		s.do(s.c, s.dump())
 		s.awaitCondemned(1)
@@ -247,11 +247,11 @@ var _ = tell(
 	}, []string{"stored copy isn't checked"}},
 
 	story{"every replica has the same fault, and all restart", strict, func(s *stage) {
-		put, seats := s.putEverywhere(), []*machine{s.owner, s.a, s.b}
+		put, voters := s.putEverywhere(), []*machine{s.owner, s.a, s.b}
 		var repairs []func()
-		for _, m := range seats {
+		for _, m := range voters {
 			m.crash()
-			key := s.stored(m.disk, m.disk.seatOf(s.g.Group).Slot, put)
+			key := s.stored(m.disk, m.disk.voterOf(s.g.Group).Slot, put)
 			value, _ := m.disk.keys.Delete(key)
 			repairs = append(repairs, func() {
 				m.crash()
@@ -297,7 +297,7 @@ func restartIdleAndDamaged(s *stage) {
 	s.putEverywhere()
 	s.pass(10 * time.Second)
 	s.b.crashKeeping(len(s.b.disk.turnEnds))
-	damaged := s.b.disk.seatOf(s.g.Group).Slot
+	damaged := s.b.disk.voterOf(s.g.Group).Slot
 	s.b.disk.keys.Delete(s.b.disk.keysUnder(append(slotPrefix(damaged), 'u'))[0])
 	s.b.start()
 	s.awaitCopiedAgain(s.b, damaged)

@@ -8,7 +8,7 @@ import (
 )
 
 var _ = tell(
-	story{"an owner's count of failed messages is damaged, and a claim makes it store its seat", posting, func(s *stage) {
+	story{"an owner's count of failed messages is damaged, and a claim makes it store its voter", posting, func(s *stage) {
 		s.write(s.g.Group, "send", argument{Player: early.Function, Key: early.Name})
 		s.awaitFailed(1)
 		free := s.once(s.owner.stallDisk())
@@ -16,7 +16,7 @@ var _ = tell(
 		s.pass(50 * ms)
 		s.owner.crashKeeping(0)
 		free()
-		damaged := s.owner.disk.seatOf(s.g.Group).Slot
+		damaged := s.owner.disk.voterOf(s.g.Group).Slot
 		s.owner.disk.keys.Set(string(slotPrefix(damaged))+"l", []byte{0xff})
 		s.owner.start()
 		s.awaitCopiedAgain(s.owner, damaged)
@@ -29,7 +29,7 @@ var _ = tell(
 		s.awaitFailed(1)
 		s.pass(time.Second)
 		s.owner.crash()
-		for _, key := range s.owner.disk.keysUnder(slotPrefix(s.owner.disk.seatOf(s.g.Group).Slot)) {
+		for _, key := range s.owner.disk.keysUnder(slotPrefix(s.owner.disk.voterOf(s.g.Group).Slot)) {
 			s.owner.disk.keys.Set(key, []byte{0xff})
 		}
 		s.owner.oldDisk = true
@@ -48,7 +48,7 @@ var _ = tell(story{"a voter's streams are damaged, and a causal write would have
 	s.pass(time.Second)
 	m := s.a
 	m.crash()
-	for _, key := range m.disk.keysUnder(slotPrefix(m.disk.seatOf(g.Group).Slot)) {
+	for _, key := range m.disk.keysUnder(slotPrefix(m.disk.voterOf(g.Group).Slot)) {
 		m.disk.keys.Set(key, []byte{0xff})
 	}
 	m.oldDisk = true

@@ -29,13 +29,13 @@ func TestADeletedGroupIsNotTakenForALostOne(t *testing.T) {
 			s.removeTogether(m)
 			s.pass(10 * time.Second)
 		}
-		s.drop(anyone, e2, wire.Audit, wire.Release) // as if all who knew of its seats were gone
+		s.drop(anyone, e2, wire.Audit, wire.Release) // as if all who knew of its voters were gone
 		e2.start()
 		s.pass(5 * time.Second)
 		s.setStanding(member.Draining, e2)
 		s.await(repairWithin, func() string {
-			if status := e2.status(); status.Remnants > 0 || status.Seats > 0 {
-				return "its seats stay"
+			if status := e2.status(); status.Remnants > 0 || status.Voters > 0 {
+				return "its voters stay"
 			}
 			return ""
 		})

@@ -14,7 +14,7 @@ import (
 )
 
 // disaster is a city at play in which two regionals are destroyed, two more lose power before those are replaced,
-// and a metro is then cut off. Edges go out, and groups move among three and five seats, throughout.
+// and a metro is then cut off. Edges go out, and groups move among three and five voters, throughout.
 type disaster struct {
 	*world
 	destroyed, restarted []*machine
@@ -80,7 +80,7 @@ func (d *disaster) cutPower() []*machine {
 
 func (d *disaster) recover() (summary string) {
 	all, stopped := len(d.groups), d.serveAllThatCan()
-	d.pass(time.Minute) // in which the destroyed seats are replaced
+	d.pass(time.Minute) // in which the destroyed voters are replaced
 	d.serveAllThatCan()
 
 	d.groups = slices.DeleteFunc(d.groups, func(g *group) bool {
@@ -113,12 +113,12 @@ func (d *disaster) serveAllThatCan() (stopped int) {
 	for _, g := range d.groups {
 		header := d.header(g)
 		config := &header.Config
-		// A restarted seat needs the word of every voter.
-		witnesses := state.Nodes(config.Voters())
+		// A restarted voter needs the word of every voter.
+		witnesses := state.Nodes(config.AllVoters())
 		doubtful := slices.ContainsFunc(d.destroyed, func(m *machine) bool { return slices.Contains(witnesses, member.IDOf(m.Name)) })
 		voters := d.quorum(config, func(m *machine) bool { return m.process != nil && (!doubtful || !slices.Contains(d.restarted, m)) })
 		if c := d.stranger(); voters != nil {
-			c.must(c.invent(g, true), pick(d.rand, voters...), failOverWithin) // at a seat, since the directory may be stopped
+			c.must(c.invent(g, true), pick(d.rand, voters...), failOverWithin) // at a voter, since the directory may be stopped
 		} else {
 			stopped++
 		}
@@ -130,8 +130,8 @@ func (d *disaster) serveAllThatCan() (stopped int) {
 func (d *disaster) header(g *group) *state.Header {
 	var latest state.Header
 	for _, m := range d.machines {
-		if seat := m.disk.seatOf(g.Group); seat != nil && m.process != nil && latest.Stamp.Less(seat.Header.Stamp) {
-			latest = seat.Header
+		if voter := m.disk.voterOf(g.Group); voter != nil && m.process != nil && latest.Position.Less(voter.Header.Position) {
+			latest = voter.Header
 		}
 	}
 	return &latest
@@ -139,17 +139,17 @@ func (d *disaster) header(g *group) *state.Header {
 
 // quorum gives the machines of a config that are able, or nil if they are too few.
 func (d *disaster) quorum(config *state.Config, able func(*machine) bool) (voters []*machine) {
-	if len(config.Seats) == 0 || !config.Quorum(func(seat state.SeatID) bool { return able(d.host(seat)) }) {
+	if len(config.Voters) == 0 || !config.Quorum(func(voter state.VoterID) bool { return able(d.host(voter)) }) {
 		return nil
 	}
-	for _, seat := range config.Voters() {
-		if able(d.host(seat)) {
-			voters = append(voters, d.host(seat))
+	for _, voter := range config.AllVoters() {
+		if able(d.host(voter)) {
+			voters = append(voters, d.host(voter))
 		}
 	}
 	return voters
 }
 
-func (d *disaster) host(seat state.SeatID) *machine {
-	return d.machines[slices.IndexFunc(d.machines, func(m *machine) bool { return member.IDOf(m.Name) == seat.Node })]
+func (d *disaster) host(voter state.VoterID) *machine {
+	return d.machines[slices.IndexFunc(d.machines, func(m *machine) bool { return member.IDOf(m.Name) == voter.Node })]
 }

@@ -48,7 +48,7 @@ var _ = tell(
 		s.mustOutlive(s.c, r1, r2)
 	}, []string{"majority stays in its domain"}},
 
-	story{"a metro's only regional is out for long enough to lose its seats", strict, func(s *stage) {
+	story{"a metro's only regional is out for long enough to lose its voters", strict, func(s *stage) {
 		east, south := s.addRegional("east", "east", "m1"), s.addRegional("south", "south", "m2")
 		s.pass(5 * time.Second)
 		east.crash()

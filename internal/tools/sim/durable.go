@@ -80,23 +80,23 @@ func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
 	}
 }
 
-// holdersOfVersion has a bit for each machine whose seat would, after a power cut, be at the reply's version or a later one.
+// holdersOfVersion has a bit for each machine whose voter would, after a power cut, be at the reply's version or a later one.
 func (w *world) holdersOfVersion(g call.Group, reply call.Reply) (holders uint64) {
 	for _, m := range w.machines {
-		if seat := m.disk.afterCrash(0).seatOf(g); seat != nil && seat.Header.Epoch >= reply.Epoch && seat.Header.Version >= reply.Version {
+		if voter := m.disk.afterCrash(0).voterOf(g); voter != nil && voter.Header.Epoch >= reply.Epoch && voter.Header.Version >= reply.Version {
 			holders |= 1 << (m.index % 64)
 		}
 	}
 	return holders
 }
 
-// seatOf gives the disk's seat of a group, or nil.
-func (d *disk) seatOf(g call.Group) *core.Seat {
-	record, seated := d.Get(keyspace.Seat.Key(g.String()))
-	if !seated {
+// voterOf gives the disk's voter of a group, or nil.
+func (d *disk) voterOf(g call.Group) *core.Voter {
+	record, voting := d.Get(keyspace.Voter.Key(g.String()))
+	if !voting {
 		return nil
 	}
-	seat := new(core.Seat)
-	wire.MustDecode(record, seat)
-	return seat
+	voter := new(core.Voter)
+	wire.MustDecode(record, voter)
+	return voter
 }

@@ -9,12 +9,12 @@ import (
 
 // Each of these restarts a voter while another is out, and demands that the group is served.
 
-// replaceAndReseat gives b a new disk, and its seat back.
-func (s *stage) replaceAndReseat() {
+// replaceAndReconfigure gives b a new disk, and its voter back.
+func (s *stage) replaceAndReconfigure() {
 	s.b.replaceDisk(newDisk())
 	s.b.start()
 	s.pass(5 * time.Second)
-	s.seat(s.g, s.owner, s.a, s.b)
+	s.voter(s.g, s.owner, s.a, s.b)
 	s.pass(5 * time.Second)
 }
 
@@ -37,7 +37,7 @@ var _ = tell(
 		s.c.crash()
 		s.pass(time.Second)
 		s.restartCleanly(s.a)
-		s.replaceAndReseat()
+		s.replaceAndReconfigure()
 		s.restartBesideOwnersOutage()
 	}, nil},
 
@@ -107,11 +107,11 @@ var _ = tell(
 		}
 		s.moveOff(s.a, next...)
 		s.mustWriteAt(s.c, failOverWithin)
-	}, []string{"new seat awaits an absent voter's word"}},
+	}, []string{"new voter awaits an absent voter's word"}},
 
 	story{"one of three voters is dead, another has restarted, and a move would keep only those two", strict, func(s *stage) {
 		s.restartBesideOwnersOutage()
-		s.seat(s.g, s.a, s.owner, s.byName["r1"])
+		s.voter(s.g, s.a, s.owner, s.byName["r1"])
 		s.pass(time.Second)
 		s.mustWriteAt(s.a, failOverWithin)
 	}, []string{"move keeps an excused voter"}},
@@ -121,16 +121,16 @@ var _ = tell(
 		s.nemesis.drained = s.a
 		s.setStanding(member.Draining, s.a)
 		s.await(repairWithin+progressWithin, func() string {
-			if s.mustWriteAt(s.c, failOverWithin); s.a.disk.seatOf(s.g.Group) != nil {
+			if s.mustWriteAt(s.c, failOverWithin); s.a.disk.voterOf(s.g.Group) != nil {
 				s.pass(time.Second)
-				return "the drained node keeps its seat"
+				return "the drained node keeps its voter"
 			}
 			return ""
 		})
 	}, nil},
 )
 
-// The second release's farewell says the same however soon the second stop follows.
+// The second release's shutdown record says the same however soon the second stop follows.
 func TestTwoCleanStopsAMinuteApartBesideAnOutageStopNoGroup(t *testing.T) {
 	t.Parallel()
 	mustShow(t, "upgrade-beside-outage-stops-groups", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {

@@ -137,7 +137,7 @@ var faults = map[string]fault{
 	"damage":  (*nemesis).damage,
 	"remove":  (*nemesis).remove,
 	"usurp":   (*nemesis).usurp,
-	"reseat":  (*nemesis).reseat,
+	"reseat":  (*nemesis).reconfigure,
 	"drain":   (*nemesis).drain,
 	"deploy":  (*nemesis).deploy,
 	"wipe":    func(n *nemesis, m *machine) func() { return n.loseDisk(m, newDisk()) },
@@ -300,43 +300,43 @@ func (m *machine) bid(g *group) {
 	c.attempt(c.invent(g, m.chance(0.7)), m, time.Second, func(call.Reply) {})
 }
 
-// reseat draws three or five seats that a planner could have chosen.
-func (n *nemesis) reseat(*machine) func() {
-	seats, size := n.drawSeats(), pick(n.rand, 3, 3, 5)
+// reconfigure draws three or five voters that a planner could have chosen.
+func (n *nemesis) reconfigure(*machine) func() {
+	voters, size := n.drawVoters(), pick(n.rand, 3, 3, 5)
 	if n.twoBadDisks {
 		size = 5
 	}
-	if size <= len(seats) && slices.ContainsFunc(seats[:size], func(m *machine) bool { return m.Kind == member.Regional }) {
-		n.seat(pick(n.rand, n.groups...), seats[:size]...)
+	if size <= len(voters) && slices.ContainsFunc(voters[:size], func(m *machine) bool { return m.Kind == member.Regional }) {
+		n.voter(pick(n.rand, n.groups...), voters[:size]...)
 	}
 	return nil
 }
 
-// drawSeats gives a machine of each domain, in any order.
-func (w *world) drawSeats() (seats []*machine) {
+// drawVoters gives a machine of each domain, in any order.
+func (w *world) drawVoters() (voters []*machine) {
 	for _, i := range w.rand.Perm(len(w.machines)) {
-		if m := w.machines[i]; !slices.ContainsFunc(seats, func(other *machine) bool { return other.Domain == m.Domain }) {
-			seats = append(seats, m)
+		if m := w.machines[i]; !slices.ContainsFunc(voters, func(other *machine) bool { return other.Domain == m.Domain }) {
+			voters = append(voters, m)
 		}
 	}
-	return seats
+	return voters
 }
 
-// seat asks whoever owns a group to move it to some machines, owner first.
-func (w *world) seat(g *group, seats ...*machine) {
+// voter asks whoever owns a group to move it to some machines, owner first.
+func (w *world) voter(g *group, voters ...*machine) {
 	var names []string
-	for _, m := range seats {
+	for _, m := range voters {
 		names = append(names, m.Name)
 	}
-	w.tracef("operator", "seats %s on %v", g.Group, names)
+	w.tracef("operator", "voters %s on %v", g.Group, names)
 	for _, m := range w.machines {
 		if p := m.process; p != nil {
-			p.post(func() { p.node.Reseat(g.Group, names) })
+			p.post(func() { p.node.Reconfigure(g.Group, names) })
 		}
 	}
 }
 
-// drain picks one node for a whole run, so that there is always room for its seats. Mending reinstates it.
+// drain picks one node for a whole run, so that there is always room for its voters. Mending reinstates it.
 func (n *nemesis) drain(m *machine) func() {
 	if n.drained == nil && (m.Kind == member.Edge || len(n.city.OfKind(member.Regional)) > 3) {
 		n.drained = m

@@ -77,7 +77,7 @@ func (s *stage) strandChange(held time.Duration, end func(*machine), within time
 }
 
 var _ = tell(story{
-	name: "an owner that is cut off from its seats reaches the feed", kind: strict, catches: []string{"an uncommitted change is fed"},
+	name: "an owner that is cut off from its voters reaches the feed", kind: strict, catches: []string{"an uncommitted change is fed"},
 	play: func(s *stage) {
 		f := s.feed()
 		lift := s.drop(s.owner, anyone, wire.Update)
@@ -96,7 +96,7 @@ var _ = tell(story{
 	name: "an owner stays dead with changes for the feed", kind: strict,
 	play: func(s *stage) { s.strandChange(0, (*machine).crash, 80*time.Second) },
 }, story{
-	name: "an owner restarts with changes that the feed has long failed to take", kind: strict, catches: []string{"a backlog wakes no seat"},
+	name: "an owner restarts with changes that the feed has long failed to take", kind: strict, catches: []string{"a backlog wakes no voter"},
 	play: func(s *stage) {
 		s.strandChange(15*time.Second, func(m *machine) {
 			m.crashKeeping(len(m.disk.turnEnds))

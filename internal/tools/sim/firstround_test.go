@@ -9,9 +9,9 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A minted birth leaves before its owner has synced it, and commits before any testimony is stored.
+// A minted birth leaves before its owner has synced it, and commits before any stored count is stored.
 
-// bearOnTwo has a minted group commit its first write on the owner and a. The owner then crashes, before either has stored its testimony.
+// bearOnTwo has a minted group commit its first write on the owner and a. The owner then crashes, before either has stored its stored count.
 func (s *stage) bearOnTwo() (ownerBefore, aBefore *disk) {
 	s.spareOnThree()
 	s.pass(time.Second)
@@ -33,20 +33,20 @@ func (s *stage) bearOnTwo() (ownerBefore, aBefore *disk) {
 	return ownerBefore, aBefore
 }
 
-var _ = tell(story{"a first seat goes back to before a minted birth, and is called before it hears of that", strict, func(s *stage) {
+var _ = tell(story{"a first voter goes back to before a minted birth, and is called before it hears of that", strict, func(s *stage) {
 	before, _ := s.bearOnTwo()
 	s.leaveOnly(s.a)
 	s.putBack(s.owner, before)
 	s.drop(s.b, s.owner, wire.Call)
 	s.do(s.b, s.dump())
-	s.b.campaign(s.g) // which has the owner's empty seat ask the directory
+	s.b.campaign(s.g) // which has the owner's empty voter ask the directory
 	s.pass(1500 * ms)
 	s.drop(s.owner, s.b, wire.Call)
 	s.begin(s.owner, s.put())
 	s.pass(2 * time.Second)
 }, []string{"later run leads a minted name's first round"}},
 
-	story{"a first seat crashes before it has synced a minted birth that another holds", strict, func(s *stage) {
+	story{"a first voter crashes before it has synced a minted birth that another holds", strict, func(s *stage) {
 		s.spareOnThree()
 		s.pass(time.Second)
 		s.drop(s.owner, s.b, wire.Update)
@@ -86,7 +86,7 @@ var _ = tell(story{"a first seat goes back to before a minted birth, and is call
 		s.standAndRead(s.a)
 	}, []string{"unsynced birth is taken after a lapse"}},
 
-	story{"a voter goes back to before a minted birth of which no testimony was stored", strict, func(s *stage) {
+	story{"a voter goes back to before a minted birth of which no stored count was stored", strict, func(s *stage) {
 		_, before := s.bearOnTwo()
 		s.a.replaceDisk(before)
 		s.heal()
@@ -101,7 +101,7 @@ var _ = tell(story{"a first seat goes back to before a minted birth, and is call
 	}, nil},
 )
 
-func TestAMintedBirthWhoseFirstSeatIsOutRidesABid(t *testing.T) {
+func TestAMintedBirthWhoseFirstVoterIsOutRidesABid(t *testing.T) {
 	t.Parallel()
 	s := story{kind: strict, play: func(s *stage) {
 		s.spareOn(s.owner, s.a, s.d)

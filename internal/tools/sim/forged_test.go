@@ -19,7 +19,7 @@ func TestAMadeUpRouteLeavesNoMarkOnItsEntry(t *testing.T) {
 		s.after(time.Second, s.b.pause())
 		for i := range member.ID(50) {
 			r := s.dump()
-			r.forged = (&session.Token{Route: session.Route{Epoch: 1 << 40, Owner: 1 + i, Seats: []member.ID{member.IDOf(s.b.Name)}}}).String()
+			r.forged = (&session.Token{Route: session.Route{Epoch: 1 << 40, Owner: 1 + i, Voters: []member.ID{member.IDOf(s.b.Name)}}}).String()
 			s.stranger().attempt(r, s.c, time.Second, func(call.Reply) {})
 		}
 		if s.pass(3 * time.Second); verdicts() > before+1 {

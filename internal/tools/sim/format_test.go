@@ -128,7 +128,7 @@ func (s *stage) readStored(stored storedCluster) {
 		m.start()
 	}
 	for _, space := range []keyspace.Space{
-		keyspace.Copy, keyspace.Data, keyspace.Effect, keyspace.Seat, keyspace.Identity, keyspace.Catalog,
+		keyspace.Copy, keyspace.Data, keyspace.Effect, keyspace.Voter, keyspace.Identity, keyspace.Catalog,
 		keyspace.Census, keyspace.Run, keyspace.Tombstone, keyspace.Witness, keyspace.Wake,
 	} {
 		if !spaces[space] {

@@ -26,7 +26,7 @@ func inTown(t *testing.T, edges int, play func(*town)) {
 	}
 }
 
-func TestOnlyItsFellowVotersSearchTheirSeatsForALostDisk(t *testing.T) {
+func TestOnlyItsFellowVotersSearchTheirVotersForALostDisk(t *testing.T) {
 	inTown(t, 96, func(w *town) {
 		lost, stranger := w.byName["n-e01"], w.byName["s-e01"]
 		players := w.populate(lost, 20)
@@ -40,11 +40,11 @@ func TestOnlyItsFellowVotersSearchTheirSeatsForALostDisk(t *testing.T) {
 		w.pass(2 * time.Second)
 		w.await(repairWithin, w.weakness)
 		if read := stranger.disk.readsAside - before; read > 0 {
-			w.failf("an edge of another metro has read %d seats", read)
+			w.failf("an edge of another metro has read %d voters", read)
 		}
 		for _, p := range players {
 			for _, m := range w.machines {
-				if seat := m.disk.seatOf(p.group); seat != nil && seat.Header.Config.Number == 1 {
+				if voter := m.disk.voterOf(p.group); voter != nil && voter.Header.Config.Number == 1 {
 					w.failf("%s is not repaired at %s", p.group, m.Name)
 				}
 			}
@@ -95,22 +95,22 @@ func TestEachBoroughOfAVeryLargeMetroKnowsItsOwnOwners(t *testing.T) {
 		w.newApp().write(home, inventory, nil)
 		w.pass(3 * time.Second)
 		far.process.post(func() { far.process.node.Approach(call.Group{Name: "ana"}, "", call.Caller{}) })
-		if w.pass(time.Second); far.disk.seatOf(inventory) == nil {
+		if w.pass(time.Second); far.disk.voterOf(inventory) == nil {
 			w.failf("a player's group has not come to it from the other borough")
 		}
 	})
 }
 
-// shardsAt counts the directory's shards that a machine has a seat of, and those that it owns.
-func shardsAt(m *machine) (seats, owned int) {
+// shardsAt counts the directory's shards that a machine has a voter of, and those that it owns.
+func shardsAt(m *machine) (voters, owned int) {
 	for n := range directory.Shards {
-		if seat := m.disk.seatOf(directory.Shard(n).Public()); seat != nil {
-			if seats++; seat.Promised.Owner == member.IDOf(m.Name) {
+		if voter := m.disk.voterOf(directory.Shard(n).Public()); voter != nil {
+			if voters++; voter.Promised.Owner == member.IDOf(m.Name) {
 				owned++
 			}
 		}
 	}
-	return seats, owned
+	return voters, owned
 }
 
 // shareWithAdded bears some shards, adds two regionals to the three, and waits for those to have their share.
@@ -128,8 +128,8 @@ func (s *stage) shareWithAdded(meanwhile func(added *machine)) {
 	}
 	before, _ := shardsAt(added[0])
 	s.pass(2 * time.Second)
-	if seats, _ := shardsAt(added[0]); seats-before > 3*5 {
-		s.failf("%d shards have come in two seconds, from three owners", seats-before)
+	if voters, _ := shardsAt(added[0]); voters-before > 3*5 {
+		s.failf("%d shards have come in two seconds, from three owners", voters-before)
 	}
 	meanwhile(added[0])
 	for range 90 {
@@ -138,8 +138,8 @@ func (s *stage) shareWithAdded(meanwhile func(added *machine)) {
 		s.pass(time.Second)
 	}
 	for _, m := range s.allOf(member.Regional) {
-		if seats, owned := shardsAt(m); seats < shards*3/5 || seats > shards || owned < shards/6 {
-			s.failf("%s has %d seats of over %d shards, and owns %d", m.Name, seats, shards, owned)
+		if voters, owned := shardsAt(m); voters < shards*3/5 || voters > shards || owned < shards/6 {
+			s.failf("%s has %d voters of over %d shards, and owns %d", m.Name, voters, shards, owned)
 		}
 	}
 	settled := func() string { return fmt.Sprint(shardsAt(added[0])) + fmt.Sprint(shardsAt(s.byName["r1"])) }
@@ -167,11 +167,11 @@ var _ = tell(
 			s.restartCleanly(m)
 			s.pass(3 * time.Second)
 		}
-		was := s.owner.disk.seatOf(s.g.Group).Header.Config.Number
+		was := s.owner.disk.voterOf(s.g.Group).Header.Config.Number
 		s.a.replaceDisk(newDisk())
 		s.a.start()
 		s.pass(2 * time.Second)
-		if s.await(repairWithin, s.weakness); s.owner.disk.seatOf(s.g.Group).Header.Config.Number == was {
+		if s.await(repairWithin, s.weakness); s.owner.disk.voterOf(s.g.Group).Header.Config.Number == was {
 			s.failf("the group still counts on the lost disk")
 		}
 	}, []string{"a search notes no fellows"}},

@@ -8,38 +8,38 @@ import (
 )
 
 // A node can assert only what it knows. The world checks the invariants of docs/protocol.md that span turns and disks,
-// on each seat as it is stored. That finds a broken rule even where no client happens to see it.
+// on each voter as it is stored. That finds a broken rule even where no client happens to see it.
 
-type stampOf struct {
-	group string
-	born  uint64
-	stamp state.Stamp
+type positionOf struct {
+	group    string
+	born     uint64
+	position state.Position
 }
 
-// summary is what two replicas at one stamp must agree on.
+// summary is what two replicas at one position must agree on.
 type summary struct {
 	checksum               state.Checksum
 	version, epoch, config uint64
 }
 
-// checkSeats looks at the seats that a turn has stored, given where in the disk's undo list it began.
-func (p *process) checkSeats(from int) {
+// checkVoters looks at the voters that a turn has stored, given where in the disk's undo list it began.
+func (p *process) checkVoters(from int) {
 	for _, o := range p.undo[from:] {
-		if o.key[0] != byte(keyspace.Seat) || p.net.tap != nil { // a tap may garble frames
+		if o.key[0] != byte(keyspace.Voter) || p.net.tap != nil { // a tap may garble frames
 			continue
 		}
-		var was, is core.Seat
+		var was, is core.Voter
 		value, _ := p.keys.Get(o.key)
 		if wire.Decode(value, &is) != nil || !is.Header.Exists() || is.Header.Checksum == state.NoChecksum {
 			continue
 		}
 		h := &is.Header
-		if wire.Decode(o.old, &was) == nil && was.ID == is.ID && (is.Promised.Less(was.Promised) || h.Stamp.Less(was.Header.Stamp)) {
+		if wire.Decode(o.old, &was) == nil && was.ID == is.ID && (is.Promised.Less(was.Promised) || h.Position.Less(was.Header.Position)) {
 			p.failf("invariant 2: %s took %s back from %v to %v", p.Name, o.key[1:], was, is)
 		}
-		at, held := stampOf{o.key, h.Born, h.Stamp}, summary{h.Checksum, h.Version, h.Epoch, h.Config.Number}
+		at, held := positionOf{o.key, h.Born, h.Position}, summary{h.Checksum, h.Version, h.Epoch, h.Config.Number}
 		if first, seen := p.states[at]; seen && first != held {
-			p.failf("invariant 3: stamp %v of %s names both %+v and %+v", h.Stamp, o.key[1:], first, held)
+			p.failf("invariant 3: position %v of %s names both %+v and %+v", h.Position, o.key[1:], first, held)
 		}
 		p.states[at] = held
 	}

@@ -191,7 +191,7 @@ var _ = tell(
 		// It stays through a deploy, a retry of all else, and a move.
 		s.deployExport("purse kv")
 		g.mustReview(service.Review{Action: service.RetryFailed})
-		s.seat(&group{Group: g.Group}, s.d, s.a, s.b)
+		s.voter(&group{Group: g.Group}, s.d, s.a, s.b)
 		g.mustHaveCounts(`{"bank":5,"later":7,"safe":1}`)
 		g.retry(g.awaitKept(1, "refused")...)
 		g.awaitKept(0, "")

@@ -26,7 +26,7 @@ func (s *stage) restoreBeside(receiver call.Group, backup []byte, step int) (uns
 }
 
 var _ = tell(
-	story{"a restore keeps a receiver at which one letter has passed another", posting, func(s *stage) {
+	story{"a restore keeps a receiver at which one message has passed another", posting, func(s *stage) {
 		to := s.addReceiver()
 		s.mail(to, argument{Item: poison})
 		s.backOff()
@@ -36,7 +36,7 @@ var _ = tell(
 		s.awaitGot(to.Group, 1, progressWithin)
 		s.post.immune = true
 		if unsure := s.restoreBeside(to.Group, backup, 1); unsure != 0 {
-			s.failf("%d letters are in doubt", unsure)
+			s.failf("%d messages are in doubt", unsure)
 		}
 		s.awaitGot(to.Group, 2, progressWithin)
 
@@ -48,5 +48,5 @@ var _ = tell(
 		s.backOff()
 		s.awaitFailed(2)
 		_, _ = s.review(service.Review{Action: service.DiscardFailed, IDs: ids})
-	}, []string{"mail to a kept receiver is turned back", "letter that may have run is sent unasked"}},
+	}, []string{"mail to a kept receiver is turned back", "message that may have run is sent unasked"}},
 )

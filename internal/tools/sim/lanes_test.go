@@ -12,7 +12,7 @@ import (
 
 var threadedSeeds = flag.Uint64("sim.threaded", 12, "how many seeds are also played with their lanes on threads")
 
-var _ = tell(story{"a voter's machine crashes, and the survey of one of its seats is held up", strict, func(s *stage) {
+var _ = tell(story{"a voter's machine crashes, and the survey of one of its voters is held up", strict, func(s *stage) {
 	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 	s.blind, s.keepsMemory = false, false
 	s.drop(s.owner, s.c, wire.Polled)
@@ -46,7 +46,7 @@ func TestLanesOnThreadsDrainAndStop(t *testing.T) {
 	t.Parallel()
 	both := story{kind: strict, play: func(s *stage) {
 		for range 12 {
-			s.seat(s.addGroup("kv", call.Bounded), s.owner, s.a, s.b)
+			s.voter(s.addGroup("kv", call.Bounded), s.owner, s.a, s.b)
 		}
 		s.onGoroutines = true
 		if !s.drain(s.c, 30*time.Second) {

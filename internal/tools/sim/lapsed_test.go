@@ -43,10 +43,10 @@ func (s *stage) keepInTheDark(m *machine) (lift func()) {
 	return s.drop(anyone, m, wire.Changes, wire.Owners, wire.Hint)
 }
 
-// bearUnlisted has the stage's group born on most of its first seats, unknown to the others and to the directory. It gives those seats.
-func (s *stage) bearUnlisted(seats []*machine) (holders []*machine) {
-	edgesFirst := slices.DeleteFunc(slices.Clone(seats), func(m *machine) bool { return m.Kind == member.Regional })
-	holders = edgesFirst[:len(seats)/2+1]
+// bearUnlisted has the stage's group born on most of its first voters, unknown to the others and to the directory. It gives those voters.
+func (s *stage) bearUnlisted(voters []*machine) (holders []*machine) {
+	edgesFirst := slices.DeleteFunc(slices.Clone(voters), func(m *machine) bool { return m.Kind == member.Regional })
+	holders = edgesFirst[:len(voters)/2+1]
 	s.isolate(holders...)
 	s.stranger().must(s.put(), holders[0], progressWithin)
 	return holders
@@ -98,10 +98,10 @@ func (s *stage) mustHaveItsFunctionsLevel(entry *machine, name string) {
 var _ = tell(
 	story{"a message is sent to a name whose disks were lost while it was unused", posting, func(s *stage) {
 		sender := s.g
-		seats := s.spare(s.c)
+		voters := s.spare(s.c)
 		to := s.g
 		s.g = sender
-		s.loseInTurn(seats[:1+s.rand.IntN(len(seats))]...)
+		s.loseInTurn(voters[:1+s.rand.IntN(len(voters))]...)
 		s.mail(to, argument{})
 		s.await(progressWithin, func() string {
 			if !s.post.ran[to.Name+" got/"+sender.Name] {
@@ -121,21 +121,21 @@ var _ = tell(
 		for range 3 {
 			s.do(s.c, s.dump())
 		}
-	}, []string{"lapsed name is born again beside a silent seat"}},
+	}, []string{"lapsed name is born again beside a silent voter"}},
 
 	story{"a name lapses, and one of its other nodes goes out after the repair", strict, func(s *stage) {
-		seats := s.spareOnThree()
-		s.loseInTurn(seats[0])
+		voters := s.spareOnThree()
+		s.loseInTurn(voters[0])
 		s.pass(5 * time.Second)
-		seats[1+s.rand.IntN(2)].crash()
+		voters[1+s.rand.IntN(2)].crash()
 		s.mustWriteAt(s.c, failOverWithin)
 	}, nil},
 
 	story{"a name loses one of five disks, and two more of its nodes go out after the repair", strict, func(s *stage) {
-		seats := s.spareOn(s.owner, s.a, s.d, s.c, s.b)
+		voters := s.spareOn(s.owner, s.a, s.d, s.c, s.b)
 		s.loseInTurn(s.d)
 		s.pass(5 * time.Second)
-		s.isolate(seats[:2]...)
+		s.isolate(voters[:2]...)
 		s.mustWriteAt(s.byName["r1"], failOverWithin)
 	}, nil},
 
@@ -163,16 +163,16 @@ var _ = tell(
 	}, nil},
 
 	story{"an entry hasn't heard that a name has lapsed, and been born elsewhere", strict, func(s *stage) {
-		seats := s.spareOnThree()
+		voters := s.spareOnThree()
 		s.keepInTheDark(s.d)
-		s.setStanding(member.Draining, seats[:2]...)
-		apart := s.isolate(s.d) // so that it gets no seat
+		s.setStanding(member.Draining, voters[:2]...)
+		apart := s.isolate(s.d) // so that it gets no voter
 		s.stranger().must(s.put(), s.byName["r1"], progressWithin)
 		apart()
 		s.pass(time.Second)
 		s.do(s.d, s.dump())
-		s.setStanding(member.Active, seats[:2]...)
-	}, []string{"seat takes the entry's word for a minted name"}},
+		s.setStanding(member.Active, voters[:2]...)
+	}, []string{"voter takes the entry's word for a minted name"}},
 
 	story{"a removed node lives on, and bears a name that has been born elsewhere", strict, func(s *stage) {
 		s.spareOnThree()
@@ -197,16 +197,16 @@ var _ = tell(
 		s.hush(s.owner)
 		s.begin(s.owner, s.put())
 		s.pass(10 * ms)
-		s.seat(s.g, s.owner, s.c, s.d, s.byName["r1"], s.byName["r2"])
+		s.voter(s.g, s.owner, s.c, s.d, s.byName["r1"], s.byName["r2"])
 		s.pass(time.Second)
 		s.owner.replaceDisk(newDisk())
 		s.heal()
 		s.pass(3 * time.Second)
 		s.stranger().must(s.put(), s.c, progressWithin)
-	}, []string{"unborn group enlists seats"}},
+	}, []string{"unborn group enlists voters"}},
 
 	story{"a name is first used, by cut-off nodes, after its birthplace has been forgotten", strict, func(s *stage) {
-		seats := s.spare(s.c)
+		voters := s.spare(s.c)
 		for _, skew := range []time.Duration{2 * time.Hour, 4 * time.Hour, 0} { // so eras pass, and the name is young
 			s.jump(skew)
 			s.pass(10 * time.Second)
@@ -214,7 +214,7 @@ var _ = tell(
 		if n := s.birthplaces(); n > 0 {
 			s.failf("the root still has %d birthplaces", n)
 		}
-		holders := slices.DeleteFunc(seats, func(m *machine) bool { return m.Kind == member.Regional })
+		holders := slices.DeleteFunc(voters, func(m *machine) bool { return m.Kind == member.Regional })
 		s.isolate(holders...)
 		if reply := s.replyTo(holders[0], s.put()); reply.Err == nil {
 			s.mustNotListAsWhole(s.byName["r1"])
@@ -224,16 +224,16 @@ var _ = tell(
 	story{"a list is made while all that hold a newborn group are out", strict, func(s *stage) {
 		s.bearUnlisted(s.spare(s.c))
 		s.mustNotListAsWhole(s.byName["r1"])
-	}, []string{"list does without a quorum of first seats"}},
+	}, []string{"list does without a quorum of first voters"}},
 
 	story{"a list is made while one holder of a newborn group is out, and the other has gone back", strict, func(s *stage) {
-		seats := s.spare(s.c)
+		voters := s.spare(s.c)
 		s.pass(time.Second)
 		before := map[*machine]*disk{}
-		for _, m := range seats {
+		for _, m := range voters {
 			before[m] = m.disk.afterCrash(0)
 		}
-		holders := s.bearUnlisted(seats)
+		holders := s.bearUnlisted(voters)
 		s.undo[len(s.undo)-1]()
 		for _, m := range holders {
 			m.crash()
@@ -245,11 +245,11 @@ var _ = tell(
 	}, []string{"old disk answers a roll call"}},
 
 	story{"a list is made while one node is out, long after its neighbour lost a disk", strict, func(s *stage) {
-		seats := s.spare(s.c)
-		s.loseInTurn(seats[:len(seats)/2]...)
+		voters := s.spare(s.c)
+		s.loseInTurn(voters[:len(voters)/2]...)
 		s.pass(5 * time.Second)
-		seats[len(seats)/2].crash()
-		if names, err := s.list(seats[0]); err != nil {
+		voters[len(voters)/2].crash()
+		if names, err := s.list(voters[0]); err != nil {
 			s.failf("the list is %q: %v", names, err)
 		}
 	}, []string{"birthplace outlasts its disks"}},
@@ -276,7 +276,7 @@ var _ = tell(
 		s.mustHaveItsFunctionsLevel(s.c, early.Name)
 	}, []string{"birth ignores a notice", "level changes after its notice is withdrawn"}},
 
-	story{"a function's level is changed while the first seats of a name hear nothing", strict, func(s *stage) {
+	story{"a function's level is changed while the first voters of a name hear nothing", strict, func(s *stage) {
 		s.demand("deploy", deployFickle(call.Causal))
 		name := s.mint(s.c, "fickle")
 		s.pass(time.Second)

@@ -43,7 +43,7 @@ func TestALargeResultThatFindsItsLinkFullIsTriedAgainAndThenRefused(t *testing.T
 	})
 }
 
-func TestASiteSpoolsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
+func TestASitePendingLogsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
 	t.Parallel()
 	playOnce(t, causal, func(s *stage) {
 		s.shrink(s.c)

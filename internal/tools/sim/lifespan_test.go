@@ -49,14 +49,14 @@ func (s *stage) mintBrief(at *machine) call.Group { return named("brief", s.mint
 
 func firstAdd(g call.Group) call.Request { return invoking(g, "add", `{"key":"n","n":1}`, "first") }
 
-func (s *stage) seated(g call.Group) bool {
-	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.seatOf(g) != nil })
+func (s *stage) voting(g call.Group) bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.disk.voterOf(g) != nil })
 }
 
 func (s *stage) mustEnd(g call.Group) {
 	s.await(2*repairWithin, func() string {
-		if s.seated(g) {
-			return fmt.Sprint(g, " keeps a seat")
+		if s.voting(g) {
+			return fmt.Sprint(g, " keeps a voter")
 		}
 		return ""
 	})
@@ -81,7 +81,7 @@ func (s *stage) mustRefuse(req call.Request) {
 func (s *stage) traceOfName(g call.Group) (found string) {
 	for _, m := range s.machines {
 		m.disk.keys.Scan(func(key string, value []byte) bool {
-			if keyspace.Space(key[0]) != keyspace.Claims && strings.Contains(key+string(value), g.Name) {
+			if keyspace.Space(key[0]) != keyspace.UnconfirmedWrites && strings.Contains(key+string(value), g.Name) {
 				found = fmt.Sprintf("%s still has %s, at %q", m.Name, g, key)
 			}
 			return found == ""
@@ -142,12 +142,12 @@ var _ = tell(
 			deliver()
 		}
 		if s.within(5*time.Second, func() bool {
-			return slices.ContainsFunc(s.machines, func(m *machine) bool { seat := m.disk.seatOf(g); return seat != nil && seat.Header.Version > 0 })
+			return slices.ContainsFunc(s.machines, func(m *machine) bool { voter := m.disk.voterOf(g); return voter != nil && voter.Header.Version > 0 })
 		}) {
 			s.failf("a request has run again")
 		}
 		s.mustEnd(g)
-	}, []string{"a spent name's seats begin again"}},
+	}, []string{"a spent name's voters begin again"}},
 
 	story{"a life span is over before a timer and a message", posting, func(s *stage) {
 		s.deployBrief("post", call.Strict, time.Second)
@@ -155,7 +155,7 @@ var _ = tell(
 		s.expect(s.owner.Name, invoking(timed, "arm", `{"key":"t","n":1,"lat":8000}`, ""), `{}`)
 		s.expect(s.owner.Name, invoking(timed, "beat", `{"lat":500}`, ""), `{}`)
 		s.expect(s.owner.Name, invoking(sending, "send", `{"key":"g","player":"later"}`, ""), `{}`)
-		if s.pass(6 * time.Second); !s.seated(timed) || !s.seated(sending) {
+		if s.pass(6 * time.Second); !s.voting(timed) || !s.voting(sending) {
 			s.failf("a group has ended with work left")
 		}
 		s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
@@ -197,7 +197,7 @@ var _ = tell(
 		s.expect(s.owner.Name, invoking(hidden, "arm", `{"key":"t","n":1,"lat":86400000}`, ""), `{}`)
 		for range 5 {
 			s.passEras(1)
-			s.pass(time.Minute) // in which the root gives up on the silent seats
+			s.pass(time.Minute) // in which the root gives up on the silent voters
 		}
 		back()
 		s.pass(10 * time.Second)
@@ -216,7 +216,7 @@ var _ = tell(
 		s.outlive(g)
 		sender := named("brief", "sender")
 		s.expect(s.owner.Name, invoking(sender, "send", `{"key":"`+g.Name+`","player":"brief"}`, ""), `{}`)
-		if s.pass(5 * time.Second); s.traceOfName(named("", "it may have run")) == "" || !s.seated(sender) {
+		if s.pass(5 * time.Second); s.traceOfName(named("", "it may have run")) == "" || !s.voting(sender) {
 			s.failf("the message isn't kept as one that may have run")
 		}
 		own := s.g

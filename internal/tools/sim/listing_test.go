@@ -31,7 +31,7 @@ func (w *metro) keepOut(edges []*machine, count int) {
 	}
 }
 
-// Every edge has minted names, so each set of seats that is mostly out may hide a group. -v prints the times.
+// Every edge has minted names, so each set of voters that is mostly out may hide a group. -v prints the times.
 func TestListsAreWholeWhileEdgesAreAlwaysOut(t *testing.T) {
 	t.Parallel()
 	size, share, lists := 36, 0.17, 15 // more than 2%, or so small a city would have no such set
@@ -40,7 +40,7 @@ func TestListsAreWholeWhileEdgesAreAlwaysOut(t *testing.T) {
 	}
 	inMetro(t, size, func(w *metro) {
 		edges, s := slices.Concat(w.edges, w.abroad), &stage{world: w.world, g: &group{Group: named("kv", "")}}
-		w.demand("set", func(at *node.Node, done func(*call.Error)) { // for sets of three seats, which two outages silence
+		w.demand("set", func(at *node.Node, done func(*call.Error)) { // for sets of three voters, which two outages silence
 			at.SetSetting(service.ConditionsSetting, []byte(`{"outage_share": 0}`), done)
 		})
 		w.pass(5 * time.Second)
@@ -71,8 +71,8 @@ func TestAListWaitsForTheNodesThatHideANewborn(t *testing.T) {
 	t.Parallel()
 	inMetro(t, 24, func(w *metro) {
 		s := &stage{world: w.world, g: w.groupsOf("kv")[0]}
-		seats := s.spare(w.edges[0])
-		holders := s.bearUnlisted(seats)
+		voters := s.spare(w.edges[0])
+		holders := s.bearUnlisted(voters)
 		entry := w.edges[slices.IndexFunc(w.edges, func(m *machine) bool { return !slices.Contains(holders, m) })]
 		began := w.now
 		if names, err := s.list(entry); err == nil || w.now-began > time.Minute {

@@ -65,7 +65,7 @@ var _ = tell(
 
 	story{"a write comes from a site that knows only the last owner's clock", causal, func(s *stage) {
 		g := s.asideAt(s.c)
-		s.seat(&group{Group: g.Group}, s.a, s.owner, s.b)
+		s.voter(&group{Group: g.Group}, s.a, s.owner, s.b)
 		began := s.now
 		if g.add(s.c); s.now-began > 100*ms {
 			s.failf("the write takes %v", s.now-began)

@@ -106,7 +106,7 @@ func (m *machine) boot(found bool) {
 		m.watchLane(p.node)
 	}
 	if m.blind {
-		p.node.IgnoreSightings()
+		p.node.IgnoreSeenCounts()
 		if bits.OnesCount64(m.badDisks) < 2 {
 			p.node.SkipSurveys()
 		}
@@ -224,7 +224,7 @@ func (p *process) turn() {
 			return
 		}
 	}
-	written := len(p.undo) // seats are stored as a turn ends
+	written := len(p.undo) // voters are stored as a turn ends
 	wakeAt := p.node.EndTurn()
 	if p.overslept = 0; !p.alive() {
 		return
@@ -233,7 +233,7 @@ func (p *process) turn() {
 		dozes := p.node.Gap() > 0
 		p.node.SetPace(dozes, dozes)
 	}
-	p.checkSeats(written)
+	p.checkVoters(written)
 	mark := p.endTurn()
 	p.wakeUpAt(wakeAt)
 	if done := p.syncDone; done != nil {

@@ -28,7 +28,7 @@ func (s *stage) goBackWithMemory(meanwhile func(), company ...*machine) {
 	s.leaveOnly(s.owner)
 }
 
-// startAndUrge keeps urging a seat to go on without the write.
+// startAndUrge keeps urging a voter to go on without the write.
 func (s *stage) startAndUrge(m *machine, d time.Duration) {
 	s.a.start()
 	s.d.start()
@@ -40,7 +40,7 @@ func (s *stage) startAndUrge(m *machine, d time.Duration) {
 
 // twoOfThreeGoBack has a and d go back to a clean stop at which each attested to the other. Only the company can expose a, and nobody d.
 func (s *stage) twoOfThreeGoBack(copyOf func(*disk) *disk, company ...*machine) {
-	s.seat(s.g, s.owner, s.a, s.d)
+	s.voter(s.g, s.owner, s.a, s.d)
 	s.pass(2 * time.Second)
 	s.blind = true
 	for _, m := range s.machines {
@@ -48,7 +48,7 @@ func (s *stage) twoOfThreeGoBack(copyOf func(*disk) *disk, company ...*machine) 
 			s.drop(s.d, m) // or its disk would be exposed too, and the group lost
 		}
 	}
-	copies := s.farewellsTogether()
+	copies := s.shutdownRecordsTogether()
 	s.mustWriteAt(s.owner, failOverWithin)
 	s.pass(2 * time.Second)
 	s.a.replaceDisk(copyOf(copies.a))
@@ -68,7 +68,7 @@ var _ = tell(
 	story{"a machine goes back with its memory, and a bystander can tell", strict, func(s *stage) {
 		s.goBackWithMemory(func() {}, s.c)
 		s.startAndUrge(s.b, 5*time.Second)
-	}, []string{"sighting exposes nothing"}},
+	}, []string{"last seen count exposes nothing"}},
 
 	story{"a machine goes back with its memory, and the only node that can tell is slow to be asked", strict, func(s *stage) {
 		s.goBackWithMemory(func() {}, s.c)
@@ -76,13 +76,13 @@ var _ = tell(
 		s.startAndUrge(s.b, 3500*ms)
 		asked()
 		s.startAndUrge(s.b, 3*time.Second)
-	}, []string{"no hearing is held", "hearing awaits no answer", "new run wipes a sighting"}},
+	}, []string{"no hearing is held", "hearing awaits no answer", "new run wipes a last seen count"}},
 
 	story{"a machine goes back with its memory, and the only node that can tell has restarted", strict, func(s *stage) {
 		s.goBackWithMemory(func() {}, s.c)
 		s.restartCleanly(s.c)
 		s.startAndUrge(s.b, 5*time.Second)
-	}, []string{"sighting isn't stored"}},
+	}, []string{"last seen count isn't stored"}},
 
 	story{"a machine goes back with its memory, and the only node that can tell is a stranger", strict, func(s *stage) {
 		stranger, ours, theirs := s.annex("far-"), s.g, s.addGroup(strict.function, strict.level)
@@ -103,7 +103,7 @@ var _ = tell(
 		}
 		s.after(1500*ms, s.hold(s.a, anyone, wire.Call))
 		s.startAndUrge(s.b, 5*time.Second)
-	}, []string{"stranger keeps its sighting to itself", "hearing awaits no summons"}},
+	}, []string{"stranger keeps its last seen count to itself", "hearing awaits no summons"}},
 
 	story{"two folders of three go back to a clean stop, and no node in reach can tell", strict, func(s *stage) {
 		s.twoOfThreeGoBack(copyOfFolder)

@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// These stories put back whole volumes, which can't tell that they are copies, and no node's sighting exposes them.
+// These stories put back whole volumes, which can't tell that they are copies, and no node's last seen count exposes them.
 
 func TestSeedsInWhichTwoDisksOfFiveGoBad(t *testing.T) {
 	t.Parallel()
@@ -49,12 +49,12 @@ func hideFromSurvey(restart func(*stage)) func(*stage) {
 	}
 }
 
-// moveOff is settleOn for a cluster that isn't whole. It ends once a machine has given up its seat.
-func (s *stage) moveOff(leaving *machine, seats ...*machine) {
+// moveOff is settleOn for a cluster that isn't whole. It ends once a machine has given up its voter.
+func (s *stage) moveOff(leaving *machine, voters ...*machine) {
 	s.await(progressWithin, func() string {
-		s.seat(s.g, seats...)
-		if s.pass(300 * ms); leaving.disk.seatOf(s.g.Group) != nil {
-			return leaving.Name + " keeps its seat"
+		s.voter(s.g, voters...)
+		if s.pass(300 * ms); leaving.disk.voterOf(s.g.Group) != nil {
+			return leaving.Name + " keeps its voter"
 		}
 		return ""
 	})
@@ -87,17 +87,17 @@ var _ = tell(
 		s.setApart()
 		s.ownerAndFollowerVolumesGoBack(s.putAtOwner)
 		s.startAndPress(3 * time.Second)
-	}, []string{"seat votes without a survey"}},
+	}, []string{"voter votes without a survey"}},
 
 	story{"an owner's volume and a follower's go back, and the follower is killed during its survey", strict, hideFromSurvey(func(s *stage) {
 		s.keepsMemory = true
 		s.restart(s.a)
-	}), []string{"restart hides a break"}},
+	}), []string{"restart hides an unclean start"}},
 
 	story{"an owner's volume and a follower's go back, and the follower is rebooted during its survey", strict, hideFromSurvey(func(s *stage) {
 		s.keepsMemory = false
 		s.restartCleanly(s.a)
-	}), []string{"clean stop hides a break"}},
+	}), []string{"clean stop hides an unclean start"}},
 
 	story{"two volumes go back to before a group's birth", strict, func(s *stage) {
 		s.spareOn(s.owner, s.a, s.d, s.c, s.b)
@@ -107,9 +107,9 @@ var _ = tell(
 		s.drop(s.d, anyone, wire.Call, wire.Hint)
 		s.pass(3 * time.Second)
 		s.startAndPress(3 * time.Second)
-	}, []string{"forgotten birth seat passes for new"}},
+	}, []string{"forgotten birth voter passes for new"}},
 
-	story{"an owner's volume and a follower's go back to before a move, and the third holder has given up its seat", strict, func(s *stage) {
+	story{"an owner's volume and a follower's go back to before a move, and the third holder has given up its voter", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.pass(2 * time.Second)
 		unaware := func(of ...wire.Kind) {
@@ -142,7 +142,7 @@ var _ = tell(
 		s.await(progressWithin, s.weakness)
 		s.isolate(s.owner)
 		s.mustWriteAt(s.c, failOverWithin)
-	}, []string{"idle seat isn't surveyed"}},
+	}, []string{"idle voter isn't surveyed"}},
 
 	story{"a disk goes back after its only witness has been drained and removed", strict, func(s *stage) {
 		copied := s.moveWithoutB()
@@ -175,7 +175,7 @@ var _ = tell(story{"a minted group loses one of its two disks, and the other is 
 	s.owner.start()
 	s.pass(4 * time.Second)
 	untilWoken := func() time.Duration {
-		return time.UnixMilli(s.a.disk.seatOf(s.g.Group).WakeAt).Sub(epoch) - s.now
+		return time.UnixMilli(s.a.disk.voterOf(s.g.Group).WakeAt).Sub(epoch) - s.now
 	}
 	s.within(progressWithin, func() bool { return untilWoken() > 2*time.Second })
 	s.pass(untilWoken() - 900*ms)
@@ -190,8 +190,8 @@ var _ = tell(story{"a minted group loses one of its two disks, and the other is 
 	s.pass(2 * time.Second)
 }, nil})
 
-// A seat that has just been borne, like one that has just been woken, is out of the index of wakes until its lane has settled.
-var _ = tell(story{"a node takes its seat of a minted group, and hears a roll call in the same turn", strict, func(s *stage) {
+// A voter that has just been borne, like one that has just been woken, is out of the index of wakes until its lane has settled.
+var _ = tell(story{"a node takes its voter of a minted group, and hears a roll call in the same turn", strict, func(s *stage) {
 	s.spareOnThree()
 	s.pass(time.Second)
 	s.hush(s.owner)
@@ -212,16 +212,16 @@ var _ = tell(story{"a node takes its seat of a minted group, and hears a roll ca
 	})
 	s.isolate(s.owner, s.a) // so that only the directory can tell of the group
 	if listed, _ := s.list(s.c); !slices.Contains(listed, s.g.Name) {
-		s.failf("%s answered the roll call without entering its seat: %q", s.a.Name, listed)
+		s.failf("%s answered the roll call without entering its voter: %q", s.a.Name, listed)
 	}
-}, []string{"roll call overlooks a seat that is being woken"}})
+}, []string{"roll call overlooks a voter that is being woken"}})
 
 var _ = tell(
 	story{"a name is minted, the power is cut, and it is first used when one of its nodes is out", strict, func(s *stage) {
-		seats := s.spareBeforePowerCut()
-		out := s.rand.IntN(len(seats))
-		seats[out].crash()
-		s.mustWriteAt(seats[(out+1)%len(seats)], failOverWithin)
+		voters := s.spareBeforePowerCut()
+		out := s.rand.IntN(len(voters))
+		voters[out].crash()
+		s.mustWriteAt(voters[(out+1)%len(voters)], failOverWithin)
 	}, []string{"survey awaits a voter that has vouched for all"}},
 
 	story{"an owner's volume and a follower's go back, and the third holder vouches only for the follower", strict, func(s *stage) {
@@ -237,23 +237,23 @@ var _ = tell(
 	}, []string{"survey does without any one voter"}},
 )
 
-// spareBeforePowerCut gives the first seats of a name that is still unused once the cluster is healthy again.
+// spareBeforePowerCut gives the first voters of a name that is still unused once the cluster is healthy again.
 func (s *stage) spareBeforePowerCut() []*machine {
-	seats := s.spare(s.c)
+	voters := s.spare(s.c)
 	s.pass(time.Second)
 	s.keepsMemory = false
 	for _, m := range s.machines {
 		s.restart(m)
 	}
 	s.await(progressWithin, s.weakness)
-	return seats
+	return voters
 }
 
 var _ = tell(story{"a name is minted, the power is cut, and later one of its nodes restarts while another is out", strict, func(s *stage) {
-	seats := s.spareBeforePowerCut()
+	voters := s.spareBeforePowerCut()
 	s.remember()
-	seats[2].crash()
+	voters[2].crash()
 	s.pass(time.Second)
-	s.restartCleanly(seats[1])
-	s.mustWriteAt(seats[0], failOverWithin)
+	s.restartCleanly(voters[1])
+	s.mustWriteAt(voters[0], failOverWithin)
 }, nil})

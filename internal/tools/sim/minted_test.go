@@ -17,29 +17,29 @@ import (
 	"tagalong/internal/wire"
 )
 
-// spare makes the stage's group one whose name a machine has just minted. It gives the first seats.
-func (s *stage) spare(at *machine) (seats []*machine) {
+// spare makes the stage's group one whose name a machine has just minted. It gives the first voters.
+func (s *stage) spare(at *machine) (voters []*machine) {
 	s.g = s.addNamed(call.Group{Function: s.g.Function, Name: s.mint(at, s.g.Function)}, functions[s.g.Function].level)
 	birth, _ := minted.Parse(state.GroupOf(s.g.Group))
-	for _, seat := range birth.Seats {
-		seats = append(seats, s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return member.IDOf(m.Name) == seat.Node })])
+	for _, voter := range birth.Voters {
+		voters = append(voters, s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return member.IDOf(m.Name) == voter.Node })])
 	}
-	return seats
+	return voters
 }
 
 // spareOnThree is spare as if the planner had chosen the stage's owner, a and b.
 func (s *stage) spareOnThree() []*machine { return s.spareOn(s.owner, s.a, s.b) }
 
-func (s *stage) spareOn(seats ...*machine) []*machine {
+func (s *stage) spareOn(voters ...*machine) []*machine {
 	birth, _ := minted.Parse(state.Group("kv/" + s.mint(s.owner, "kv")))
-	birth.Seats = nil
-	for _, m := range seats {
-		birth.Seats = append(birth.Seats, state.SeatID{Node: member.IDOf(m.Name), Incarnation: 1})
+	birth.Voters = nil
+	for _, m := range voters {
+		birth.Voters = append(birth.Voters, state.VoterID{Node: member.IDOf(m.Name), Incarnation: 1})
 	}
-	s.demand("record", func(at *node.Node, done func(*call.Error)) { at.AddBirthplace("kv", birth.Seats, done) })
+	s.demand("record", func(at *node.Node, done func(*call.Error)) { at.AddBirthplace("kv", birth.Voters, done) })
 	key := ask(s.owner.process, func(n *node.Node) []byte { return n.Setting("mint-key") })
 	s.g = s.addNamed(birth.Name(key, "kv", "g").Public(), call.Strict)
-	return seats
+	return voters
 }
 
 // hush loses the calls of some machines, and so keeps the directory from hearing what they know.
@@ -61,11 +61,11 @@ func (s *stage) list(at *machine) (names []string, err *call.Error) {
 	return names, err
 }
 
-// forgetEveryWitness has a group born on two seats and moved, with the third out of reach throughout. The first then loses its disk,
-// which had the only testimony about the second and the only news for the third. The second goes back to before the birth.
+// forgetEveryWitness has a group born on two voters and moved, with the third out of reach throughout. The first then loses its disk,
+// which had the only stored count about the second and the only news for the third. The second goes back to before the birth.
 func forgetEveryWitness(s *stage, secondStays bool) {
-	seats := s.spareOn(s.owner, s.a, s.d)
-	first, second, third := seats[0], seats[1], seats[2]
+	voters := s.spareOn(s.owner, s.a, s.d)
+	first, second, third := voters[0], voters[1], voters[2]
 	s.pass(time.Second)
 	before, back := second.disk.afterCrash(0), s.isolate(third)
 	strangers := s.once(s.sever(&cut{blocks: func(from, to *machine) bool {
@@ -78,9 +78,9 @@ func forgetEveryWitness(s *stage, secondStays bool) {
 	}
 	for _, owner := range []*machine{first, next[0]} {
 		s.await(progressWithin, func() string {
-			s.seat(s.g, owner, next[1], next[2])
+			s.voter(s.g, owner, next[1], next[2])
 			s.pass(300 * ms)
-			if seat := owner.disk.seatOf(s.g.Group); seat == nil || seat.Unsettled() {
+			if voter := owner.disk.voterOf(s.g.Group); voter == nil || voter.Unsettled() {
 				return "the group doesn't move"
 			}
 			return s.staleDirectory(s.g, []string{owner.Name, next[1].Name, next[2].Name})
@@ -93,7 +93,7 @@ func forgetEveryWitness(s *stage, secondStays bool) {
 	s.pass(3 * time.Second)
 	strangers()
 	apart := s.once(s.sever(&cut{blocks: func(from, to *machine) bool {
-		return slices.Contains(seats[1:], from) && to == next[0] || slices.Contains(seats[1:], to) && from == next[0]
+		return slices.Contains(voters[1:], from) && to == next[0] || slices.Contains(voters[1:], to) && from == next[0]
 	}}))
 	s.drop(anyone, third, wire.Release, wire.Changes, wire.Answer, wire.Offer, wire.Hint, wire.Owners) // or it would know better
 	second.replaceDisk(before)
@@ -108,8 +108,8 @@ func forgetEveryWitness(s *stage, secondStays bool) {
 }
 
 var _ = tell(story{"a minted name is called where the directory has yet to hear of it", strict, func(s *stage) {
-	seats := s.spareOnThree()
-	s.hush(seats[:2]...)
+	voters := s.spareOnThree()
+	s.hush(voters[:2]...)
 	s.isolate(s.b)
 	s.stranger().must(s.put(), s.owner, progressWithin)
 	s.drop(s.c, s.owner)
@@ -123,43 +123,43 @@ var _ = tell(story{"a minted name is called where the directory has yet to hear 
 
 	story{"a minted name is called at a node that has yet to learn the key", strict, func(s *stage) {
 		s.drop(anyone, s.c, wire.Changes)
-		seats := s.spareOnThree()
-		s.hush(seats[:2]...)
-		s.stranger().must(s.put(), seats[0], progressWithin)
+		voters := s.spareOnThree()
+		s.hush(voters[:2]...)
+		s.stranger().must(s.put(), voters[0], progressWithin)
 		s.do(s.c, s.dump())
 	}, []string{"name is taken as chosen for want of the key"}},
 
 	story{"a name is minted by another cluster", strict, func(s *stage) {
 		s.mint(s.owner, "kv")
-		foreign := minted.Birth{Level: call.Strict, Seats: []state.SeatID{{Node: 1, Incarnation: 1}, {Node: 2, Incarnation: 1}, {Node: 3, Incarnation: 1}}}
+		foreign := minted.Birth{Level: call.Strict, Voters: []state.VoterID{{Node: 1, Incarnation: 1}, {Node: 2, Incarnation: 1}, {Node: 3, Incarnation: 1}}}
 		s.g = s.addNamed(foreign.Name([]byte("its key"), "kv", "g").Public(), call.Strict)
 		s.stranger().must(s.put(), s.c, progressWithin)
 	}, []string{"any name passes for minted"}},
 
 	story{"a minted group is left alone after its first call", strict, func(s *stage) {
-		seats := s.spareOnThree()
-		s.stranger().must(s.put(), seats[0], progressWithin)
-		s.restart(seats[0])
+		voters := s.spareOnThree()
+		s.stranger().must(s.put(), voters[0], progressWithin)
+		s.restart(voters[0])
 		s.await(progressWithin, func() string {
-			return s.staleDirectory(s.g, []string{seats[0].Name, seats[1].Name, seats[2].Name})
+			return s.staleDirectory(s.g, []string{voters[0].Name, voters[1].Name, voters[2].Name})
 		})
 	}, []string{"minted group is taken for listed"}},
 
 	story{"a minted group is listed at once, though its owner has died", strict, func(s *stage) {
-		seats := s.spareOnThree()
-		s.hush(seats[0])
-		s.stranger().must(s.put(), seats[0], progressWithin)
-		seats[0].crash()
+		voters := s.spareOnThree()
+		s.hush(voters[0])
+		s.stranger().must(s.put(), voters[0], progressWithin)
+		voters[0].crash()
 		if names, err := s.list(s.c); !slices.Contains(names, s.g.Name) {
 			s.failf("the list is %q: %v", names, err)
 		}
 	}, []string{"list has no roll call", "only the first lane answers a roll call"}},
 
-	story{"a first seat forgets a minted group that has left it, and no witness is left", strict, func(s *stage) {
+	story{"a first voter forgets a minted group that has left it, and no witness is left", strict, func(s *stage) {
 		forgetEveryWitness(s, false)
 	}, nil},
 
-	story{"two first seats forget a minted group that has left them", strict, func(s *stage) {
+	story{"two first voters forget a minted group that has left them", strict, func(s *stage) {
 		s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
 		s.spareOn(s.owner, s.a, s.d)
 		s.pass(time.Second)
@@ -178,46 +178,46 @@ var _ = tell(story{"a minted name is called where the directory has yet to hear 
 		}
 	}, []string{"old disk bears a minted name again"}},
 
-	story{"a first seat forgets a minted group that has kept it, and no witness is in reach", strict, func(s *stage) {
+	story{"a first voter forgets a minted group that has kept it, and no witness is in reach", strict, func(s *stage) {
 		forgetEveryWitness(s, true)
-	}, []string{"vetted seat joins an earlier config"}},
+	}, []string{"vetted voter joins an earlier config"}},
 
 	story{"a name is first used when two of its nodes have been drained", strict, func(s *stage) {
-		seats := s.spareOnThree()
-		s.setStanding(member.Draining, seats[:2]...)
+		voters := s.spareOnThree()
+		s.setStanding(member.Draining, voters[:2]...)
 		s.await(repairWithin, s.weakness)
 		s.stranger().must(s.put(), s.c, progressWithin)
-		if seats[0].disk.seatOf(s.g.Group) != nil || seats[1].disk.seatOf(s.g.Group) != nil {
+		if voters[0].disk.voterOf(s.g.Group) != nil || voters[1].disk.voterOf(s.g.Group) != nil {
 			s.failf("the group was born on nodes that may be removed together")
 		}
-		s.setStanding(member.Active, seats[:2]...)
+		s.setStanding(member.Active, voters[:2]...)
 	}, []string{"minted name is born on drained nodes"}},
 
 	story{"a name is first used when one of its nodes has been drained", strict, func(s *stage) {
-		seats := s.spareOnThree()
-		s.nemesis.drained = seats[1]
-		s.demand("draining", func(at *node.Node, done func(*call.Error)) { at.SetStanding(seats[1].Name, member.Draining, done) })
+		voters := s.spareOnThree()
+		s.nemesis.drained = voters[1]
+		s.demand("draining", func(at *node.Node, done func(*call.Error)) { at.SetStanding(voters[1].Name, member.Draining, done) })
 		s.await(repairWithin, s.weakness)
-		s.stranger().must(s.put(), seats[0], progressWithin)
+		s.stranger().must(s.put(), voters[0], progressWithin)
 		s.pass(time.Second)
 		s.await(repairWithin, func() string {
-			if seats[1].disk.seatOf(s.g.Group) != nil {
-				return "the drained node keeps a seat"
+			if voters[1].disk.voterOf(s.g.Group) != nil {
+				return "the drained node keeps a voter"
 			}
 			return ""
 		})
 	}, nil},
 
 	story{"a name is first used between the losses of two of its disks", strict, func(s *stage) {
-		seats := s.spareOnThree()
-		for _, m := range seats[1:] {
+		voters := s.spareOnThree()
+		for _, m := range voters[1:] {
 			m.replaceDisk(newDisk())
 			m.start()
 			s.pass(time.Second)
 			s.await(repairWithin, s.weakness)
-			if m == seats[1] {
-				seats[2].crash()
-				s.callAt(seats[0], invoking(s.g.Group, "dump", "{}", ""))
+			if m == voters[1] {
+				voters[2].crash()
+				s.callAt(voters[0], invoking(s.g.Group, "dump", "{}", ""))
 			}
 		}
 	}, []string{"minted name is born with no disk to spare"}},
@@ -248,7 +248,7 @@ func TestAMintedNameIsBornAmidFaults(t *testing.T) {
 }
 
 func bearAmidFaults(s *stage) {
-	seats := s.spare(pick(s.rand, s.machines...))
+	voters := s.spare(pick(s.rand, s.machines...))
 	if s.chance(0.2) {
 		s.sleep(20 * time.Minute)
 	}
@@ -257,7 +257,7 @@ func bearAmidFaults(s *stage) {
 	s.length, s.faultGap, s.faultLength, s.aim = 3*time.Second, between(s.rand, 30*ms, 500*ms), between(s.rand, 30*ms, 2*time.Second), s.rand.Float64()
 	s.nemesis.begin(s.world)
 	for range s.rand.IntN(3) {
-		s.nemesis.strike(pick(s.rand, s.faults...), pick(s.rand, seats...))
+		s.nemesis.strike(pick(s.rand, s.faults...), pick(s.rand, voters...))
 	}
 	for gap := ms; s.now < s.nemesis.until; gap = min(2*gap, 200*ms) {
 		s.begin(pick(s.rand, s.machines...), s.stranger().invent(s.g, s.chance(0.6)))
@@ -270,13 +270,13 @@ func TestADeletedMintedNameStaysDeleted(t *testing.T) {
 	t.Parallel()
 	s := story{kind: strict, play: func(s *stage) {
 		kept := s.groups
-		seats := s.spareOnThree()
+		voters := s.spareOnThree()
 		s.groups = kept
-		back := s.isolate(seats[2])
-		s.stranger().must(s.put(), seats[0], progressWithin)
+		back := s.isolate(voters[2])
+		s.stranger().must(s.put(), voters[0], progressWithin)
 		s.demand("delete", func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) })
 		s.pass(time.Second)
-		seats[0].replaceDisk(newDisk()) // with its word for the third seat
+		voters[0].replaceDisk(newDisk()) // with its word for the third voter
 		back()
 		for _, m := range s.machines {
 			s.restart(m)
@@ -287,7 +287,7 @@ func TestADeletedMintedNameStaysDeleted(t *testing.T) {
 				s.failf("%s answers %s: %v", m.Name, reply.Result, reply.Err)
 			}
 		}
-		s.await(repairWithin, func() string { return s.needlessSeat(s.g, nil) })
+		s.await(repairWithin, func() string { return s.needlessVoter(s.g, nil) })
 	}}
 	for seed := uint64(1); seed <= *takes; seed++ {
 		if failure := s.take(seed); failure != "" {

@@ -18,7 +18,7 @@ var _ = tell(story{"a group moves while a call waits for the writes of a site th
 	if answered {
 		s.failf("the read didn't wait")
 	}
-	s.seat(&group{Group: g.Group}, s.a, s.owner, s.b)
+	s.voter(&group{Group: g.Group}, s.a, s.owner, s.b)
 	s.pass(time.Second)
 	if stall := s.owner.status().Counters.MoveStall; stall > 250*ms {
 		s.failf("it reports that the move stalled for %v, though only the session held the read back", stall)

@@ -34,7 +34,7 @@ func (g aside) mustLack(session string, at *machine, key string) {
 // abroad moves the group to the regionals, from where an edge's call takes a short cut.
 func (g aside) abroad() (owner *machine) {
 	owner = g.byName["r1"]
-	g.seat(&group{Group: g.Group}, owner, g.byName["r2"], g.b)
+	g.voter(&group{Group: g.Group}, owner, g.byName["r2"], g.b)
 	g.pass(6 * time.Second)
 	return owner
 }
@@ -132,7 +132,7 @@ var _ = tell(
 	story{"a causal group is moved, imported and deleted, and its site is read after each", causal, func(s *stage) {
 		g := s.carefulAt(s.c)
 		archive := g.export()
-		s.seat(&group{Group: g.Group}, s.a, s.owner, s.b)
+		s.voter(&group{Group: g.Group}, s.a, s.owner, s.b)
 		s.pass(300 * ms)
 		s.mustWork(g.callWith("", s.a, "put", putCause, "").Err)
 		s.pass(600 * ms)

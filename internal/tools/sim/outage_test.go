@@ -83,7 +83,7 @@ func TestTheFirstCallRidesOnTheElection(t *testing.T) {
 	}
 }
 
-func TestAnEdgeWithASeatTakesOverTheGroupsThatAreCalledThere(t *testing.T) {
+func TestAnEdgeWithAVoterTakesOverTheGroupsThatAreCalledThere(t *testing.T) {
 	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -104,7 +104,7 @@ func TestARestartedOwnerTakesItsGroupBackWithItsFirstCall(t *testing.T) {
 	}}.takeAll(t)
 }
 
-func TestASeatThatMissedTheLastWriteDelaysABidLittle(t *testing.T) {
+func TestAVoterThatMissedTheLastWriteDelaysABidLittle(t *testing.T) {
 	t.Parallel()
 	for _, candidateIsBehind := range []bool{false, true} {
 		story{kind: strict, play: func(s *stage) {
@@ -149,14 +149,14 @@ func TestATimerFiresOnTimeWhileItsOwnerIsOut(t *testing.T) {
 		s.pass(300 * ms)
 		s.isolate(s.owner)
 		s.pass(1300 * ms)
-		version := func() uint64 { return s.a.disk.seatOf(s.g.Group).Header.Version }
+		version := func() uint64 { return s.a.disk.voterOf(s.g.Group).Header.Version }
 		if before := version(); !s.within(600*ms, func() bool { return version() > before }) {
 			s.failf("the timer is late")
 		}
 	}}.takeAll(t)
 }
 
-func TestACallGoesRoundASilentSeatBeforeAnyVerdict(t *testing.T) {
+func TestACallGoesRoundASilentVoterBeforeAnyVerdict(t *testing.T) {
 	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -243,7 +243,7 @@ func TestARestingNodeIsQuietAndIsMissed(t *testing.T) {
 	}}.takeAll(t)
 }
 
-func TestAReadThatEntersAtASeatAsksNoOther(t *testing.T) {
+func TestAReadThatEntersAtAVoterAsksNoOther(t *testing.T) {
 	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
 		s.mustServe(s.a, s.owner)
@@ -288,18 +288,18 @@ func TestOutagesThatOverlapLeaveNoCallWaiting(t *testing.T) {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			story{kind: strict, play: func(s *stage) {
-				seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
-				s.settleOn(seats...)
-				s.mustAnswerWithin(50*ms, s.playOutages(script+".", seats), s.put())
+				voters := []*machine{s.owner, s.a, s.d, s.c, s.b}
+				s.settleOn(voters...)
+				s.mustAnswerWithin(50*ms, s.playOutages(script+".", voters), s.put())
 			}}.takeAll(t)
 		})
 	}
 }
 
-// playOutages gives the first of the seats that is then in service.
-func (s *stage) playOutages(script string, seats []*machine) *machine {
-	back := make([]func(), len(seats))
-	entry := func() *machine { return seats[slices.IndexFunc(back, func(end func()) bool { return end == nil })] }
+// playOutages gives the first of the voters that is then in service.
+func (s *stage) playOutages(script string, voters []*machine) *machine {
+	back := make([]func(), len(voters))
+	entry := func() *machine { return voters[slices.IndexFunc(back, func(end func()) bool { return end == nil })] }
 	for _, step := range script {
 		out, in := strings.IndexRune("OHT", step), strings.IndexRune("oht", step)
 		switch {
@@ -311,9 +311,9 @@ func (s *stage) playOutages(script string, seats []*machine) *machine {
 			back[in]()
 			back[in] = nil
 		case s.chance(0.5):
-			back[out] = s.isolate(seats[out])
+			back[out] = s.isolate(voters[out])
 		default:
-			back[out] = s.once(seats[out].pause())
+			back[out] = s.once(voters[out].pause())
 		}
 		s.pass(s.upTo(20 * ms))
 	}
@@ -330,7 +330,7 @@ func TestOnlyTheSuccessorsOwnVerdictDeposesAnOwner(t *testing.T) {
 		s.drop(s.owner, s.b)
 		s.begin(s.b, s.dump())
 		if s.pass(time.Second); !slices.Contains(s.b.status().Down, s.owner.Name) {
-			s.failf("the third seat has no verdict")
+			s.failf("the third voter has no verdict")
 		}
 		if s.a.status().Counters.Takeovers > 0 {
 			s.failf("the heir stood")

@@ -83,7 +83,7 @@ func TestANodeThatKeepsGoingOutStillFindsAPeerLost(t *testing.T) {
 				returns()
 			}
 			if owner.status().Counters.Repairs == 0 {
-				w.failf("the group still has its seat on a node that was silent for 90 s of its time")
+				w.failf("the group still has its voter on a node that was silent for 90 s of its time")
 			}
 		})
 		if failure != "" {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-var _ = tell(story{"a seat is paused in the middle of a takeover, for as long as an outage lasts", strict, func(s *stage) {
+var _ = tell(story{"a voter is paused in the middle of a takeover, for as long as an outage lasts", strict, func(s *stage) {
 	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 	s.isolate(s.owner)
 	s.pass(time.Second)

@@ -63,7 +63,7 @@ func TestOnlyTheCloseNeighboursOfAnEdgeThatIsOutAllowForItsPlayersDetour(t *test
 	})
 }
 
-func TestABirthRingsItsSeatsAndALaterWriteDoesNot(t *testing.T) {
+func TestABirthRingsItsVotersAndALaterWriteDoesNot(t *testing.T) {
 	t.Parallel()
 	l := newLoaded("far-6-dense", 1)
 	l.must(t, func() {
@@ -71,7 +71,7 @@ func TestABirthRingsItsSeatsAndALaterWriteDoesNot(t *testing.T) {
 			m.process.node.SetPace(true, true)
 		}
 		cell, p := l.edges[0], &player{group: named("kv", "newborn")}
-		l.call(l.players[cell][0], cell, "add", func(time.Duration) {}) // whose acks say that the seats doze
+		l.call(l.players[cell][0], cell, "add", func(time.Duration) {}) // whose acks say that the voters doze
 		l.pass(time.Second)
 		for _, birth := range []bool{true, false} {
 			alert, rang, answered := false, false, false

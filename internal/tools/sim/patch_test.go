@@ -48,7 +48,7 @@ var _ = tell(story{"a large group's owner is deposed with writes in flight", str
 	s.readAtBoth()
 }, []string{"patch undoes nothing"}},
 
-	story{"a seat on a fork restarts while it is being patched", strict, func(s *stage) {
+	story{"a voter on a fork restarts while it is being patched", strict, func(s *stage) {
 		s.enlarge()
 		s.fork(time.Second)
 		s.keepWriting(s.a, time.Second)
@@ -76,7 +76,7 @@ func TestHundredsOfShardsGoBackWithinSeconds(t *testing.T) {
 		out := s.byName["r1"]
 		owned := func() (shards int) {
 			for n := range directory.Shards {
-				if seat := out.disk.seatOf(directory.Shard(n).Public()); seat != nil && seat.Promised.Owner == member.IDOf(out.Name) {
+				if voter := out.disk.voterOf(directory.Shard(n).Public()); voter != nil && voter.Promised.Owner == member.IDOf(out.Name) {
 					shards++
 				}
 			}

@@ -13,8 +13,8 @@ import (
 	"tagalong/internal/wire"
 )
 
-// The first seat is up, but the entry's calls to it are lost, so the entry tries the other seats.
-func TestANewbornWaitsForItsFirstSeat(t *testing.T) {
+// The first voter is up, but the entry's calls to it are lost, so the entry tries the other voters.
+func TestANewbornWaitsForItsFirstVoter(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= *takes; seed++ {
 		p := calm(smallCity(city.Near, 1, 3, 4, 1))
@@ -105,7 +105,7 @@ func TestOnlyAnEdgeThatIsSlowAloneSheds(t *testing.T) {
 	}
 }
 
-func TestABusyGroupReplacesTwoSilentSeatsBeforeItsNextCall(t *testing.T) {
+func TestABusyGroupReplacesTwoSilentVotersBeforeItsNextCall(t *testing.T) {
 	t.Parallel()
 	w := newWorld(calm(smallCity(city.Far, 1, 3, 8, 2)), rand.New(rand.NewPCG(1, 1)), nil)
 	s, entry := &stage{world: w}, w.byName["e4"]
@@ -143,7 +143,7 @@ func TestNoCallGetsAheadOfAHandoff(t *testing.T) {
 		free := s.once(s.owner.stallDisk())
 		s.begin(entry, s.put())
 		s.pass(10 * ms)
-		s.seat(s.g, s.a, s.owner, s.b)
+		s.voter(s.g, s.a, s.owner, s.b)
 		s.pass(400 * ms) // the handoff now waits for the write's sync
 		early := link(anyone, s.a, true, []wire.Kind{wire.Call})
 		lift := s.once(s.sever(early))
@@ -161,7 +161,7 @@ func TestNoCallGetsAheadOfAHandoff(t *testing.T) {
 func TestANewOwnerDoesNotWaitForItsOwnCallsToComeBack(t *testing.T) {
 	t.Parallel()
 	story{kind: strict, play: func(s *stage) {
-		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.seat(s.g, s.a, s.owner, s.b) })
+		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.voter(s.g, s.a, s.owner, s.b) })
 		s.hold(s.a, s.owner, wire.Call)
 		var answered string
 		s.stranger().attempt(s.put(), s.a, time.Second, func(reply call.Reply) { answered = reply.Node })
@@ -179,7 +179,7 @@ func TestARefusalAtANewOwnerStillSaysThatNothingWasApplied(t *testing.T) {
 		first, clashing := s.put(), s.put()
 		s.stranger().must(first, s.owner, time.Second)
 		clashing.id = first.id
-		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.seat(s.g, s.a, s.owner, s.b) })
+		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.voter(s.g, s.a, s.owner, s.b) })
 		lift := s.hold(s.a, s.owner, wire.Call)
 		var refusal *call.Error
 		s.stranger().attempt(clashing, s.a, time.Second, func(reply call.Reply) { refusal = reply.Err })

@@ -30,7 +30,7 @@ type plan struct {
 	trustsDisks bool // as the operator says of all nodes, from their next start
 	fed         bool // every function has a feed
 	twoBadDisks bool // at a time, and not one
-	blind       bool // nodes ignore sightings, which would hide a fault in the rules for one old disk
+	blind       bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
 
 	kinds      []groupKind
 	players    int
@@ -111,7 +111,7 @@ func drawPlan(rng *rand.Rand) plan {
 		p.outages = append(p.outages, pick(rng, "crash", "pause", "stall disk", "isolate", "mute", "deafen", "cut links", "cut links"))
 	}
 	if rng.IntN(25) == 0 {
-		p.outageLingers = 40 * time.Second // long enough for its seats to be replaced
+		p.outageLingers = 40 * time.Second // long enough for its voters to be replaced
 	}
 	if p.players%2 == 0 {
 		p.readTime = p.syncTime

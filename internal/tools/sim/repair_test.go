@@ -37,12 +37,12 @@ func TestAShardOfUnbornGroupsIsRepairedInTime(t *testing.T) {
 		began := s.now
 		s.pass(time.Second) // for the others to learn of the new disk
 		s.await(repairWithin, s.weakness)
-		var seats int64
+		var voters int64
 		for _, m := range w.machines {
-			seats += m.status().Seats
+			voters += m.status().Voters
 		}
-		if t.Logf("repaired in %v", s.now-began); seats < 3*groups {
-			w.failf("only %d seats have come into being", seats)
+		if t.Logf("repaired in %v", s.now-began); voters < 3*groups {
+			w.failf("only %d voters have come into being", voters)
 		}
 	})
 	if failure != "" {

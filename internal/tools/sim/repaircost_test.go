@@ -35,7 +35,7 @@ func (w *world) messagesByKind() map[string]uint64 {
 	return sum
 }
 
-// BenchmarkRepair wipes the edge or the regional that has most seats, among three cells of 10,000 groups.
+// BenchmarkRepair wipes the edge or the regional that has most voters, among three cells of 10,000 groups.
 func BenchmarkRepair(b *testing.B) {
 	for _, kind := range []member.Kind{member.Edge, member.Regional} {
 		b.Run(string(kind), func(b *testing.B) {
@@ -50,8 +50,8 @@ func BenchmarkRepair(b *testing.B) {
 					m.cpu = &cpu{slowness: 3}
 				}
 				ofKind := slices.DeleteFunc(slices.Clone(t.machines), func(m *machine) bool { return m.Kind != kind })
-				lost := slices.MaxFunc(ofKind, func(a, b *machine) int { return int(a.status().Seats - b.status().Seats) })
-				seats := float64(lost.status().Seats)
+				lost := slices.MaxFunc(ofKind, func(a, b *machine) int { return int(a.status().Voters - b.status().Voters) })
+				voters := float64(lost.status().Voters)
 				lost.replaceDisk(newDisk())
 				lost.start()
 				t.pass(200 * ms)
@@ -61,13 +61,13 @@ func BenchmarkRepair(b *testing.B) {
 				b.ReportMetric((t.now - began).Seconds(), "s")
 				t.pass(10 * time.Second)
 				done := t.workDone().minus(before)
-				b.ReportMetric(seats, "seats")
-				b.ReportMetric(float64(done.messages)/seats, "messages/seat")
-				b.ReportMetric(float64(done.frames)/seats, "frames/seat")
-				b.ReportMetric(float64(done.syncs)/seats, "syncs/seat")
+				b.ReportMetric(voters, "voters")
+				b.ReportMetric(float64(done.messages)/voters, "messages/voter")
+				b.ReportMetric(float64(done.frames)/voters, "frames/voter")
+				b.ReportMetric(float64(done.syncs)/voters, "syncs/voter")
 				for kind, n := range t.messagesByKind() {
-					if each := float64(n-kinds[kind]) / seats; each > 0.5 {
-						b.ReportMetric(each, kind+"/seat")
+					if each := float64(n-kinds[kind]) / voters; each > 0.5 {
+						b.ReportMetric(each, kind+"/voter")
 					}
 				}
 			})

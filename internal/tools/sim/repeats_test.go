@@ -8,7 +8,7 @@ import (
 )
 
 // After false alarms a node is so patient that a call has time for only one repeat. A short timeout stands in for that here.
-func TestRepeatThroughOwnSeatIsAnswered(t *testing.T) {
+func TestRepeatThroughOwnVoterIsAnswered(t *testing.T) {
 	t.Parallel()
 	s := story{kind: groupKind{"kv", call.Strict}, play: func(s *stage) {
 		s.do(s.b, s.put())
@@ -16,11 +16,11 @@ func TestRepeatThroughOwnSeatIsAnswered(t *testing.T) {
 		s.drop(s.a, s.b)
 		s.drop(s.b, s.a)
 		s.pass(3 * time.Second)
-		s.seat(s.g, s.a, s.owner, s.b) // b doesn't hear of its new owner
+		s.voter(s.g, s.a, s.owner, s.b) // b doesn't hear of its new owner
 		s.pass(time.Second)
 		reply := outcome(s.world, func(then func(call.Reply)) { s.stranger().attempt(s.put(), s.b, 500*ms, then) })
 		if reply.Err != nil {
-			s.failf("a call at a seat that its owner can't reach gets %v", reply.Err)
+			s.failf("a call at a voter that its owner can't reach gets %v", reply.Err)
 		}
 	}}
 	for seed := uint64(1); seed <= *takes; seed++ {

@@ -87,7 +87,7 @@ func (s *stage) awaitResponses(least int, limit time.Duration) {
 func (s *stage) gateway() *machine {
 	shard := directory.Parent(state.GroupOf(s.g.Group)).Public()
 	for _, m := range s.machines {
-		if seat := m.disk.seatOf(shard); seat != nil && seat.Promised.Owner == m.id() {
+		if voter := m.disk.voterOf(shard); voter != nil && voter.Promised.Owner == m.id() {
 			return m
 		}
 	}

@@ -30,7 +30,7 @@ func (s *stage) mustWriteAt(entry *machine, limit time.Duration) {
 	s.stranger().must(s.put(), entry, limit)
 }
 
-// standAndRead has a seat take over if it can.
+// standAndRead has a voter take over if it can.
 func (s *stage) standAndRead(m *machine) {
 	for range 3 {
 		m.campaign(s.g)
@@ -57,8 +57,8 @@ func (s *stage) loseAttesterAndWrite() {
 	}
 }
 
-// farewellWithoutOwner gives a copy of a's disk that excuses the owner, which is then back.
-func (s *stage) farewellWithoutOwner() *disk {
+// shutdownRecordWithoutOwner gives a copy of a's disk that excuses the owner, which is then back.
+func (s *stage) shutdownRecordWithoutOwner() *disk {
 	s.restartCleanly(s.a)
 	back := s.isolate(s.owner)
 	copied := s.stopCleanly(s.a)
@@ -69,9 +69,9 @@ func (s *stage) farewellWithoutOwner() *disk {
 	return copied
 }
 
-// writeWithout commits a write on the owner and the seats that aren't named.
-func (s *stage) writeWithout(seats ...*machine) {
-	for _, m := range seats {
+// writeWithout commits a write on the owner and the voters that aren't named.
+func (s *stage) writeWithout(voters ...*machine) {
+	for _, m := range voters {
 		s.drop(anyone, m, wire.Update)
 	}
 	s.do(s.owner, s.put())
@@ -88,39 +88,39 @@ func (s *stage) leaveOnly(inside ...*machine) {
 }
 
 // shuffleRestarts mixes outages, stops and crashes of a group's voters with calls, and puts one old disk back.
-func (s *stage) shuffleRestarts(seats ...*machine) {
-	s.settleOn(seats...)
-	victim := pick(s.rand, seats...)
+func (s *stage) shuffleRestarts(voters ...*machine) {
+	s.settleOn(voters...)
+	victim := pick(s.rand, voters...)
 	copies, back := []*disk{victim.disk.afterCrash(0)}, func() {}
 	const steps = 16
 	putBackAt := steps/2 + s.rand.IntN(steps/2-2)
 	for step := range steps {
-		m := pick(s.rand, victim, pick(s.rand, seats...))
+		m := pick(s.rand, victim, pick(s.rand, voters...))
 		switch action := s.rand.IntN(8); {
 		case step == putBackAt:
 			back()
-			back = s.isolate(pick(s.rand, seats...))
+			back = s.isolate(pick(s.rand, voters...))
 			s.putBack(victim, pick(s.rand, copies...))
 		case action < 2:
 			back()
-			back = s.isolate(pick(s.rand, seats...), pick(s.rand, seats...))
+			back = s.isolate(pick(s.rand, voters...), pick(s.rand, voters...))
 		case action < 4:
 			back()
-			back = s.isolate(pick(s.rand, seats...))
+			back = s.isolate(pick(s.rand, voters...))
 		case action < 6 && step < putBackAt:
 			if copied := s.restartCleanly(m); m == victim {
 				copies = append(copies, copied)
 			}
 		case action == 6:
 			s.restart(m)
-			s.restart(pick(s.rand, seats...))
+			s.restart(pick(s.rand, voters...))
 		default:
-			s.seat(s.g, slices.Concat(seats[1:], seats[:1])...)
+			s.voter(s.g, slices.Concat(voters[1:], voters[:1])...)
 		}
 		s.pass(s.upTo(400 * ms))
-		pick(s.rand, seats...).suspect(s.g)
-		s.do(pick(s.rand, seats...), s.put())
-		s.do(pick(s.rand, seats...), s.dump())
+		pick(s.rand, voters...).suspect(s.g)
+		s.do(pick(s.rand, voters...), s.put())
+		s.do(pick(s.rand, voters...), s.dump())
 	}
 	s.heal()
 	s.pass(time.Second)
@@ -145,31 +145,31 @@ var _ = tell(
 
 	story{"one of five voters is out, and the others' processes are killed", strict, func(s *stage) {
 		s.remember()
-		seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
-		s.settleOn(seats...)
-		out := pick(s.rand, seats...)
+		voters := []*machine{s.owner, s.a, s.d, s.c, s.b}
+		s.settleOn(voters...)
+		out := pick(s.rand, voters...)
 		s.isolate(out)
-		seats = slices.DeleteFunc(seats, func(m *machine) bool { return m == out })
-		for _, m := range seats {
+		voters = slices.DeleteFunc(voters, func(m *machine) bool { return m == out })
+		for _, m := range voters {
 			s.restart(m)
-			s.mustWriteAt(pick(s.rand, seats...), 3*time.Second)
+			s.mustWriteAt(pick(s.rand, voters...), 3*time.Second)
 		}
 	}, nil},
 
 	story{"one of five voters is out, and the others' machines crash", strict, func(s *stage) {
-		seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
-		s.settleOn(seats...)
-		out := pick(s.rand, seats...)
+		voters := []*machine{s.owner, s.a, s.d, s.c, s.b}
+		s.settleOn(voters...)
+		out := pick(s.rand, voters...)
 		back := s.isolate(out)
-		seats = slices.DeleteFunc(seats, func(m *machine) bool { return m == out })
-		s.restart(seats[0])
-		s.mustWriteAt(pick(s.rand, seats...), 3*time.Second)
-		for _, m := range seats[1:] {
+		voters = slices.DeleteFunc(voters, func(m *machine) bool { return m == out })
+		s.restart(voters[0])
+		s.mustWriteAt(pick(s.rand, voters...), 3*time.Second)
+		for _, m := range voters[1:] {
 			s.restart(m)
-			s.do(pick(s.rand, seats...), s.put())
+			s.do(pick(s.rand, voters...), s.put())
 		}
 		back()
-		s.mustWriteAt(pick(s.rand, seats...), 3*time.Second)
+		s.mustWriteAt(pick(s.rand, voters...), 3*time.Second)
 	}, nil},
 
 	story{"a disk goes back, meets its witness, and is then left with the voter that lacks a write", strict, func(s *stage) {
@@ -182,7 +182,7 @@ var _ = tell(
 	}, []string{"old disk goes unnoticed"}},
 
 	story{"a copy from a clean stop is put back", strict, func(s *stage) {
-		copied := s.farewellWithoutOwner()
+		copied := s.shutdownRecordWithoutOwner()
 		s.writeWithout(s.b)
 		s.leaveOnly(s.a, s.b)
 		s.putBack(s.a, copied)
@@ -206,25 +206,25 @@ var _ = tell(
 		s.leaveOnly(s.a, s.b)
 		s.putBack(s.a, copied)
 		s.standAndRead(s.b)
-	}, []string{"farewell excuses a peer that never vouched"}},
+	}, []string{"shutdown record excuses a peer that never vouched"}},
 
 	story{"a copy from the run after a clean stop is put back", strict, func(s *stage) {
-		s.farewellWithoutOwner()
+		s.shutdownRecordWithoutOwner()
 		copied := s.a.disk.afterCrash(0)
 		s.writeWithout(s.b)
 		s.leaveOnly(s.a, s.b)
 		s.putBack(s.a, copied)
 		s.standAndRead(s.b)
-	}, []string{"farewell outlasts its run"}},
+	}, []string{"shutdown record outlasts its run"}},
 
 	story{"a copy from a clean stop is put back after the peer that saw the restart has lost its disk", strict, func(s *stage) {
-		copied := s.farewellWithoutOwner()
+		copied := s.shutdownRecordWithoutOwner()
 		s.loseAttesterAndWrite()
 		s.putBack(s.a, copied)
 		s.restartCleanly(s.a)
 		s.pass(5 * time.Second) // for its hearing
 		s.do(s.b, s.put())
-	}, []string{"new disk attests", "farewell needs nobody's word", "excuse is passed on with new disks"}},
+	}, []string{"new disk attests", "shutdown record needs nobody's word", "excuse is passed on with new disks"}},
 
 	story{"an old disk is left beside the two that lack a write", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -273,7 +273,7 @@ var _ = tell(
 			s.restart(s.owner)
 			s.pass(time.Second)
 		}
-		if held, latest := s.a.disk.seatOf(s.g.Group), s.owner.disk.seatOf(s.g.Group); held.Header.Version != latest.Header.Version {
+		if held, latest := s.a.disk.voterOf(s.g.Group), s.owner.disk.voterOf(s.g.Group); held.Header.Version != latest.Header.Version {
 			s.failf("the voter is left at version %d of %d", held.Header.Version, latest.Header.Version)
 		}
 	}, nil},
@@ -281,9 +281,9 @@ var _ = tell(
 	story{"a voter restarts after the group has moved on without two that are gone for good", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
 		lift := s.drop(s.owner, s.a, wire.Update)
-		s.seat(s.g, s.owner, s.a, s.b)
+		s.voter(s.g, s.owner, s.a, s.b)
 		s.await(progressWithin, func() string {
-			if h := &s.owner.disk.seatOf(s.g.Group).Header; len(h.Config.Seats) != 3 || !h.Settled() {
+			if h := &s.owner.disk.voterOf(s.g.Group).Header; len(h.Config.Voters) != 3 || !h.Settled() {
 				return "the group doesn't move"
 			}
 			return ""

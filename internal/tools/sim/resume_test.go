@@ -142,9 +142,9 @@ var _ = tell(
 	story{"edges go on without the regionals, and then all restart with slow clocks", strict, func(s *stage) {
 		a := newAuction(s)
 		s.await(progressWithin, func() string {
-			s.owner.process.post(func() { s.owner.process.node.Reseat(a.name, []string{s.owner.Name, s.a.Name, s.c.Name}) })
+			s.owner.process.post(func() { s.owner.process.node.Reconfigure(a.name, []string{s.owner.Name, s.a.Name, s.c.Name}) })
 			s.pass(time.Second)
-			if s.c.disk.seatOf(a.name) == nil {
+			if s.c.disk.voterOf(a.name) == nil {
 				return "the group doesn't move"
 			}
 			return ""

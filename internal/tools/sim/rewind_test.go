@@ -14,7 +14,7 @@ import (
 
 var firstTake = flag.Uint64("sim.first", 1, "the first take of the random stories")
 
-// Claims, pledges and floors matter only while one group's few seats fail within a few round trips, and all else is quiet.
+// Claims, pledges and floors matter only while one group's few voters fail within a few round trips, and all else is quiet.
 // A seed's faults are spread too widely for that, so these takes crowd them around one disk that goes back.
 func TestADiskGoesBackAmidShortFaults(t *testing.T) {
 	t.Parallel()
@@ -31,33 +31,33 @@ func TestADiskGoesBackAmidShortFaults(t *testing.T) {
 }
 
 func rewind(s *stage) {
-	seats := []*machine{s.owner, s.a, s.b}
+	voters := []*machine{s.owner, s.a, s.b}
 	if s.chance(0.2) {
-		seats = append(seats, s.c, s.d)
-		s.settleOn(seats...)
+		voters = append(voters, s.c, s.d)
+		s.settleOn(voters...)
 	}
 	victim, far := pick(s.rand, s.owner, s.a, s.a), s.byName["r1"]
 	if s.g.level == call.Causal {
 		s.useCopy(far)
 		s.useCopy(victim)
 	}
-	seat := func() *machine { return pick(s.rand, s.owner, s.owner, victim, pick(s.rand, seats...)) }
+	voter := func() *machine { return pick(s.rand, s.owner, s.owner, victim, pick(s.rand, voters...)) }
 	var lifts []func()
 	send := func(r *request) {
-		entry := pick(s.rand, far, far, s.owner, seat())
+		entry := pick(s.rand, far, far, s.owner, voter())
 		s.stranger().attempt(r, entry, pick(s.rand, 50*ms, time.Second), func(call.Reply) {})
 	}
 	fault := func() {
-		m, kind := seat(), pick(s.rand, wire.Update, wire.Ack, wire.Vouch, wire.Introduce, wire.Prepare, wire.Promise, wire.Offer, wire.Vote)
+		m, kind := voter(), pick(s.rand, wire.Update, wire.Ack, wire.Vouch, wire.Introduce, wire.Prepare, wire.Promise, wire.Offer, wire.Vote)
 		switch s.rand.IntN(14) {
 		case 0, 1, 2:
 			send(s.put())
 		case 3:
 			send(s.dump())
 		case 4:
-			lifts = append(lifts, s.drop(m, pick(s.rand, anyone, seat()), kind))
+			lifts = append(lifts, s.drop(m, pick(s.rand, anyone, voter()), kind))
 		case 5:
-			lifts = append(lifts, s.hold(m, pick(s.rand, anyone, seat()), kind))
+			lifts = append(lifts, s.hold(m, pick(s.rand, anyone, voter()), kind))
 		case 6:
 			lifts = append(lifts, s.once(m.stallDisk()))
 		case 7, 8:
@@ -72,7 +72,7 @@ func rewind(s *stage) {
 		case 12:
 			m.bid(s.g)
 		case 13:
-			s.seat(s.g, append([]*machine{m}, slices.DeleteFunc(slices.Clone(seats), func(other *machine) bool { return other == m })...)...)
+			s.voter(s.g, append([]*machine{m}, slices.DeleteFunc(slices.Clone(voters), func(other *machine) bool { return other == m })...)...)
 		}
 		s.pass(s.upTo(pick(s.rand, 2*ms, 20*ms, 20*ms, 150*ms)))
 	}
@@ -83,7 +83,7 @@ func rewind(s *stage) {
 	}
 
 	// Only a bare majority gets the writes, and the owner may never learn that.
-	behind := seats[2 : 2+len(seats)/2]
+	behind := voters[2 : 2+len(voters)/2]
 	for _, m := range behind {
 		s.drop(anyone, m, wire.Update)
 	}
@@ -114,14 +114,14 @@ func rewind(s *stage) {
 	victim.campaign(s.g)
 	s.pass(s.upTo(40 * ms))
 	s.heal()
-	s.isolate(slices.DeleteFunc(seats, func(m *machine) bool { return slices.Contains(rest, m) })...)
+	s.isolate(slices.DeleteFunc(voters, func(m *machine) bool { return slices.Contains(rest, m) })...)
 	s.pass(500 * ms)
 	s.do(pick(s.rand, rest...), s.put())
 	s.do(pick(s.rand, rest...), s.dump())
 }
 
-// The same for a change of seats: whoever witnessed the victim's last votes may not be among the voters that its old copy names.
-func TestADiskGoesBackAmidChangesOfSeats(t *testing.T) {
+// The same for a change of voters: whoever witnessed the victim's last votes may not be among the voters that its old copy names.
+func TestADiskGoesBackAmidChangesOfVoters(t *testing.T) {
 	t.Parallel()
 	for seed := *firstTake; seed < *firstTake+10**takes; seed++ {
 		if failure := (story{kind: strict, play: rewindAmidChanges}).take(seed); failure != "" {
@@ -145,9 +145,9 @@ func rewindAmidChanges(s *stage) {
 		s.drop(anybody(), pick(s.rand, anyone, s.owner, anybody()), pick(s.rand, wire.Ack, wire.Ack, wire.Update, wire.Handoff))
 		edges, regional := []*machine{s.owner, s.a, s.c, s.d}, pick(s.rand, s.b, s.byName["r1"])
 		s.rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
-		s.seat(s.g, append(edges[:pick(s.rand, 2, 2, 4)], regional)...)
+		s.voter(s.g, append(edges[:pick(s.rand, 2, 2, 4)], regional)...)
 		// The last change is often cut short just as a config is written.
-		number := func() uint64 { return cmp.Or(s.owner.disk.seatOf(s.g.Group), &core.Seat{}).Header.Config.Number }
+		number := func() uint64 { return cmp.Or(s.owner.disk.voterOf(s.g.Group), &core.Voter{}).Header.Config.Number }
 		goal := number() + pick[uint64](s.rand, 1, 2, 2, 9)
 		s.within(s.upTo(1500*ms), func() bool { return step == steps-1 && number() >= goal })
 	}

@@ -6,7 +6,7 @@ import (
 
 // spoilRunning changes a stored value beneath a running node.
 func (s *stage) spoilRunning(m *machine, put *request) {
-	harms["altered"](s.world, m.disk, nil, s.stored(m.disk, m.disk.seatOf(s.g.Group).Slot, put))
+	harms["altered"](s.world, m.disk, nil, s.stored(m.disk, m.disk.voterOf(s.g.Group).Slot, put))
 	m.oldDisk = true
 }
 
@@ -14,7 +14,7 @@ var _ = tell(
 	story{"an idle group's replicas rot, days apart", strict, func(s *stage) {
 		put := s.putEverywhere()
 		for _, m := range []*machine{s.a, s.owner} {
-			if m.disk.seatOf(s.g.Group) != nil {
+			if m.disk.voterOf(s.g.Group) != nil {
 				s.spoilRunning(m, put)
 			}
 			s.sleep(24 * time.Hour)

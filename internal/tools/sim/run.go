@@ -72,7 +72,7 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			w.slowRadio()
 		}
 		if w.twoBadDisks {
-			w.seatOnFive()
+			w.placeOnFive()
 		}
 		var feeds *follower
 		if w.fed {
@@ -315,7 +315,7 @@ func (w *world) mustServeLocally(g *group, entry *machine) {
 		}
 		return ""
 	})
-	// Other copies and seats may still be catching up.
+	// Other copies and voters may still be catching up.
 	const recordBytes = 200
 	size := int64(len(w.groups)*w.keys*w.valueBytes + w.serial*recordBytes + 64<<10)
 	if spent := copied() - before; spent > 2*size*int64(len(w.machines)) {
@@ -370,7 +370,7 @@ func (w *world) misplacement(g *group) string {
 	if len(domains) < 3 || crowded || len(slices.Compact(slices.Sorted(slices.Values(info.Replicas)))) < len(info.Replicas) || !regional || !slices.Contains(info.Replicas, info.Owner) || info.Consistency != g.level {
 		return fmt.Sprintf("%s is placed badly: %+v", g.Group, info)
 	}
-	return cmp.Or(w.needlessSeat(g, info.Replicas), w.staleDirectory(g, info.Replicas))
+	return cmp.Or(w.needlessVoter(g, info.Replicas), w.staleDirectory(g, info.Replicas))
 }
 
 func (w *world) inspect(at *machine, g *group) (info service.GroupInfo, err *call.Error) {

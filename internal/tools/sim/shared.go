@@ -23,7 +23,7 @@ func (c *client) shareID(r *request) {
 	}
 	c.stats["shared IDs"]++
 	c.after(between(c.rand, time.Microsecond, 300*time.Millisecond), func() {
-		other.attempt(again, other.entry, other.patience(), func(reply call.Reply) {
+		other.attempt(again, other.entry, other.timeout(), func(reply call.Reply) {
 			if reply.Err != nil && reply.Err.Code == call.Conflict {
 				c.stats["conflicts"]++
 			}

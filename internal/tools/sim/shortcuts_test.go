@@ -22,7 +22,7 @@ func TestAShortCutAmongEdgesDoesNotWakeTheRegional(t *testing.T) {
 				partner = m
 			}
 		}
-		l.seat(&group{Group: g}, owner, partner, regional)
+		l.voter(&group{Group: g}, owner, partner, regional)
 		l.pass(time.Second)
 		ask(owner.process, func(n *node.Node) bool { n.SetPace(true, false); return true })
 		before := entry.status().Messages["vote"]

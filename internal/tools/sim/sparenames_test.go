@@ -6,14 +6,14 @@ import (
 	"tagalong/internal/member"
 )
 
-// bearBesideDrain uses a name once one of its first seats is draining. A seat there, however brief, would hold the drain up.
-func (s *stage) bearBesideDrain(seats ...*machine) {
-	s.spareOn(seats...)
+// bearBesideDrain uses a name once one of its first voters is draining. A voter there, however brief, would hold the drain up.
+func (s *stage) bearBesideDrain(voters ...*machine) {
+	s.spareOn(voters...)
 	s.setStanding(member.Draining, s.a)
 	s.await(repairWithin, s.weakness)
 	s.pass(time.Second)
 	s.mustWriteAt(s.c, progressWithin)
-	if s.within(200*ms, func() bool { return s.a.disk.seatOf(s.g.Group) != nil }) {
+	if s.within(200*ms, func() bool { return s.a.disk.voterOf(s.g.Group) != nil }) {
 		s.failf("the group was born on the node that is draining")
 	}
 	s.setStanding(member.Active, s.a)

@@ -8,22 +8,22 @@ import (
 )
 
 var _ = tell(
-	story{"a seat dies while it is asked to confirm a copy's renewal", bounded, func(s *stage) {
+	story{"a voter dies while it is asked to confirm a copy's renewal", bounded, func(s *stage) {
 		s.useCopy(s.d)
 		s.pass(2 * time.Second)
 		read := call.Request{Group: s.g.Group, Method: "dump", Argument: []byte("{}")}
-		seat := pick(s.rand, s.a, s.b)
-		s.drop(s.owner, seat, wire.Update)
+		voter := pick(s.rand, s.a, s.b)
+		s.drop(s.owner, voter, wire.Update)
 		for asked := s.owner.status().Messages["call"]; s.owner.status().Messages["call"] == asked; {
 			s.pass(ms)
 		}
-		seat.crash()
+		voter.crash()
 		for range 60 {
 			if reply := s.callAt(s.d, read); reply.Node != s.d.Name {
 				s.failf("the copy's proof ran out: a read was answered by %q, with the error %v", reply.Node, reply.Err)
 			}
 			s.pass(50 * ms)
 		}
-		seat.start()
+		voter.start()
 	}, nil},
 )

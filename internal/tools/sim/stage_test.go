@@ -34,7 +34,7 @@ var takes = flag.Uint64("sim.takes", 12, "how often each story is played")
 type stage struct {
 	*world
 	g                 *group
-	owner, a, b, c, d *machine // c and d are edges with no seat
+	owner, a, b, c, d *machine // c and d are edges with no voter
 	undo              []func()
 }
 
@@ -76,20 +76,20 @@ func (s *stage) heal() {
 }
 
 // settleOn moves the group, and waits until nothing more is happening to it.
-func (s *stage) settleOn(seats ...*machine) {
+func (s *stage) settleOn(voters ...*machine) {
 	s.await(progressWithin, func() string {
-		s.seat(s.g, seats...)
+		s.voter(s.g, voters...)
 		s.pass(300 * ms)
-		info, _ := s.inspect(seats[0], s.g)
-		if !slices.EqualFunc(seats, info.Replicas, func(m *machine, name string) bool { return m.Name == name }) || info.Owner != seats[0].Name {
+		info, _ := s.inspect(voters[0], s.g)
+		if !slices.EqualFunc(voters, info.Replicas, func(m *machine, name string) bool { return m.Name == name }) || info.Owner != voters[0].Name {
 			return "the group doesn't move"
 		}
 		return s.misplacement(s.g)
 	})
-	// The directory hears of the move before the seats hear that it has.
+	// The directory hears of the move before the voters hear that it has.
 	s.await(progressWithin, func() string {
-		for _, m := range seats {
-			if seat := m.disk.seatOf(s.g.Group); seat == nil || !seat.Header.Settled() {
+		for _, m := range voters {
+			if voter := m.disk.voterOf(s.g.Group); voter == nil || !voter.Header.Settled() {
 				return m.Name + " doesn't learn that the move is over"
 			}
 		}

@@ -68,7 +68,7 @@ func (l *loaded) voters(p *player) (voters []*machine) {
 	if err != nil {
 		l.failf("%v", err)
 	}
-	for _, id := range token.Route.Seats {
+	for _, id := range token.Route.Voters {
 		voters = append(voters, l.machines[slices.IndexFunc(l.machines, func(m *machine) bool { return member.IDOf(m.Name) == id })])
 	}
 	return voters
@@ -143,7 +143,7 @@ func TestRenewalsTakeNothingFromAnOwnerThatStalls(t *testing.T) {
 	})
 }
 
-func TestAStallBesideAnOutageReplacesNoSeat(t *testing.T) {
+func TestAStallBesideAnOutageReplacesNoVoter(t *testing.T) {
 	t.Parallel()
 	l := newLoaded("far-9-dense-2ms", 1)
 	l.must(t, func() {

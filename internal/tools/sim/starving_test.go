@@ -25,7 +25,7 @@ func TestMessagesToAGroupThatIsOutHoldUpNoOthers(t *testing.T) {
 		sound, out := s.addReceiver(), call.Group{Function: "post", Name: "out"}
 		s.write(out, "disarm", argument{Key: "none"})
 		s.await(progressWithin, func() string {
-			s.seat(&group{Group: out}, s.c, s.d, s.b)
+			s.voter(&group{Group: out}, s.c, s.d, s.b)
 			s.pass(300 * ms)
 			if info, _ := s.inspect(s.c, &group{Group: out}); info.Owner != s.c.Name || len(info.Replicas) != 3 || info.Replicas[1] != s.d.Name {
 				return "the receiver doesn't move"

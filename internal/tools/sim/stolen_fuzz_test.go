@@ -49,20 +49,20 @@ func FuzzStolenEdge(f *testing.F) {
 	})
 }
 
-// plant has a thief send a seat a snapshot of its own state, garbled, and then has the seat take the group over.
+// plant has a thief send a voter a snapshot of its own state, garbled, and then has the voter take the group over.
 func (w *world) plant(thief, victim *machine, g *group) {
-	seat, p := victim.disk.seatOf(g.Group), thief.process
-	if seat == nil || !seat.Header.Exists() || p == nil || thief == victim {
+	voter, p := victim.disk.voterOf(g.Group), thief.process
+	if voter == nil || !voter.Header.Exists() || p == nil || thief == victim {
 		return
 	}
-	f := forgeryFor(g, seat)
+	f := forgeryFor(g, voter)
 	if w.chance(0.5) {
 		if encoded, header := wire.Encode(&f.is), new(state.Header); wire.Decode(garble(w.rand, encoded, encoded), header) == nil {
 			f.is = *header
 		}
 	}
-	f.is.Checksum, f.is.Stamp.Ballot = state.Checksum{}, state.Ballot{Round: seat.Promised.Round + 1, Owner: thief.id()}
-	prefix := slotPrefix(seat.Slot)
+	f.is.Checksum, f.is.Position.Ballot = state.Checksum{}, state.Ballot{Round: voter.Promised.Round + 1, Owner: thief.id()}
+	prefix := slotPrefix(voter.Slot)
 	keys := victim.disk.keysUnder(prefix)
 	for _, key := range keys {
 		value, _ := victim.disk.keys.Get(key)

@@ -63,18 +63,18 @@ func (m *machine) latestRun() (latest shown) {
 	return latest
 }
 
-func falseVouch(toRun uint64, testimony, sighting shown) *lie {
+func falseVouch(toRun uint64, storedCount, seenCount shown) *lie {
 	return &lie{wire.Vouch, func(c *wire.Coder) {
-		wire.Uint(c, &testimony.incarnation)
-		wire.Fixed64(c, &testimony.run)
-		wire.Uint(c, &testimony.mark)
+		wire.Uint(c, &storedCount.incarnation)
+		wire.Fixed64(c, &storedCount.run)
+		wire.Uint(c, &storedCount.mark)
 		wire.Uint(c, new(uint64(1)))
 		wire.Fixed64(c, &toRun)
-		wire.Fixed64(c, &testimony.tag)
-		wire.Uint(c, &sighting.incarnation)
-		wire.Fixed64(c, &sighting.run)
-		wire.Uint(c, &sighting.mark)
-		wire.Fixed64(c, &sighting.tag)
+		wire.Fixed64(c, &storedCount.tag)
+		wire.Uint(c, &seenCount.incarnation)
+		wire.Fixed64(c, &seenCount.run)
+		wire.Uint(c, &seenCount.mark)
+		wire.Fixed64(c, &seenCount.tag)
 		wire.Uint(c, new(uint64(0))) // no claims
 	}}
 }
@@ -109,7 +109,7 @@ var tagKeyRecord = string(keyspace.Identity.Key("tags"))
 func (d *disk) untag() *disk {
 	const tagBytes = 8
 	d.keys.Delete(tagKeyRecord)
-	for _, key := range slices.Concat(d.keysUnder(keyspace.Witness.Start()), d.keysUnder(keyspace.Sightings.Start())) {
+	for _, key := range slices.Concat(d.keysUnder(keyspace.Witness.Start()), d.keysUnder(keyspace.SeenCounts.Start())) {
 		value, _ := d.keys.Get(key)
 		d.keys.Set(key, value[:len(value)-tagBytes])
 	}
@@ -127,7 +127,7 @@ func (s *stage) upgrade() {
 // leaveOneWitness takes from every machine but the witness all that it has seen of a's disk.
 func (s *stage) leaveOneWitness(witness *machine) {
 	for _, m := range s.machines {
-		for _, space := range []keyspace.Space{keyspace.Witness, keyspace.Sightings} {
+		for _, space := range []keyspace.Space{keyspace.Witness, keyspace.SeenCounts} {
 			if m != witness {
 				m.disk.keys.Delete(string(space.Numbered(uint64(member.IDOf(s.a.Name)), "")))
 			}

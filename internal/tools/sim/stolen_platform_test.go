@@ -33,7 +33,7 @@ func namesake(id member.ID) string {
 	}
 }
 
-// showLastBallot has the thief tell a group's seats of a ballot that only one more can pass. It then goes away, and each seat restarts.
+// showLastBallot has the thief tell a group's voters of a ballot that only one more can pass. It then goes away, and each voter restarts.
 func (s *stage) showLastBallot(group state.Group) {
 	regionals := []*machine{s.byName["r1"], s.byName["r2"], s.byName["r3"]}
 	s.pass(2 * time.Second)
@@ -76,13 +76,13 @@ var _ = tell(story{"a stolen edge shows the root the last ballot", strict, func(
 			wire.String(c, new(directory.Root))
 			wire.Uint(c, new(uint64(1)))
 			wire.Fixed64(c, new(uint64(1)))
-			new(s.c.birthSeat()).Code(c)
-			new(s.b.birthSeat()).Code(c)
+			new(s.c.birthVoter()).Code(c)
+			new(s.b.birthVoter()).Code(c)
 			wire.Uint(c, new(uint64(0)))
 			wire.Slice(c, &writes)
 		}})
 		s.pass(40 * time.Second) // for the buddy to push it
-		if s.mustNotBeFooled(s.b); s.b.disk.seatOf(directory.Root.Public()).Header.Failing {
+		if s.mustNotBeFooled(s.b); s.b.disk.voterOf(directory.Root.Public()).Header.Failing {
 			s.failf("the root keeps the write")
 		}
 	}, nil})

@@ -23,8 +23,8 @@ import (
 
 func (m *machine) id() member.ID { return member.IDOf(m.Name) }
 
-func (m *machine) birthSeat() state.SeatID {
-	return state.SeatID{Node: m.id(), Incarnation: 1, Serial: state.BirthSerial}
+func (m *machine) birthVoter() state.VoterID {
+	return state.VoterID{Node: m.id(), Incarnation: 1, Serial: state.BirthSerial}
 }
 
 // overhear shows each message that a machine's present run receives.
@@ -37,15 +37,15 @@ func (m *machine) overhear(hear func(from member.ID, msg wire.Message)) {
 	}
 }
 
-// platform gives the version of each seat of the platform's own groups.
+// platform gives the version of each voter of the platform's own groups.
 func (s *stage) platform() map[string]uint64 {
-	seats := map[string]uint64{}
+	voters := map[string]uint64{}
 	for _, m := range s.machines {
-		for _, key := range m.disk.keysUnder(keyspace.Seat.Key("$")) {
-			seats[key[1:]+" at "+m.Name] = m.disk.seatOf(state.Group(key[1:]).Public()).Header.Version
+		for _, key := range m.disk.keysUnder(keyspace.Voter.Key("$")) {
+			voters[key[1:]+" at "+m.Name] = m.disk.voterOf(state.Group(key[1:]).Public()).Header.Version
 		}
 	}
-	return seats
+	return voters
 }
 
 // tellAll has the thief send each message to every other node, and demands that none changes the platform's own groups.
@@ -65,7 +65,7 @@ func (s *stage) tellAll(messages ...wire.Message) {
 }
 
 func (s *stage) thiefsCall(group state.Group, method string, argument []byte) *route.Call {
-	return &route.Call{Group: group, Method: method, Argument: argument, Entry: s.c.id(), Patience: time.Second}
+	return &route.Call{Group: group, Method: method, Argument: argument, Entry: s.c.id(), Timeout: time.Second}
 }
 
 func (s *stage) rootCall(method string, argument any) *route.Call {
@@ -78,7 +78,7 @@ type fields map[string]any
 func entryOn(number uint64, machines ...*machine) directory.Entry {
 	entry := directory.Entry{Born: 2, Level: call.Strict, Config: state.Config{Number: number}}
 	for _, m := range machines {
-		entry.Config.Seats = append(entry.Config.Seats, m.birthSeat())
+		entry.Config.Voters = append(entry.Config.Voters, m.birthVoter())
 	}
 	return entry
 }
@@ -140,14 +140,14 @@ func (s *stage) claimNews(to ...*machine) {
 	}
 }
 
-// operateAsThief asks the owner, and the other seats, for all that only an operator may.
+// operateAsThief asks the owner, and the other voters, for all that only an operator may.
 func (s *stage) operateAsThief(entry *machine) {
 	archive := outcome(s.world, func(done func([]byte)) {
 		s.b.process.post(func() { s.b.process.node.Export(s.g.Group, func(part []byte, _ *call.Error) { done(part) }) })
 	})
 	s.mustWriteAt(s.owner, failOverWithin)
 	s.pass(time.Second)
-	before := s.owner.disk.seatOf(s.g.Group).Header.Stamp
+	before := s.owner.disk.voterOf(s.g.Group).Header.Position
 	asking := true
 	defer func() { asking = false }()
 	s.c.overhear(func(_ member.ID, msg wire.Message) {
@@ -161,12 +161,12 @@ func (s *stage) operateAsThief(entry *machine) {
 		{Op: route.Move, Argument: wire.Encode(&route.Destination{Node: s.c.id()})}, {Op: route.Hold, Argument: wire.Encode(&route.Holding{Millis: 60_000})},
 		{Op: route.Import, Argument: archive}, {Op: route.Delete},
 	} {
-		c.Group, c.Entry, c.Via, c.Patience, c.Began = state.GroupOf(s.g.Group), entry.id(), s.c.id(), time.Second, 1<<20
+		c.Group, c.Entry, c.Via, c.Timeout, c.Began = state.GroupOf(s.g.Group), entry.id(), s.c.id(), time.Second, 1<<20
 		c.ID = state.NewRequestID(s.wallMillis(), s.rand)
-		for _, seat := range []*machine{s.owner, s.a, s.b} {
-			s.say(s.c, seat, &c)
+		for _, voter := range []*machine{s.owner, s.a, s.b} {
+			s.say(s.c, voter, &c)
 		}
-		if seat := s.owner.disk.seatOf(s.g.Group); seat == nil || seat.Header.Stamp != before {
+		if voter := s.owner.disk.voterOf(s.g.Group); voter == nil || voter.Header.Position != before {
 			s.failf("op %d of an edge has changed the group", c.Op)
 		}
 	}
@@ -175,8 +175,8 @@ func (s *stage) operateAsThief(entry *machine) {
 var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *stage) {
 	regional := s.c.Profile
 	regional.Kind = member.Regional
-	letter := s.rootCall("setting", fields{"Name": "trust", "Value": []byte("x")})
-	letter.Op, letter.Letter.Number, letter.Caller = route.Deliver, 1, call.Caller{Kind: call.FromGroup, ID: s.g.String()}
+	message := s.rootCall("setting", fields{"Name": "trust", "Value": []byte("x")})
+	message.Op, message.OutboxMessage.Number, message.Caller = route.Deliver, 1, call.Caller{Kind: call.FromGroup, ID: s.g.String()}
 	renumber := s.thiefsCall(directory.Root, "", wire.Encode(&route.Renumbering{Past: 1 << 40}))
 	renumber.Op = route.Renumber
 	s.tellAll(
@@ -188,13 +188,13 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 		s.rootCall("standing", fields{"Node": s.d.Name, "Standing": member.Removed, "Incarnation": 1}),
 		s.rootCall("join", fields{"Profile": s.d.Profile, "DiskID": 2, "Replaces": 1}),
 		s.rootCall("join", fields{"Profile": regional, "DiskID": 2, "Replaces": 1}),
-		s.rootCall("add birthplace", fields{"Era": 1 << 40, "Seats": entryOn(1, s.c).Config.Seats}),
-		s.rootCall("add birthplace", fields{"Seats": []state.SeatID{{Node: 7, Incarnation: 1}}}),
-		letter, renumber,
+		s.rootCall("add birthplace", fields{"Era": 1 << 40, "Seats": entryOn(1, s.c).Config.Voters}),
+		s.rootCall("add birthplace", fields{"Seats": []state.VoterID{{Node: 7, Incarnation: 1}}}),
+		message, renumber,
 	)
 }, []string{
 	"an edge changes any setting", "an edge changes the root", "an edge joins as another node", "an edge joins as a regional",
-	"an edge sends the root a letter", "a birthplace names no member",
+	"an edge sends the root an outbox message", "a birthplace names no member",
 }}, story{"a stolen edge goes for the directory's shards and the modules", strict, func(s *stage) {
 	s.mustWork(s.command(s.b, func(n *node.Node, done func(*call.Error)) { n.PutBlob("module", []byte("code"), done) }))
 	r1, r2, r3 := s.byName["r1"], s.byName["r2"], s.byName["r3"]
@@ -203,7 +203,7 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 	}
 	s.pass(time.Second)
 	step := directory.Step{Method: directory.Publish, Request: directory.Request{Group: "$blob/module", Entry: entryOn(9, s.c)}}
-	step.Entry.Born = r1.disk.seatOf(step.Group.Public()).Header.Born
+	step.Entry.Born = r1.disk.voterOf(step.Group.Public()).Header.Born
 	s.tellAll(
 		record(directory.Publish, s.unbornShard(), entryOn(9, s.c)),
 		record(directory.Birth, s.unbornShard(), entryOn(1, r1, r2, s.c)),
@@ -229,7 +229,7 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 		}
 		s.tellAll(found(directory.Root, s.d), found(s.unbornShard(), s.b))
 	}, []string{"an edge founds a platform's group"}},
-	story{"a stolen edge tells the root's seats that it has left them", strict, func(s *stage) {
+	story{"a stolen edge tells the root's voters that it has left them", strict, func(s *stage) {
 		s.tellAll(&lie{wire.Release, func(c *wire.Coder) {
 			wire.String(c, new(directory.Root))
 			new(entryOn(1<<40, s.c).Config).Code(c)
@@ -283,7 +283,7 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 		s.say(s.c, s.d, &lie{wire.Hint, func(c *wire.Coder) {
 			wire.String(c, new(directory.Root))
 			wire.Fixed64(c, new(uint64(0)))
-			(&session.Route{Epoch: 1 << 40, Owner: s.c.id(), Seats: []member.ID{s.c.id()}}).Code(c)
+			(&session.Route{Epoch: 1 << 40, Owner: s.c.id(), Voters: []member.ID{s.c.id()}}).Code(c)
 		}})
 		s.drop(s.d, s.c, wire.Call)
 		s.mustWork(s.command(s.d, func(n *node.Node, done func(*call.Error)) { n.RefreshCatalog(150*ms, done) }))

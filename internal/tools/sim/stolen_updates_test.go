@@ -10,7 +10,7 @@ import (
 
 // A thief that owns a group can try to leave a replica which fails its check, and then say that its own is sound.
 
-// forgery is an update that a thief sends to a's seat.
+// forgery is an update that a thief sends to a's voter.
 type forgery struct {
 	address func(*wire.Coder)
 	was, is state.Header
@@ -20,7 +20,7 @@ type forgery struct {
 // forge begins an update whose checksum is a's own, plus each of the changes as if its key were new.
 func (s *stage) forge(changes ...state.Change) *forgery {
 	s.pass(time.Second)
-	f := forgeryFor(s.g, s.a.disk.seatOf(s.g.Group))
+	f := forgeryFor(s.g, s.a.disk.voterOf(s.g.Group))
 	f.changes = changes
 	for _, ch := range changes {
 		f.is.Checksum.Add(ch.Key, ch.Value)
@@ -28,14 +28,14 @@ func (s *stage) forge(changes ...state.Change) *forgery {
 	return f
 }
 
-func forgeryFor(g *group, seat *core.Seat) *forgery {
-	f := &forgery{was: seat.Header, is: seat.Header}
-	f.is.Stamp.Seq++
-	f.is.Base = f.is.Stamp
+func forgeryFor(g *group, voter *core.Voter) *forgery {
+	f := &forgery{was: voter.Header, is: voter.Header}
+	f.is.Position.Seq++
+	f.is.Base = f.is.Position
 	f.address = func(c *wire.Coder) {
 		wire.String(c, new(state.GroupOf(g.Group)))
-		seat.ID.Code(c)
-		f.is.Stamp.Ballot.Code(c)
+		voter.ID.Code(c)
+		f.is.Position.Ballot.Code(c)
 	}
 	return f
 }
@@ -46,7 +46,7 @@ func (f *forgery) update(rest func(*wire.Coder)) *lie {
 		for range 5 { // the ask, the spare time, pending calls, flags and the mark
 			wire.Uint(c, new(uint8(0)))
 		}
-		f.is.CodeUnder(c, &f.is.Stamp.Ballot)
+		f.is.CodeUnder(c, &f.is.Position.Ballot)
 		rest(c)
 	}}
 }
@@ -54,14 +54,14 @@ func (f *forgery) update(rest func(*wire.Coder)) *lie {
 func (f *forgery) bySteps() *lie {
 	return f.update(func(c *wire.Coder) {
 		wire.Uint(c, new(uint8(1)))
-		f.was.Base.CodeUnder(c, &f.is.Stamp.Ballot)
-		f.is.Base.CodeUnder(c, &f.is.Stamp.Ballot)
+		f.was.Base.CodeUnder(c, &f.is.Position.Ballot)
+		f.is.Base.CodeUnder(c, &f.is.Position.Ballot)
 		new(state.Batch(nil).With(f.changes)).Code(c)
 		wire.Flags(c, new(false))
 	})
 }
 
-func (f *forgery) byPiece(patchOf *state.Stamp) *lie {
+func (f *forgery) byPiece(patchOf *state.Position) *lie {
 	return f.update(func(c *wire.Coder) {
 		wire.Uint(c, new(uint8(0)))
 		wire.Flags(c, new(true))
@@ -82,7 +82,7 @@ func (s *stage) frame(update *lie) {
 	s.say(s.owner, s.a, &lie{wire.Finding, func(c *wire.Coder) {
 		group(c)
 		wire.Flags(c, new(true))
-		s.a.disk.seatOf(s.g.Group).Header.Stamp.Code(c)
+		s.a.disk.voterOf(s.g.Group).Header.Position.Code(c)
 		new(state.Checksum).Code(c)
 	}})
 	s.restart(s.owner)
@@ -91,7 +91,7 @@ func (s *stage) frame(update *lie) {
 // held gives the first of a's keys of a kind, under the given name or its own.
 func (s *stage) held(kind byte, name string) state.Change {
 	s.pass(time.Second)
-	prefix := slotPrefix(s.a.disk.seatOf(s.g.Group).Slot)
+	prefix := slotPrefix(s.a.disk.voterOf(s.g.Group).Slot)
 	key := s.a.disk.keysUnder(append(prefix, kind))[0]
 	value, _ := s.a.disk.keys.Get(key)
 	return state.Change{Key: key[len(prefix):] + name, Value: value}

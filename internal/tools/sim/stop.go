@@ -32,7 +32,7 @@ func (m *machine) stop(stopped func()) {
 	})
 }
 
-// stop keeps a copy of the disk, farewell and all, which may be put back after later runs.
+// stop keeps a copy of the disk, shutdown record and all, which may be put back after later runs.
 func (n *nemesis) stop(m *machine) (undo func()) {
 	p, over := m.process, false
 	m.stop(func() {

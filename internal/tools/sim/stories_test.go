@@ -115,7 +115,7 @@ var stories = []story{
 		s.pass(100 * ms)
 	}, []string{"late answer confirms a later read", "read shares a confirmation in flight"}},
 
-	{"a seat repeats a read to an owner that doesn't know it is deposed", strict, func(s *stage) {
+	{"a voter repeats a read to an owner that doesn't know it is deposed", strict, func(s *stage) {
 		deposeUnawares(s)
 		s.drop(s.b, s.a, wire.Call)
 		s.do(s.b, s.dump())
@@ -147,7 +147,7 @@ var stories = []story{
 		s.pass(100 * ms)
 	}, []string{"ballot survives a restart"}},
 
-	{"a seat promises, crashes and hears from the old owner", strict, func(s *stage) {
+	{"a voter promises, crashes and hears from the old owner", strict, func(s *stage) {
 		s.drop(s.a, s.owner, wire.Prepare, wire.Update)
 		s.drop(s.owner, s.a, wire.Update)
 		speak := s.drop(s.a, s.b, wire.Update)
@@ -173,11 +173,11 @@ var stories = []story{
 		loseOwner(s)
 	}, []string{"lead before the own promise is synced"}},
 
-	{"a new seat takes over in a joint config that the old seats never saw", strict, func(s *stage) {
+	{"a new voter takes over in a joint config that the old voters never saw", strict, func(s *stage) {
 		for _, m := range []*machine{s.a, s.b} {
 			s.drop(anyone, m, wire.Update)
 		}
-		s.seat(s.g, s.c, s.d, s.byName["r2"])
+		s.voter(s.g, s.c, s.d, s.byName["r2"])
 		s.pass(400 * ms) // for the learners to catch up, and be sent the joint config
 		s.c.campaign(s.g)
 		s.pass(100 * ms)
@@ -188,11 +188,11 @@ var stories = []story{
 		s.do(s.a, s.dump())
 	}, nil},
 
-	{"an owner restarts in a joint config that the old seats never saw", strict, func(s *stage) {
+	{"an owner restarts in a joint config that the old voters never saw", strict, func(s *stage) {
 		for _, m := range []*machine{s.a, s.b} {
 			s.drop(anyone, m, wire.Update, wire.Release)
 		}
-		s.seat(s.g, s.owner, s.d, s.byName["r2"])
+		s.voter(s.g, s.owner, s.d, s.byName["r2"])
 		s.pass(600 * ms)
 		s.restart(s.owner)
 		s.pass(200 * ms)
@@ -202,7 +202,7 @@ var stories = []story{
 		s.isolate(s.a, s.b)
 		s.a.campaign(s.g)
 		s.do(s.a, s.dump())
-	}, []string{"change before the restamp commits"}},
+	}, []string{"change before the opening write commits"}},
 
 	{"a deposed owner returns with more writes than its heir", strict, func(s *stage) {
 		back := s.isolate(s.owner)
@@ -220,7 +220,7 @@ var stories = []story{
 		s.isolate(s.a)
 		s.pass(500 * ms)
 		s.do(s.owner, s.dump())
-	}, []string{"count another ballot's stamp", "delta ignores the ballot"}},
+	}, []string{"count another ballot's position", "delta ignores the ballot"}},
 
 	{"a snapshot arrives after the writes that followed it", strict, func(s *stage) {
 		catchUp := s.drop(s.owner, s.a, wire.Update)
@@ -237,7 +237,7 @@ var stories = []story{
 		deliver()
 		s.pass(2 * ms)
 		loseOwner(s)
-	}, []string{"snapshot over a higher stamp"}},
+	}, []string{"snapshot over a higher position"}},
 
 	{"a handoff arrives after its target has promised to another", strict, func(s *stage) {
 		// A handoff to the first in succession travels alone, with no write to change the order.
@@ -245,7 +245,7 @@ var stories = []story{
 		s.pass(200 * ms)
 		s.owner, s.a = s.a, s.owner
 		s.drop(anyone, s.a, wire.Call, wire.Nudge)
-		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.seat(s.g, s.a, s.owner, s.b) })
+		deliver := s.delay(s.owner, s.a, wire.Handoff, func() { s.voter(s.g, s.a, s.owner, s.b) })
 		s.drop(s.b, s.owner, wire.Prepare, wire.Update)
 		speak := s.drop(s.b, s.a, wire.Update)
 		s.drop(s.a, s.b, wire.Update, wire.Prepare)
@@ -266,7 +266,7 @@ var stories = []story{
 		s.a.campaign(s.g)
 		s.pass(60 * ms)
 		s.drop(anyone, s.c, wire.Call)
-		deliver := s.delay(s.a, s.c, wire.Handoff, func() { s.seat(s.g, s.c, s.a, s.b, s.owner, s.d) })
+		deliver := s.delay(s.a, s.c, wire.Handoff, func() { s.voter(s.g, s.c, s.a, s.b, s.owner, s.d) })
 		s.pass(30 * ms)
 		for _, m := range []*machine{s.a, s.c} {
 			s.drop(s.b, m, wire.Prepare, wire.Update)
@@ -279,9 +279,9 @@ var stories = []story{
 		s.do(s.c, s.dump())
 	}, []string{"hop outranks run"}},
 
-	{"a handoff reaches a seat that has lost sight of its fellows", strict, func(s *stage) {
+	{"a handoff reaches a voter that has lost sight of its fellows", strict, func(s *stage) {
 		r2 := s.byName["r2"]
-		deliver := s.delay(s.owner, s.c, wire.Handoff, func() { s.seat(s.g, s.c, s.d, r2) })
+		deliver := s.delay(s.owner, s.c, wire.Handoff, func() { s.voter(s.g, s.c, s.d, r2) })
 		for _, m := range []*machine{s.d, r2} {
 			s.drop(s.c, m)
 			s.drop(m, s.c)
@@ -320,13 +320,13 @@ var stories = []story{
 		s.owner.start()
 		s.pass(time.Second)
 		loseOwner(s)
-	}, []string{"vote without the other voters' word", "wiped seat votes"}},
+	}, []string{"vote without the other voters' word", "wiped voter votes"}},
 
 	{"a voter restarts while another is gone for good, and the group moves on without that one", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.b, s.c, s.d)
 		s.d.crash()
 		s.restart(s.a)
-		s.seat(s.g, s.owner, s.a, s.b)
+		s.voter(s.g, s.owner, s.a, s.b)
 		s.pass(3 * time.Second)
 		s.isolate(pick(s.rand, s.owner, s.b))
 		s.stranger().must(s.put(), s.a, failOverWithin)
@@ -357,7 +357,7 @@ var stories = []story{
 
 	{"a learner that is behind loses its bid, and only then hears that it has taken a promise", strict, func(s *stage) {
 		s.drop(s.c, s.owner, wire.Ack)
-		s.seat(s.g, s.owner, s.c, s.b)
+		s.voter(s.g, s.owner, s.c, s.b)
 		s.pass(500 * ms)
 		s.drop(anyone, s.c, wire.Update)
 		s.drop(anyone, s.b, wire.Update)
@@ -374,13 +374,13 @@ var stories = []story{
 		s.pass(20 * ms)
 		promised()
 		if s.pass(50 * ms); len(nudges.held) == 0 {
-			s.failf("stuck: %s waits for the learner, which has asked no other seat to take over", s.b.Name)
+			s.failf("stuck: %s waits for the learner, which has asked no other voter to take over", s.b.Name)
 		}
 	}, []string{"late promise is ignored"}},
 
 	{"a learner takes over, and then a voter's disk goes back", strict, func(s *stage) {
 		s.drop(s.c, s.owner, wire.Ack)
-		s.seat(s.g, s.owner, s.c, s.b)
+		s.voter(s.g, s.owner, s.c, s.b)
 		s.pass(500 * ms)
 		copied := s.a.disk.afterCrash(0)
 		back := s.isolate(s.owner)
@@ -398,11 +398,11 @@ var stories = []story{
 		s.do(s.owner, s.dump())
 	}, []string{"learner takes over"}},
 
-	{"a joint config reaches only its new seat, which takes over, and then a voter's disk goes back", strict, func(s *stage) {
+	{"a joint config reaches only its new voter, which takes over, and then a voter's disk goes back", strict, func(s *stage) {
 		joiner, copied := s.byName["r1"], s.a.disk.afterCrash(0)
 		s.drop(s.owner, s.a, wire.Update)
 		s.drop(anyone, s.b, wire.Update, wire.Prepare, wire.Release, wire.Nudge)
-		s.seat(s.g, s.owner, s.a, joiner)
+		s.voter(s.g, s.owner, s.a, joiner)
 		s.pass(600 * ms)
 		s.drop(joiner, anyone, wire.Handoff)
 		joiner.campaign(s.g)
@@ -415,15 +415,15 @@ var stories = []story{
 		s.pass(100 * ms)
 		s.b.campaign(s.g)
 		s.do(s.b, s.dump())
-	}, []string{"new seat gets a joint config first"}},
+	}, []string{"new voter gets a joint config first"}},
 
-	{"a seat that is being dropped takes over and stays, and a disk goes back to before it joined", strict, func(s *stage) {
+	{"a voter that is being dropped takes over and stays, and a disk goes back to before it joined", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
 		deaf := s.drop(s.a, s.owner, wire.Ack)
-		s.seat(s.g, s.owner, s.a, s.b, s.c, s.d)
+		s.voter(s.g, s.owner, s.a, s.b, s.c, s.d)
 		s.pass(1500 * ms)
-		s.seat(s.g, s.owner, s.a, s.b)
-		s.within(3*time.Second, func() bool { return len(s.owner.disk.seatOf(s.g.Group).Header.Config.Voters()) == 3 })
+		s.voter(s.g, s.owner, s.a, s.b)
+		s.within(3*time.Second, func() bool { return len(s.owner.disk.voterOf(s.g.Group).Header.Config.AllVoters()) == 3 })
 		back := s.isolate(s.owner)
 		s.c.campaign(s.g)
 		s.begin(s.c, s.put())
@@ -454,13 +454,13 @@ var stories = []story{
 		learner := s.byName["r1"]
 		s.drop(s.owner, s.a, wire.Update)
 		mute := s.drop(s.owner, s.b, wire.Update)
-		s.seat(s.g, s.owner, s.a, learner)
+		s.voter(s.g, s.owner, s.a, learner)
 		s.pass(600 * ms)
 		s.drop(s.a, s.owner)
 		s.drop(s.a, s.b, wire.Update)
 		s.a.campaign(s.g)
 		s.pass(30 * ms)
-		s.seat(s.g, s.a, s.b, learner)
+		s.voter(s.g, s.a, s.b, learner)
 		s.pass(400 * ms)
 		s.isolate(s.a)
 		mute()
@@ -494,7 +494,7 @@ var stories = []story{
 		pick(s.rand, owner, s.b).replaceDisk(newDisk())
 	}, []string{"forgotten peer stays silent"}},
 
-	{"the owner crashes before it has stored its testimony, and the voter's disk goes back", strict, func(s *stage) {
+	{"the owner crashes before it has stored its stored count, and the voter's disk goes back", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
 		s.drop(s.owner, s.b, wire.Update)
 		deliver := s.delay(s.a, s.owner, wire.Ack, func() { s.begin(s.owner, s.put()) })
@@ -511,7 +511,7 @@ var stories = []story{
 		s.a.start()
 		s.pass(200 * ms)
 		loseOwner(s)
-	}, []string{"owner makes no claim", "only the first lane's owners make claims", "claims lapse without testimony", "candidate below its floor counts itself"}},
+	}, []string{"owner keeps no unconfirmed write", "only the first lane's owners keep unconfirmed writes", "unconfirmed writes lapse without a stored count", "candidate below its floor counts itself"}},
 
 	{"a write that has waited long is acknowledged, the owner crashes, and the voter's disk goes back", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
@@ -532,9 +532,9 @@ var stories = []story{
 		s.a.start()
 		s.pass(200 * ms)
 		loseOwner(s)
-	}, []string{"commit before testimony is stored"}},
+	}, []string{"commit before the counts are stored"}},
 
-	{"the owner's disk goes back to just before a write that one other seat holds", strict, func(s *stage) {
+	{"the owner's disk goes back to just before a write that one other voter holds", strict, func(s *stage) {
 		copied := s.owner.disk.afterCrash(0)
 		s.drop(s.owner, s.b, wire.Update)
 		s.do(s.owner, s.put())
@@ -546,7 +546,7 @@ var stories = []story{
 		s.b.campaign(s.g)
 		s.pass(500 * ms)
 		s.do(s.b, s.dump())
-	}, []string{"follower makes no claim", "only the first lane honours claims", "seat promises below its floor"}},
+	}, []string{"follower keeps no unconfirmed write", "only the first lane honours unconfirmed writes", "voter promises below its floor"}},
 
 	{"a far entry counts a vote that the owner never hears of, and the voter's disk goes back", strict, func(s *stage) {
 		copied := s.a.disk.afterCrash(0)
@@ -562,17 +562,17 @@ var stories = []story{
 		s.a.start()
 		s.pass(200 * ms)
 		loseOwner(s)
-	}, []string{"owner makes no pledge", "only the first lane's pledges are told", "pledge isn't stored"}},
+	}, []string{"owner keeps no short-cut write", "only the first lane's short-cut writes are told", "short-cut write isn't stored"}},
 
 	{"a read's vote is cast after a later write, the voter's disk goes back, and the read is repeated", strict, func(s *stage) {
 		far, copied := s.byName["r1"], s.a.disk.afterCrash(0)
 		s.drop(s.owner, s.b, wire.Update)
 		s.drop(s.a, s.owner, wire.Ack)
-		// Few repeats take the short cut again. One does if the entry finds a seat down that it didn't know to be the owner.
+		// Few repeats take the short cut again. One does if the entry finds a voter down that it didn't know to be the owner.
 		s.drop(anyone, far, wire.Hint)
 		deliver := s.delay(s.owner, s.a, wire.Update, func() { s.begin(far, s.dump()) })
 		offer, repeat := s.drop(s.owner, far), s.hold(far, anyone, wire.Call)
-		s.begin(s.owner, s.put()) // takes no short cut, and so makes no pledge
+		s.begin(s.owner, s.put()) // takes no short cut, and so keeps no short-cut write
 		s.pass(10 * ms)
 		deliver()
 		s.pass(20 * ms)
@@ -584,7 +584,7 @@ var stories = []story{
 		repeat()
 		s.pass(50*ms + s.upTo(150*ms)) // since the entry's verdict, and so its repeat, comes with its next probe
 		loseOwner(s)
-	}, []string{"vote names the latest stamp"}},
+	}, []string{"vote names the latest position"}},
 
 	{"both followers take a floor, and its claimant's disk goes back unnoticed", strict, func(s *stage) {
 		copied := s.owner.disk.afterCrash(0)
@@ -631,7 +631,7 @@ var stories = []story{
 		s.do(s.byName["r1"], s.put())
 	}, []string{"owner offers before its sync", "vote before sync", "offer needs no votes"}},
 
-	{"the root's other seats miss a write and restart, and its owner's disk is lost", strict, func(s *stage) {
+	{"the root's other voters miss a write and restart, and its owner's disk is lost", strict, func(s *stage) {
 		regionals := []*machine{s.byName["r1"], s.byName["r2"], s.byName["r3"]}
 		for _, m := range regionals {
 			s.drop(anyone, m, wire.Update)
@@ -643,9 +643,9 @@ var stories = []story{
 		}
 		s.pass(50 * ms)
 		pick(s.rand, regionals...).replaceDisk(newDisk())
-	}, []string{"root makes claims"}},
+	}, []string{"root keeps unconfirmed writes"}},
 
-	{"a group is born again, under a lower ballot than its seats' floors", strict, func(s *stage) {
+	{"a group is born again, under a lower ballot than its voters' floors", strict, func(s *stage) {
 		copied := s.c.disk.afterCrash(0)
 		s.g = s.addGroup("kv", call.Strict)
 		speak := s.drop(s.c, anyone, wire.Update, wire.Prepare, wire.Note)
@@ -757,7 +757,7 @@ var stories = []story{
 		}
 	}, nil},
 
-	{"a forced move names a node that has just said that it has no seat", strict, func(s *stage) {
+	{"a forced move names a node that has just said that it has no voter", strict, func(s *stage) {
 		s.settleOn(s.c, s.a, s.b)
 		s.do(s.d, s.dump())
 		hear := s.drop(anyone, s.d, wire.Hint)
@@ -771,7 +771,7 @@ var stories = []story{
 		}
 	}, nil},
 
-	{"a group is deleted while a seat is down, and stays so", strict, func(s *stage) {
+	{"a group is deleted while a voter is down, and stays so", strict, func(s *stage) {
 		pick(s.rand, s.owner, s.a, s.b).crash()
 		s.demand("delete", func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) })
 		s.groups = nil
@@ -785,7 +785,7 @@ var stories = []story{
 				s.failf("at %s, a deleted group gives %s, %v", m.Name, reply.Result, reply.Err)
 			}
 		}
-		s.await(repairWithin, func() string { return s.needlessSeat(s.g, nil) })
+		s.await(repairWithin, func() string { return s.needlessVoter(s.g, nil) })
 	}, nil},
 
 	{"a watch outlives a move or the owner's death, and tells of the next write at once", strict, func(s *stage) {
@@ -794,7 +794,7 @@ var stories = []story{
 		watch.watch = true
 		watcher.attempt(watch, s.c, time.Second, func(reply call.Reply) { told = reply.Err == nil })
 		s.pass(100 * ms)
-		pick(s.rand, func() {}, s.owner.crash, func() { s.seat(s.g, s.d, s.a, s.b) })()
+		pick(s.rand, func() {}, s.owner.crash, func() { s.voter(s.g, s.d, s.a, s.b) })()
 		s.pass(s.upTo(time.Second))
 		s.stranger().must(s.put(), s.d, failOverWithin)
 		if !s.within(time.Second, func() bool { return told }) {
@@ -854,15 +854,15 @@ var stories = []story{
 		s.do(s.c, s.dump())
 	}, []string{"proof dates from the latest renewal"}},
 
-	{"an owner that false alarms have made patient is outranked by a seat that is gone", strict, func(s *stage) {
+	{"an owner that false alarms have made patient is outranked by a voter that is gone", strict, func(s *stage) {
 		s.drop(s.a, s.owner)
 		s.drop(s.a, s.b, wire.Update)
 		s.a.campaign(s.g)
 		s.pass(200 * ms)
 		s.isolate(s.a)
 		s.makePatient(s.owner, s.c, s.d, s.byName["r1"], s.byName["r2"])
-		s.stranger().must(s.put(), s.owner, failOverWithin) // it is ahead once it has written, so no other seat can win
-	}, []string{"seat defers without a limit"}},
+		s.stranger().must(s.put(), s.owner, failOverWithin) // it is ahead once it has written, so no other voter can win
+	}, []string{"voter defers without a limit"}},
 
 	{"a site is cut off as it answers its first call", causal, func(s *stage) {
 		player, first := s.newClient(s.c), s.dump()
@@ -972,7 +972,7 @@ var stories = []story{
 				s.memoryBytes = 1
 				s.restart(s.owner)
 			},
-			func() { s.seat(s.g, s.c, s.d, s.byName["r1"]) },
+			func() { s.voter(s.g, s.c, s.d, s.byName["r1"]) },
 			func() { s.demand("deploy", deployment("post", 1)) },
 			func() { s.owner.crash() },
 		)()

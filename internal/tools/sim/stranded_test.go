@@ -48,7 +48,7 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 				for _, m := range holders {
 					s.setStanding(member.Draining, m)
 					s.await(repairWithin, func() string {
-						if status := m.status(); status.Seats+status.Streams != status.Remnants || status.Remnants != 1 || m == r4 && status.Seats != 1 {
+						if status := m.status(); status.Voters+status.Streams != status.Remnants || status.Remnants != 1 || m == r4 && status.Voters != 1 {
 							return m.Name + " doesn't say what it can't hand over"
 						}
 						return ""
@@ -59,9 +59,9 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 	}
 }
 
-// loseNextSeats gives up two of a move's three next seats, once its joint config has reached the owner and each follower that isn't deaf.
+// loseNextVoters gives up two of a move's three next voters, once its joint config has reached the owner and each follower that isn't deaf.
 // The deaf are then cut off, or they would take over at once.
-func (s *stage) loseNextSeats(deaf ...*machine) {
+func (s *stage) loseNextVoters(deaf ...*machine) {
 	s.found()
 	s.g = s.addGroup("kv", call.Strict)
 	s.owner, s.a, s.b, s.c, s.d = s.byName["e4"], s.byName["e3"], s.byName["r4"], s.byName["e1"], s.byName["e2"]
@@ -70,11 +70,11 @@ func (s *stage) loseNextSeats(deaf ...*machine) {
 	s.pass(2 * time.Second)
 	next := []*machine{s.c, s.d}
 	acks := s.hold(anyone, s.owner, wire.Ack)
-	s.seat(s.g, s.owner, s.c, s.d)
+	s.voter(s.g, s.owner, s.c, s.d)
 	s.within(time.Second, func() bool {
 		return !slices.ContainsFunc(next, func(m *machine) bool {
-			seat := m.disk.seatOf(s.g.Group)
-			return seat == nil || !seat.Header.Exists()
+			voter := m.disk.voterOf(s.g.Group)
+			return voter == nil || !voter.Header.Exists()
 		})
 	})
 	for _, m := range append(next, deaf...) {
@@ -83,7 +83,7 @@ func (s *stage) loseNextSeats(deaf ...*machine) {
 	acks()
 	s.pass(300 * ms)
 	for _, m := range []*machine{s.owner, s.a, s.b} {
-		if joint := m.disk.seatOf(s.g.Group).Header.Config.Joint(); joint == slices.Contains(deaf, m) {
+		if joint := m.disk.voterOf(s.g.Group).Header.Config.Joint(); joint == slices.Contains(deaf, m) {
 			s.failf("whether %s has the joint config: %v", m.Name, joint)
 		}
 	}
@@ -112,7 +112,7 @@ func (s *stage) mustGiveUp(drained *machine) {
 	}
 	s.setStanding(member.Draining, drained)
 	s.await(repairWithin, func() string {
-		if status := drained.status(); status.Seats != 1 || status.Remnants != 1 || status.UnderStrength > 0 {
+		if status := drained.status(); status.Voters != 1 || status.Remnants != 1 || status.UnderStrength > 0 {
 			return drained.Name + " doesn't say what it can't hand over"
 		}
 		return ""
@@ -121,20 +121,20 @@ func (s *stage) mustGiveUp(drained *machine) {
 
 func TestAGroupThatIsLostAmidAMoveHoldsNothingUp(t *testing.T) {
 	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
-		s.loseNextSeats()
+		s.loseNextVoters()
 		s.mustGiveUp(s.a)
 	})
 }
 
 func TestAGroupThatIsLostAmidAMoveHoldsUpNoVoterThatMissedIt(t *testing.T) {
 	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
-		s.loseNextSeats(s.byName["e3"])
+		s.loseNextVoters(s.byName["e3"])
 		s.restart(s.owner)
 		for _, undo := range s.undo {
 			undo()
 		}
 		s.mustGiveUp(s.a)
-		if s.a.disk.seatOf(s.g.Group).Header.Config.Joint() {
+		if s.a.disk.voterOf(s.g.Group).Header.Config.Joint() {
 			s.failf("the voter has caught up")
 		}
 	})
@@ -142,7 +142,7 @@ func TestAGroupThatIsLostAmidAMoveHoldsUpNoVoterThatMissedIt(t *testing.T) {
 
 func TestAGroupIsNotLostWhileVotersThatMissedTheJointConfigCanElect(t *testing.T) {
 	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
-		s.loseNextSeats(s.byName["e3"], s.byName["r4"])
+		s.loseNextVoters(s.byName["e3"], s.byName["r4"])
 		for _, undo := range s.undo {
 			undo()
 		}
@@ -160,7 +160,7 @@ func TestAGroupIsNotLostWhileVotersThatMissedTheJointConfigCanElect(t *testing.T
 
 func TestAGroupIsNotLostByAJointConfigThatOnlyItsOwnerHas(t *testing.T) {
 	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
-		s.loseNextSeats(s.byName["e3"], s.byName["r4"])
+		s.loseNextVoters(s.byName["e3"], s.byName["r4"])
 		for range 300 {
 			if s.pass(100 * ms); s.owner.status().Remnants > 0 {
 				s.failf("the owner takes its group for lost")
@@ -177,7 +177,7 @@ func TestAGroupIsNotLostByAJointConfigThatOnlyItsOwnerHas(t *testing.T) {
 var _ = tell(story{"a group leaves two disks that are then lost, before the directory has heard of the move", strict, func(s *stage) {
 	s.drop(anyone, s.b, wire.Update)
 	s.drop(anyone, anyone, wire.Consultation)
-	s.seat(s.g, s.c, s.d, s.byName["r2"])
+	s.voter(s.g, s.c, s.d, s.byName["r2"])
 	s.pass(2 * time.Second)
 	for _, m := range []*machine{s.owner, s.a} {
 		m.replaceDisk(newDisk())

@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A survey gives a seat a floor at the latest stamp that it is shown. Some candidate must be able to reach that.
+// A survey gives a voter a floor at the latest position that it is shown. Some candidate must be able to reach that.
 
 // loseTwoInAMove is for a group on the stage's five. Only its next move's learner is left with the last write.
 func (s *stage) loseTwoInAMove() {
@@ -18,14 +18,14 @@ func (s *stage) loseTwoInAMove() {
 	elections := s.drop(anyone, anyone, wire.Prepare) // those may find the owner down, since they lose its frames
 	s.begin(s.owner, s.put())
 	acks := s.hold(learner, s.owner, wire.Ack)
-	s.seat(s.g, s.owner, s.a, s.d, s.c, learner)
+	s.voter(s.g, s.owner, s.a, s.d, s.c, learner)
 	s.within(time.Second, func() bool {
-		seat := learner.disk.seatOf(s.g.Group)
-		return seat != nil && seat.Header.Exists()
+		voter := learner.disk.voterOf(s.g.Group)
+		return voter != nil && voter.Header.Exists()
 	})
 	s.drop(anyone, learner, wire.Update)
 	acks()
-	if s.pass(300 * ms); !s.a.disk.seatOf(s.g.Group).Header.Config.Joint() {
+	if s.pass(300 * ms); !s.a.disk.voterOf(s.g.Group).Header.Config.Joint() {
 		s.failf("the move has no joint config")
 	}
 	elections()
@@ -47,12 +47,12 @@ var _ = tell(
 	story{"two of five disks are lost in a move, and only its learner has their last write", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 		s.loseTwoInAMove()
-	}, []string{"learner's stamp is a floor"}},
+	}, []string{"learner's position is a floor"}},
 
 	story{"only a learner has the last write, and the move before is yet to be published", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.byName["r2"])
 		s.drop(s.owner, anyone, wire.Call, wire.Consultation)
-		s.seat(s.g, s.owner, s.a, s.d, s.c, s.b)
+		s.voter(s.g, s.owner, s.a, s.d, s.c, s.b)
 		s.loseTwoInAMove()
 	}, nil},
 
@@ -65,13 +65,13 @@ var _ = tell(
 			s.drop(anyone, s.b, wire.Update)
 			s.drop(s.owner, anyone, wire.Call, wire.Consultation)
 			s.putAtOwner()
-			s.seat(s.g, s.owner, far[0], far[1])
-			s.within(3*time.Second, func() bool { return len(s.owner.disk.seatOf(s.g.Group).Header.FormerNodes()) > 0 })
+			s.voter(s.g, s.owner, far[0], far[1])
+			s.within(3*time.Second, func() bool { return len(s.owner.disk.voterOf(s.g.Group).Header.FormerNodes()) > 0 })
 			s.pass(200 * ms)
 			s.drop(s.d, s.owner, wire.Ack)
-			s.seat(s.g, s.owner, far[0], s.d)
+			s.voter(s.g, s.owner, far[0], s.d)
 			s.pass(time.Second)
-			if seat := s.d.disk.seatOf(s.g.Group); seat.Header.Config.Has(seat.ID) || seat.Header.Settled() {
+			if voter := s.d.disk.voterOf(s.g.Group); voter.Header.Config.Has(voter.ID) || voter.Header.Settled() {
 				s.failf("the dropped voter is no learner")
 			}
 		})

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/tools/city"
 )
 
-func TestWritesShareSyncsWhileTheyWaitForAFartherSeat(t *testing.T) {
+func TestWritesShareSyncsWhileTheyWaitForAFartherVoter(t *testing.T) {
 	t.Parallel()
 	const groups, writes = 20, 400
 	w := newWorld(calm(smallCity(city.Far, 1, 3, 8, 2)), rand.New(rand.NewPCG(1, 1)), nil)

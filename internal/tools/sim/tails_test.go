@@ -68,7 +68,7 @@ func TestAFullOwnerFeedsItsSitesByChanges(t *testing.T) {
 	})
 }
 
-func TestAMoveSendsALargeGroupOnlyToItsNewSeat(t *testing.T) {
+func TestAMoveSendsALargeGroupOnlyToItsNewVoter(t *testing.T) {
 	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		s.enlarge()
@@ -83,7 +83,7 @@ func TestAMoveSendsALargeGroupOnlyToItsNewSeat(t *testing.T) {
 	})
 }
 
-func TestStepsKeptForASilentSeatLeaveRoomForALargeGroup(t *testing.T) {
+func TestStepsKeptForASilentVoterLeaveRoomForALargeGroup(t *testing.T) {
 	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		s.limitOwner(512 << 10)

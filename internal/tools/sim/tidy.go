@@ -11,13 +11,13 @@ import (
 	"tagalong/internal/wire"
 )
 
-// No client would notice a needless seat or a stale directory until much later, when disks fill up or every hint is gone.
+// No client would notice a needless voter or a stale directory until much later, when disks fill up or every hint is gone.
 // So the world looks for both on the disks.
 
-func (w *world) needlessSeat(g *group, replicas []string) string {
+func (w *world) needlessVoter(g *group, replicas []string) string {
 	for _, m := range w.machines {
-		if m.disk.seatOf(g.Group) != nil && !slices.Contains(replicas, m.Name) {
-			return fmt.Sprintf("%s keeps a seat of %s, which is on %v", m.Name, g.Group, replicas)
+		if m.disk.voterOf(g.Group) != nil && !slices.Contains(replicas, m.Name) {
+			return fmt.Sprintf("%s keeps a voter of %s, which is on %v", m.Name, g.Group, replicas)
 		}
 	}
 	return ""

@@ -32,20 +32,20 @@ func (p plan) withTwoBadDisks(rng *rand.Rand) plan {
 	return p
 }
 
-// seatOnFive gives every group five voters, and waits until no other seat is left.
-func (w *world) seatOnFive() {
+// placeOnFive gives every group five voters, and waits until no other voter is left.
+func (w *world) placeOnFive() {
 	for _, g := range w.groups {
 		c := w.stranger()
 		c.mustSave(c.invent(g, true))
-		var seats []*machine
-		for !slices.ContainsFunc(seats, func(m *machine) bool { return m.Kind == member.Regional }) {
-			seats = w.drawSeats()[:5]
+		var voters []*machine
+		for !slices.ContainsFunc(voters, func(m *machine) bool { return m.Kind == member.Regional }) {
+			voters = w.drawVoters()[:5]
 		}
 		w.await(repairWithin, func() string {
-			w.seat(g, seats...)
-			if w.pass(500 * time.Millisecond); slices.ContainsFunc(seats, func(m *machine) bool {
-				seat := m.disk.seatOf(g.Group)
-				return seat == nil || seat.Unsettled() || len(seat.Header.Config.Seats) < 5
+			w.voter(g, voters...)
+			if w.pass(500 * time.Millisecond); slices.ContainsFunc(voters, func(m *machine) bool {
+				voter := m.disk.voterOf(g.Group)
+				return voter == nil || voter.Unsettled() || len(voter.Header.Config.Voters) < 5
 			}) {
 				return "the group doesn't move"
 			}
@@ -67,14 +67,14 @@ func (w *world) mostOfAGroup(a, b *machine) bool {
 	return slices.ContainsFunc(w.groups, func(g *group) bool {
 		var newest state.Config
 		for _, m := range w.machines {
-			var seat core.Seat
-			record, _ := m.disk.Get(keyspace.Seat.Key(g.String()))
-			if wire.Decode(record, &seat) == nil && seat.Header.Config.Number > newest.Number { // it may be damaged
-				newest = seat.Header.Config
+			var voter core.Voter
+			record, _ := m.disk.Get(keyspace.Voter.Key(g.String()))
+			if wire.Decode(record, &voter) == nil && voter.Header.Config.Number > newest.Number { // it may be damaged
+				newest = voter.Header.Config
 			}
 		}
-		return !newest.Quorum(func(seat state.SeatID) bool {
-			return seat.Node != member.IDOf(a.Name) && seat.Node != member.IDOf(b.Name)
+		return !newest.Quorum(func(voter state.VoterID) bool {
+			return voter.Node != member.IDOf(a.Name) && voter.Node != member.IDOf(b.Name)
 		})
 	})
 }

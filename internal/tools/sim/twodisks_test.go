@@ -42,8 +42,8 @@ func (s *stage) startAndPress(d time.Duration) {
 	}
 }
 
-// farewellsTogether stops a and d at once, so that each attests to the other's farewell, which excuses the other voters.
-func (s *stage) farewellsTogether() pairOfCopies {
+// shutdownRecordsTogether stops a and d at once, so that each attests to the other's shutdown record, which excuses the other voters.
+func (s *stage) shutdownRecordsTogether() pairOfCopies {
 	back, stopped := s.isolate(s.owner), 0
 	s.pass(time.Second)
 	s.a.stop(func() { stopped++ })
@@ -177,7 +177,7 @@ var _ = tell(
 		s.pass(2 * time.Second)
 		s.blind = true
 		s.isolate(s.c, s.b)
-		copies := s.farewellsTogether()
+		copies := s.shutdownRecordsTogether()
 		s.pass(5 * time.Second)
 		for range 3 {
 			s.do(s.owner, s.put())
@@ -189,31 +189,31 @@ var _ = tell(
 	}, []string{"one attester is enough among five"}},
 
 	story{"five voters crash and are cut off at random, and two folders go back", strict, func(s *stage) {
-		seats := []*machine{s.owner, s.a, s.d, s.c, s.b}
-		s.settleOn(seats...)
+		voters := []*machine{s.owner, s.a, s.d, s.c, s.b}
+		s.settleOn(voters...)
 		s.pass(time.Second)
-		s.rand.Shuffle(4, func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+		s.rand.Shuffle(4, func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 		var copies [2]*disk
 		back := func() {}
 		copyAt := s.rand.IntN(3)
 		for step := range 10 {
 			switch back(); step {
 			case copyAt:
-				copies = [2]*disk{copyOfFolder(seats[0].disk), copyOfFolder(seats[1].disk)}
+				copies = [2]*disk{copyOfFolder(voters[0].disk), copyOfFolder(voters[1].disk)}
 			case copyAt + 2:
-				s.restart(pick(s.rand, seats...))
+				s.restart(pick(s.rand, voters...))
 			}
 			if step == copyAt+1 {
-				seats[0].replaceDisk(copies[0])
-				seats[1].replaceDisk(copies[1])
-				seats[0].start()
-				seats[1].start()
+				voters[0].replaceDisk(copies[0])
+				voters[1].replaceDisk(copies[1])
+				voters[0].start()
+				voters[1].start()
 			}
-			back = s.isolate(pick(s.rand, seats[2:]...), pick(s.rand, seats[2:]...))
+			back = s.isolate(pick(s.rand, voters[2:]...), pick(s.rand, voters[2:]...))
 			s.pass(s.upTo(pick(s.rand, 50*ms, 2*time.Second)))
-			pick(s.rand, seats...).suspect(s.g)
-			s.do(pick(s.rand, seats...), s.put())
-			s.do(pick(s.rand, seats...), s.dump())
+			pick(s.rand, voters...).suspect(s.g)
+			s.do(pick(s.rand, voters...), s.put())
+			s.do(pick(s.rand, voters...), s.dump())
 		}
 	}, nil},
 
@@ -224,7 +224,7 @@ var _ = tell(
 		s.owner.disk.birth++
 		s.owner.start()
 		s.mustWriteAt(s.a, failOverWithin)
-	}, []string{"seat that can't vote holds on"}},
+	}, []string{"voter that can't vote holds on"}},
 
 	story{"two folders are moved and vouched for, and later their nodes restart beside an outage", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -256,11 +256,11 @@ var _ = tell(
 	}, nil},
 
 	story{"one of five voters is out, and two crash, of which one has missed the end of a move", strict, func(s *stage) {
-		unheard := s.drop(s.b, s.owner, wire.Ack) // so that the joint config needs a new seat
-		s.seat(s.g, s.owner, s.a, s.d, s.c, s.b)
+		unheard := s.drop(s.b, s.owner, wire.Ack) // so that the joint config needs a new voter
+		s.voter(s.g, s.owner, s.a, s.d, s.c, s.b)
 		s.within(3*time.Second, func() bool {
-			seat := s.c.disk.seatOf(s.g.Group)
-			return seat != nil && seat.Header.Config.Joint()
+			voter := s.c.disk.voterOf(s.g.Group)
+			return voter != nil && voter.Header.Config.Joint()
 		})
 		behind := s.drop(anyone, s.c, wire.Update)
 		unheard()

@@ -38,7 +38,7 @@ func (s *stage) drain(m *machine, limit time.Duration) (over bool) {
 	s.pass(300 * ms)
 	return s.within(limit, func() bool {
 		status := m.status()
-		return status.Seats == 0 && status.DrainAwaits == ""
+		return status.Voters == 0 && status.DrainAwaits == ""
 	})
 }
 
@@ -64,7 +64,7 @@ func (s *stage) leaveUnborn(entry *machine) {
 	s.g = s.addNamed(s.nameInShardOf(s.g), s.g.level)
 	deaf := s.drop(anyone, entry, wire.Answer, wire.Offer)
 	reply := outcome(s.world, func(then func(call.Reply)) { s.stranger().attempt(s.put(), entry, 300*ms, then) })
-	if deaf(); reply.Err == nil || entry.disk.seatOf(s.g.Group) != nil {
+	if deaf(); reply.Err == nil || entry.disk.voterOf(s.g.Group) != nil {
 		s.failf("the first call has reached its group")
 	}
 	if !reply.Err.MaybeApplied {
@@ -80,8 +80,8 @@ func (s *stage) nameInShardOf(g *group) call.Group {
 	}
 }
 
-func (s *stage) edgesOf(seats []*machine) []*machine {
-	return slices.DeleteFunc(slices.Clone(seats), func(m *machine) bool { return m.Kind == member.Regional })
+func (s *stage) edgesOf(voters []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(voters), func(m *machine) bool { return m.Kind == member.Regional })
 }
 
 func (s *stage) reinstate(machines ...*machine) {
@@ -110,15 +110,15 @@ var _ = tell(
 		s.removeTogether(edges...)
 		s.mustWriteAt(s.b, progressWithin)
 		s.reinstate(edges...)
-	}, []string{"drain ends with the last seat"}},
+	}, []string{"drain ends with the last voter"}},
 )
 
 // loseNewborn has a group born on cut-off edges, which all lose their disks. No checker looks at it.
 func (s *stage) loseNewborn() {
 	defer func(g *group, groups []*group) { s.g, s.groups = g, groups }(s.g, s.groups)
 	s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
-	seats := s.spare(s.c)
-	holders, name := s.edgesOf(seats)[:len(seats)/2+1], s.g.Group
+	voters := s.spare(s.c)
+	holders, name := s.edgesOf(voters)[:len(voters)/2+1], s.g.Group
 	s.isolate(holders...)
 	if reply := s.callAt(holders[0], invoking(name, "add", `{"key":"n","n":1}`, "")); reply.Err != nil {
 		s.failf("the birth fails: %v", reply.Err)
@@ -141,10 +141,10 @@ var _ = tell(
 
 	story{"a name is minted for strangers, one goes out, and another restarts", strict, func(s *stage) {
 		s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
-		seats := s.spare(s.annex("far-"))
+		voters := s.spare(s.annex("far-"))
 		s.pass(time.Second)
-		edges := s.edgesOf(seats)
-		for _, m := range edges[len(seats)/2:] {
+		edges := s.edgesOf(voters)
+		for _, m := range edges[len(voters)/2:] {
 			m.crash()
 		}
 		s.pass(time.Second)
@@ -152,7 +152,7 @@ var _ = tell(
 			s.restartCleanly(s.byName[name])
 		}
 		s.mustWriteAt(edges[0], failOverWithin)
-	}, []string{"first seats never meet"}},
+	}, []string{"first voters never meet"}},
 
 	story{"an edge that has missed a regional's drain bears a shard", strict, func(s *stage) {
 		r4 := s.addRegional("r4", "hall4", "m0")
@@ -165,7 +165,7 @@ var _ = tell(
 		}
 		s.drop(anyone, leaving, wire.Query, wire.Enlist)
 		for range 20 {
-			if s.pass(50 * ms); leaving.status().Seats > 0 {
+			if s.pass(50 * ms); leaving.status().Voters > 0 {
 				s.failf("a group is born on the drained regional, and not on %s", r4.Name)
 			}
 		}
@@ -184,7 +184,7 @@ var _ = tell(
 		back()
 		s.mustDrain(leaving)
 		s.reinstate(leaving)
-	}, []string{"drain leaves an old seat of the root"}},
+	}, []string{"drain leaves an old voter of the root"}},
 
 	story{"the founder goes back to its first folder", strict, func(s *stage) {
 		founder := s.byName["r1"]
@@ -225,7 +225,7 @@ func TestRepairFindsUnbornGroupsWhoeverOwnsTheirShard(t *testing.T) {
 		}
 		// A group on every node, whose owner is slow to repair it, keeps their repairs going while the shards go home.
 		s.g = s.groups[0]
-		partner := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.disk.seatOf(s.g.Group) != nil })]
+		partner := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.disk.voterOf(s.g.Group) != nil })]
 		s.settleOn(entry, s.byName["e2"], s.machines[0], s.machines[1], s.machines[2])
 		s.after(8*time.Second, s.drop(entry, anyone, wire.Enlist))
 		s.loseInTurn(partner)
@@ -236,7 +236,7 @@ func TestRepairFindsUnbornGroupsWhoeverOwnsTheirShard(t *testing.T) {
 	})
 }
 
-func TestStatusNamesAGroupThatHasLostMostOfItsSeats(t *testing.T) {
+func TestStatusNamesAGroupThatHasLostMostOfItsVoters(t *testing.T) {
 	playIn(t, smallCity(city.Near, 1, 3, 2, 1), func(s *stage) {
 		s.found()
 		s.g = s.addGroup("kv", call.Strict)
@@ -265,7 +265,7 @@ func TestABirthAtAnotherLevelNamesNoLostDisk(t *testing.T) {
 		s.pass(5 * time.Second)
 		_ = s.command(entry, func(at *node.Node, done func(*call.Error)) { at.Create(name, call.Bounded, done) }) // it may be put off
 		for _, m := range s.machines {
-			if seat := m.disk.seatOf(name); seat != nil && seat.Header.Config.Has(state.SeatID{Node: member.IDOf(lost.Name), Incarnation: 1}) {
+			if voter := m.disk.voterOf(name); voter != nil && voter.Header.Config.Has(state.VoterID{Node: member.IDOf(lost.Name), Incarnation: 1}) {
 				s.failf("the group is born on a lost disk")
 			}
 		}
@@ -274,11 +274,11 @@ func TestABirthAtAnotherLevelNamesNoLostDisk(t *testing.T) {
 	})
 }
 
-var _ = tell(story{"a birth reaches a first seat long after the group has left it, and the news of that was lost", strict, func(s *stage) {
+var _ = tell(story{"a birth reaches a first voter long after the group has left it, and the news of that was lost", strict, func(s *stage) {
 	s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
 	s.leaveUnborn(s.c)
 	s.pass(time.Second)
-	// The entry's second choice is the first seat that nothing else ever reaches.
+	// The entry's second choice is the first voter that nothing else ever reaches.
 	late := s.d
 	deaf := s.drop(anyone, late, wire.Update, wire.Prepare, wire.Enlist, wire.Release)
 	lift := s.drop(s.owner, s.c, wire.Call)
@@ -288,20 +288,20 @@ var _ = tell(story{"a birth reaches a first seat long after the group has left i
 	s.mustWriteAt(s.c, progressWithin)
 	s.moveOff(s.c, s.b, s.byName["r1"], s.byName["r2"])
 	s.pass(2 * time.Second)
-	for _, m := range s.machines { // as if it had come while the node held another seat of the group
+	for _, m := range s.machines { // as if it had come while the node held another voter of the group
 		m.disk.DeleteRange(keyspace.Release.Start(), keyspace.Release.End())
 	}
 	silence()
 	deliver()
 	deaf()
 	s.pass(time.Second)
-	s.await(progressWithin, func() string { return s.needlessSeat(s.g, []string{s.b.Name, "r1", "r2"}) })
-}, []string{"empty birth seat sleeps"}})
+	s.await(progressWithin, func() string { return s.needlessVoter(s.g, []string{s.b.Name, "r1", "r2"}) })
+}, []string{"empty birth voter sleeps"}})
 
 var _ = tell(story{"a name loses disks in turn, and a roll call after the first goes unanswered for a while", strict, func(s *stage) {
-	seats := s.spare(s.c)
+	voters := s.spare(s.c)
 	s.pass(5 * time.Second)
-	lost, silent := seats[:len(seats)/2+1], seats[len(seats)-1]
+	lost, silent := voters[:len(voters)/2+1], voters[len(voters)-1]
 	s.after(20*time.Second, s.drop(anyone, silent, wire.Query))
 	s.loseInTurn(lost...)
 	s.mustWriteAt(s.b, repairWithin)
@@ -309,9 +309,9 @@ var _ = tell(story{"a name loses disks in turn, and a roll call after the first 
 
 var _ = tell(story{"one of a name's edges dies, others are drained and removed, and it is then given up", strict, func(s *stage) {
 	s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
-	seats := s.spare(s.c)
+	voters := s.spare(s.c)
 	s.pass(5 * time.Second)
-	edges := s.edgesOf(seats)[:len(seats)/2+1]
+	edges := s.edgesOf(voters)[:len(voters)/2+1]
 	edges[0].crash()
 	s.mustDrain(edges[1:]...)
 	s.removeTogether(edges[1:]...)
@@ -326,7 +326,7 @@ var _ = tell(story{"a regional misses that a drain was undone, and the node is d
 	s.mustDrain(s.c)
 	back := s.isolate(s.b)
 	s.setStanding(member.Active, s.c)
-	s.seat(s.g, s.owner, s.a, s.c, s.d, s.byName["r1"])
+	s.voter(s.g, s.owner, s.a, s.c, s.d, s.byName["r1"])
 	s.pass(2 * time.Second)
 	stays := s.drop(anyone, s.c, wire.Release, wire.Query, wire.QueryAnswer) // until the regional is back
 	s.setStanding(member.Draining, s.c)
@@ -346,12 +346,12 @@ var _ = tell(story{"a regional is drained of the root while another is drained a
 	s.reinstate(first, second)
 }, nil})
 
-// drainBesideMove drains c while it is being enlisted, so that every node has searched its seats before the move names it.
-func drainBesideMove(seats func(*stage) []*machine) func(*stage) {
+// drainBesideMove drains c while it is being enlisted, so that every node has searched its voters before the move names it.
+func drainBesideMove(voters func(*stage) []*machine) func(*stage) {
 	return func(s *stage) {
 		s.nemesis.drained = s.c
 		enlist := s.hold(anyone, s.c, wire.Enlist)
-		s.seat(s.g, seats(s)...)
+		s.voter(s.g, voters(s)...)
 		s.pass(100 * ms)
 		s.setStanding(member.Draining, s.c)
 		s.pass(2 * time.Second)
@@ -362,9 +362,9 @@ func drainBesideMove(seats func(*stage) []*machine) func(*stage) {
 }
 
 var _ = tell(
-	story{"an edge is drained while an idle group is moving a seat to it", strict,
-		drainBesideMove(func(s *stage) []*machine { return []*machine{s.owner, s.c, s.b} }), []string{"move leaves a seat on a draining node"}},
-	story{"an edge is drained while an idle group is moving a seat to it, and changing its owner", strict,
+	story{"an edge is drained while an idle group is moving a voter to it", strict,
+		drainBesideMove(func(s *stage) []*machine { return []*machine{s.owner, s.c, s.b} }), []string{"move leaves a voter on a draining node"}},
+	story{"an edge is drained while an idle group is moving a voter to it, and changing its owner", strict,
 		drainBesideMove(func(s *stage) []*machine { return []*machine{s.d, s.c, s.b} }), nil},
 	story{"an edge is drained while an idle group is moving to it", strict,
 		drainBesideMove(func(s *stage) []*machine { return []*machine{s.c, s.a, s.b} }), nil},

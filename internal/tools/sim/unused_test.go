@@ -14,11 +14,11 @@ var _ = tell(
 				n.Export(s.g.Group, func(_ []byte, err *call.Error) { done(err) })
 			})
 		}
-		seats := s.spareOnThree()
+		voters := s.spareOnThree()
 		if err := export(); err == nil || err.Code != call.NotFound {
 			s.failf("the export of an unused name gave %v", err)
 		}
-		lift := s.hush(seats...)
+		lift := s.hush(voters...)
 		s.do(s.owner, s.put())
 		s.after(300*ms, lift)
 		if err := export(); err != nil {

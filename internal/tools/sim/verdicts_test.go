@@ -20,7 +20,7 @@ func TestABusyEdgesOutageIsHiddenSooner(t *testing.T) {
 	})
 }
 
-// These two edges' standby has no seat, so its calls race its verdict to the successor. A tick there comes between them in one outage of twelve.
+// These two edges' standby has no voter, so its calls race its verdict to the successor. A tick there comes between them in one outage of twelve.
 func TestASuccessorTakesUpTheStandbysVerdict(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 8; seed++ {

@@ -10,12 +10,12 @@ import (
 
 func (s *stage) beginLastConfig(unsent ...*machine) (r1 *machine) {
 	r1 = s.byName["r1"]
-	last := s.owner.disk.seatOf(s.g.Group).Header.Config.Number + 2
+	last := s.owner.disk.voterOf(s.g.Group).Header.Config.Number + 2
 	s.drop(s.c, anyone, wire.Call, wire.Consultation) // so that it is never published
-	s.seat(s.g, s.c, s.d, r1)
+	s.voter(s.g, s.c, s.d, r1)
 	s.within(3*time.Second, func() bool {
-		seat := s.c.disk.seatOf(s.g.Group)
-		return seat != nil && seat.Header.Config.Number == last
+		voter := s.c.disk.voterOf(s.g.Group)
+		return voter != nil && voter.Header.Config.Number == last
 	})
 	for _, m := range unsent {
 		s.drop(s.c, m, wire.Update)

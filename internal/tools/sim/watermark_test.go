@@ -103,7 +103,7 @@ var _ = tell(
 		s.losePromise(2*time.Second, func() {})
 	}, []string{"watermark ignores an early promise", "logged promise isn't made again"}},
 
-	story{"a voter is killed before its promise is synced, and its seat's record is damaged", strict, func(s *stage) {
+	story{"a voter is killed before its promise is synced, and its voter's record is damaged", strict, func(s *stage) {
 		s.remember()
 		s.cutFromOwner()
 		s.drop(s.owner, s.b)
@@ -112,7 +112,7 @@ var _ = tell(
 		s.pass(200 * ms)
 		s.b.crashKeeping(0)
 		free()
-		key := keyspace.Seat.Key(s.g.String())
+		key := keyspace.Voter.Key(s.g.String())
 		record, _ := s.b.disk.Get(key)
 		s.b.disk.keys.Set(string(key), record[:len(record)/2])
 		s.b.oldDisk = true

@@ -48,7 +48,7 @@ type world struct {
 	clients     []*client
 	untraceable int            // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
 	holders     map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
-	states      map[stampOf]summary
+	states      map[positionOf]summary
 	badDisks    uint64 // a bit for each machine that has lost one
 	post        postOffice
 	nemesis     nemesis
@@ -65,7 +65,7 @@ type world struct {
 type failure string
 
 func newWorld(p plan, rng *rand.Rand, trace io.Writer) *world {
-	w := &world{plan: p, rand: rng, trace: trace, byName: map[string]*machine{}, stats: Stats{}, holders: map[int]uint64{}, states: map[stampOf]summary{}}
+	w := &world{plan: p, rand: rng, trace: trace, byName: map[string]*machine{}, stats: Stats{}, holders: map[int]uint64{}, states: map[positionOf]summary{}}
 	for _, profile := range p.city.Nodes {
 		if m := w.addMachine(profile); m.Kind == member.Regional && len(w.seeds) < city.MinRegionals {
 			w.seeds = append(w.seeds, member.Profile{Name: m.Name, Address: m.Address})

@@ -1,4 +1,4 @@
-// Package failures keeps track of the letters, timers and writes that have failed, and has them tried again after a deploy.
+// Package failures keeps track of the messages, timers and writes that have failed, and has them tried again after a deploy.
 package failures
 
 import (
@@ -16,7 +16,7 @@ import (
 	"tagalong/internal/service"
 )
 
-// List lists the groups that this node owns and that keep failed letters or timers. Those may be idle for minutes
+// List lists the groups that this node owns and that keep failed messages or timers. Those may be idle for minutes
 // between retries, so the list is what reports them, and what has them tried again after a deploy. The disk has a copy.
 type List struct {
 	*parts.Node
@@ -62,7 +62,7 @@ func (f *List) scanFailing(from state.Group, visit func(state.Group, int64) bool
 	})
 }
 
-// Stored hears that a seat has changed.
+// Stored hears that a voter has changed.
 func (f *List) Stored(r *core.Replica) {
 	if r.Header.Failing && !r.Header.Deleted && r.Promised.Owner == f.Self {
 		f.setFailing(r.Group, state.FailedCount(r.Keys()))
@@ -71,7 +71,7 @@ func (f *List) Stored(r *core.Replica) {
 	}
 }
 
-// Dropped hears that the node has deleted a seat.
+// Dropped hears that the node has deleted a voter.
 func (f *List) Dropped(name state.Group) { f.setFailing(name, 0) }
 
 func (f *List) setFailing(name state.Group, count int64) {
@@ -90,7 +90,7 @@ func (f *List) setFailing(name state.Group, count int64) {
 	}
 }
 
-// Count is how many failed letters and timers the groups that this node owns keep.
+// Count is how many failed messages and timers the groups that this node owns keep.
 func (f *List) Count() int64 { return f.total }
 
 // Groups lists up to limit of those groups, in order, from one on.
@@ -138,12 +138,12 @@ func (f *List) searchOrphans() {
 	const verdictWithin = 2 * time.Second
 	self := f.Self
 	f.searching, f.searchAgain = true, false
-	wanted := func(seat *core.Seat) bool {
-		return seat.Header.Failing && !seat.Header.Deleted && seat.Promised.Owner != self
+	wanted := func(voter *core.Voter) bool {
+		return voter.Header.Failing && !voter.Header.Deleted && voter.Promised.Owner != self
 	}
 	f.sweeper.Begin(&sweep.Pass{
-		AtOnce: sweep.FewAtOnce, Sieve: func() func(*core.Seat) bool { return wanted },
-		Pick: func(_ state.Group, seat *core.Seat) bool { return wanted(seat) },
+		AtOnce: sweep.FewAtOnce, Sieve: func() func(*core.Voter) bool { return wanted },
+		Pick: func(_ state.Group, voter *core.Voter) bool { return wanted(voter) },
 		Start: func(g *core.Replica, done func()) {
 			if owner := g.Leader().Owner; owner != 0 {
 				f.Health.Probe(owner)

@@ -11,8 +11,8 @@ import (
 // Cause is what is kept of an error.
 func Cause(err *call.Error) string { return cmp.Or(err.Detail, string(err.Code)) }
 
-// ReportLetter writes to the logs of both functions, since the fault may be in either.
-func (f *List) ReportLetter(from state.Group, l *state.Letter, failure *state.Failure) {
+// ReportMessage writes to the logs of both functions, since the fault may be in either.
+func (f *List) ReportMessage(from state.Group, l *state.OutboxMessage, failure *state.Failure) {
 	if l.To.Endpoint() {
 		f.Report(from, l.Method, fmt.Sprintf("a request to %q", l.To.Public().Name), failure)
 		return
@@ -36,8 +36,8 @@ func (f *List) Report(group state.Group, method, what string, failure *state.Fai
 // Outdated picks what has failed under an earlier version than the present.
 func (f *List) Outdated(group state.Group) func(state.Failed) bool {
 	return func(failed state.Failed) bool {
-		if failed.Letter != nil {
-			return failed.Version < f.VersionOf(failed.Letter.To)
+		if failed.OutboxMessage != nil {
+			return failed.Version < f.VersionOf(failed.OutboxMessage.To)
 		}
 		return failed.Kept == nil && failed.Version < f.VersionOf(group)
 	}

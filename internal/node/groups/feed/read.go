@@ -12,8 +12,8 @@ import (
 	"tagalong/internal/wire"
 )
 
-// readPatience is how long a silent shard holds up the others' changes.
-const readPatience = 2 * time.Second
+// readTimeout is how long a silent shard holds up the others' changes.
+const readTimeout = 2 * time.Second
 
 // Send is a router's.
 type Send func(*route.Call, route.Options, func(*route.Answer))
@@ -50,7 +50,7 @@ func (send Send) Read(function string, q service.FeedQuery, done func(func() ser
 	awaited := (service.FeedShards-q.Reader)/q.Readers + 1
 	for n := q.Reader - 1; n < service.FeedShards; n += q.Readers {
 		c := &route.Call{Group: Shard(function, n), Method: readMethod, Argument: binary.AppendUvarint(nil, r.cursor[n])}
-		send(c, route.Options{Timeout: readPatience}, func(a *route.Answer) {
+		send(c, route.Options{Timeout: readTimeout}, func(a *route.Answer) {
 			r.take(n, a)
 			switch awaited--; {
 			case awaited > 0:

@@ -52,7 +52,7 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 		return
 	}
 	d.Header.Time = max(d.Header.Time, w.now)
-	if now := f.Now(); !d.Header.Deleted && (now >= g.sleepAt || d.Header.Wake == 0 || d.Header.Wake > w.now+linger.Milliseconds()) && !mutant.On("a backlog wakes no seat") {
+	if now := f.Now(); !d.Header.Deleted && (now >= g.sleepAt || d.Header.Wake == 0 || d.Header.Wake > w.now+linger.Milliseconds()) && !mutant.On("a backlog wakes no voter") {
 		g.sleepAt = now + linger/4
 		d.SleepUntil(w.now+linger.Milliseconds(), w.now)
 	}

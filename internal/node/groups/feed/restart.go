@@ -27,12 +27,12 @@ func (f *Feeder) leftovers(audit func(*core.Replica, func())) *sweep.Pass {
 	}
 	shipped, _ := binary.Varint(stored)
 	self := f.Self
-	left := func(seat *core.Seat) bool {
-		return seat.Promised.Owner == self && !seat.Header.Backlog.Empty() && seat.Header.Time >= shipped-shortlyMillis
+	left := func(voter *core.Voter) bool {
+		return voter.Promised.Owner == self && !voter.Header.Backlog.Empty() && voter.Header.Time >= shipped-shortlyMillis
 	}
 	return &sweep.Pass{
 		AtOnce: sweep.FewAtOnce, Start: audit,
-		Sieve: func() func(*core.Seat) bool { return left },
-		Pick:  func(_ state.Group, seat *core.Seat) bool { return left(seat) && seat.OwnedRun != f.Table.Run },
+		Sieve: func() func(*core.Voter) bool { return left },
+		Pick:  func(_ state.Group, voter *core.Voter) bool { return left(voter) && voter.OwnedRun != f.Table.Run },
 	}
 }

@@ -62,7 +62,7 @@ func (f *Feeder) Inherit(r *core.Replica) {
 	}
 }
 
-// Drain ships the backlog of a group whose delete has committed, and tells done whether its seats may go. The caller pins the replica.
+// Drain ships the backlog of a group whose delete has committed, and tells done whether its voters may go. The caller pins the replica.
 func (f *Feeder) Drain(r *core.Replica, done func(ok bool)) {
 	if f.drained(r) || mutant.On("a delete outruns the feed") {
 		done(true)
@@ -180,7 +180,7 @@ func (g *group) load(r *core.Replica, batch *wire.Coder) shipment {
 	return s
 }
 
-// awaitCommit asks the seats, since an owner that has been evicted has forgotten what they hold.
+// awaitCommit asks the voters, since an owner that has been evicted has forgotten what they hold.
 func (g *group) awaitCommit(r *core.Replica) {
 	version := reported(&r.Header)
 	r.ReadLazily(core.Committed, func(ok bool) {

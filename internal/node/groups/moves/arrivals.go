@@ -56,8 +56,8 @@ func (mv *Mover) announceOld() {
 	if mv.listed {
 		return
 	}
-	mv.listFrom = mv.Table.Scan(mv.listFrom, mv.Part(listedPerTick), func(name state.Group, seat *core.Seat) {
-		if seat.Promised.Owner == mv.Self && !seat.Header.Deleted {
+	mv.listFrom = mv.Table.Scan(mv.listFrom, mv.Part(listedPerTick), func(name state.Group, voter *core.Voter) {
+		if voter.Promised.Owner == mv.Self && !voter.Header.Deleted {
 			mv.announce(name)
 		}
 	})
@@ -132,7 +132,7 @@ func (mv *Mover) OnSummons(m *locate.Summons) (found bool) {
 		}
 	}
 	for _, name := range names {
-		mv.owner.Serve(&route.Call{Group: name, Op: route.Approach, Entry: m.Entry, Arrived: mv.Now(), Patience: time.Second})
+		mv.owner.Serve(&route.Call{Group: name, Op: route.Approach, Entry: m.Entry, Arrived: mv.Now(), Timeout: time.Second})
 	}
 	return len(names) > 0
 }

@@ -38,18 +38,18 @@ func (mv *Mover) followDiverted(g *Group, c *route.Call) {
 	if !back && !leaving || !followsCallers(g, c) || !mv.mayHandOff(g) {
 		return
 	}
-	seats := state.Nodes(g.Header.Config.Seats)
-	to := slices.IndexFunc(seats, func(node member.ID) bool {
+	voters := state.Nodes(g.Header.Config.Voters)
+	to := slices.IndexFunc(voters, func(node member.ID) bool {
 		return (leaving || node == c.Entry) && node != mv.Self && mv.Health.Steady(node) && !mv.Health.Full(node) && mv.Health.Timely(node)
 	})
 	if to >= 0 && mv.Planner.AllowHandoff(&g.tally, mv.Now()) {
-		seats[0], seats[to] = seats[to], seats[0]
+		voters[0], voters[to] = voters[to], voters[0]
 		g.planAt = mv.Now() + time.Second
-		g.Reseat(seats, divertedReason, false, func(bool) {})
+		g.Reconfigure(voters, divertedReason, false, func(bool) {})
 	}
 }
 
 func (mv *Mover) mayHandOff(g *Group) bool {
 	stayed := mv.Now() >= g.planAt && (g.cameFrom == 0 || mv.Now()-g.cameAt >= divertedStay)
-	return stayed && g.Owns() && !g.Reseating() && !mv.Crowded() && len(DeadSeats(g.Replica)) == 0
+	return stayed && g.Owns() && !g.Reconfiguring() && !mv.Crowded() && len(DeadVoters(g.Replica)) == 0
 }

@@ -16,7 +16,7 @@ import (
 	"tagalong/internal/session"
 )
 
-// Welcome says whether the node will take a seat of a group, and whether it is ready to run its calls.
+// Welcome says whether the node will take a voter of a group, and whether it is ready to run its calls.
 func (mv *Mover) Welcome(name state.Group) (willing, ready bool) {
 	// A removed node has no place on the planner's map, so it could never give a group away again.
 	if self := mv.Catalog.Member(mv.Self); self != nil && self.Standing == member.Removed {
@@ -60,7 +60,7 @@ func (mv *Mover) Arrived(r *core.Replica, move state.Move, note []byte) {
 	g.tally, g.cameFrom, g.cameAt = placement.ReadTally(note[min(len(note), 1):], mv.Now()), move.From, mv.Now()
 	g.cameDiverted = move.Reason != divertedReason && mv.Health.DivertedLately(move.From)
 	g.cameAlone = move.Reason == placement.ReasonLate && mv.Health.RoundTrip(move.From) > leap && !g.tally.Wavering()
-	// Until its joint config has committed, calls wait for the seats that the group has left.
+	// Until its joint config has committed, calls wait for the voters that the group has left.
 	if hurried && r.Header.Config.Joint() {
 		g.Read(core.Committed, func(bool) {})
 	}
@@ -116,8 +116,8 @@ func (mv *Mover) Won(g *Group) (taken bool) {
 		}
 		return false
 	}
-	// A seat that was asked to stand in place of a successor may have no verdict of its own yet.
-	if first := g.Header.Config.Seats[0].Node; first != mv.Self && (mv.Down(move.From) || move.From != first) {
+	// A voter that was asked to stand in place of a successor may have no verdict of its own yet.
+	if first := g.Header.Config.Voters[0].Node; first != mv.Self && (mv.Down(move.From) || move.From != first) {
 		g.lender = first
 	}
 	mv.sampleTakeover(g, move)
@@ -127,13 +127,13 @@ func (mv *Mover) Won(g *Group) (taken bool) {
 // HandBack returns a group to the owner that it was placed at, once that is back and its callers are too.
 // It tries once for each outage: an owner that is in reach may still reach no quorum.
 func (mv *Mover) HandBack(g *Group, c *route.Call) {
-	if g.lender == 0 || c.Entry != g.lender || !mv.worthReturning(g) || !g.Owns() || g.Reseating() || !mv.Health.Steady(g.lender) || mv.Crowded() || mv.Planner.Spent(mv.Now()) {
+	if g.lender == 0 || c.Entry != g.lender || !mv.worthReturning(g) || !g.Owns() || g.Reconfiguring() || !mv.Health.Steady(g.lender) || mv.Crowded() || mv.Planner.Spent(mv.Now()) {
 		return
 	}
-	seats := state.Nodes(g.Header.Config.Seats)
-	if g.lender = 0; seats[0] == c.Entry && g.Header.Config.Has(g.ID) && !mv.Health.Full(c.Entry) && len(DeadSeats(g.Replica)) == 0 {
+	voters := state.Nodes(g.Header.Config.Voters)
+	if g.lender = 0; voters[0] == c.Entry && g.Header.Config.Has(g.ID) && !mv.Health.Full(c.Entry) && len(DeadVoters(g.Replica)) == 0 {
 		mv.Planner.CountHandoff(mv.Now())
-		g.Reseat(seats, ReasonReturned, false, func(bool) {})
+		g.Reconfigure(voters, ReasonReturned, false, func(bool) {})
 	}
 }
 

@@ -16,7 +16,7 @@ const leavingReason = "its owner is stopping"
 // its next call wins it by a bid, as quickly as any write. But a crowd's calls would bid against each other, and the other kinds have no bids.
 func (mv *Mover) HandOver(done func()) (groups int) {
 	var shared []*Group
-	mv.Table.Recent(mv.Part(reviewedSeats), func(r *core.Replica) {
+	mv.Table.Recent(mv.Part(reviewedVoters), func(r *core.Replica) {
 		g := mv.owner.Moving(r, false)
 		if g != nil && r.Owns() && len(shared) < mv.Part(parts.MaxChanges*2) && (r.Group.System() || r.Header.Level != call.Strict || g.tally.Busy(mv.Now()) && !mv.personal(r.Group)) {
 			shared = append(shared, g)
@@ -30,20 +30,20 @@ func (mv *Mover) HandOver(done func()) (groups int) {
 	return groups
 }
 
-// Successor gives the place of the first other seat that is fit to lead, or -1.
+// Successor gives the place of the first other voter that is fit to lead, or -1.
 func (mv *Mover) Successor(config *state.Config) int {
-	return slices.IndexFunc(state.Nodes(config.Seats), func(node member.ID) bool {
+	return slices.IndexFunc(state.Nodes(config.Voters), func(node member.ID) bool {
 		return node != mv.Self && mv.Health.Steady(node) && !mv.Health.Full(node)
 	})
 }
 
-// HandTo passes a group to the voter in a place of its config, and reports whether that is under way. Its seats stay the same.
+// HandTo passes a group to the voter in a place of its config, and reports whether that is under way. Its voters stay the same.
 func (mv *Mover) HandTo(g *core.Replica, place int, reason string, done func()) bool {
-	if place < 0 || !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() || len(DeadSeats(g)) > 0 {
+	if place < 0 || !g.Owns() || g.Reconfiguring() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() || len(DeadVoters(g)) > 0 {
 		return false
 	}
-	seats := state.Nodes(g.Header.Config.Seats)
-	seats[0], seats[place] = seats[place], seats[0]
-	g.Reseat(seats, reason, true, func(bool) { done() })
+	voters := state.Nodes(g.Header.Config.Voters)
+	voters[0], voters[place] = voters[place], voters[0]
+	g.Reconfigure(voters, reason, true, func(bool) { done() })
 	return true
 }

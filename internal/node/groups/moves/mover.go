@@ -29,7 +29,7 @@ type Mover struct {
 	reviews       int              // left in this tick. While there are any, a chore is under way
 	unplaced      [2][]state.Group // see putOff
 	reviewed      uint64           // Verdicts, as of the last review
-	troubledUntil time.Duration    // until when any call may show that its group needs other seats
+	troubledUntil time.Duration    // until when any call may show that its group needs other voters
 }
 
 // Owner is what serves the groups.
@@ -56,7 +56,7 @@ type Group struct {
 // New makes a mover that may use so much memory to remember the callers of groups that aren't resident.
 func New(node *parts.Node, owner Owner, locator *locate.View, traceBytes int) *Mover {
 	m := &Mover{Node: node, owner: owner, traceBytes: node.Part(min(traceBytes, mostTraceBytes))}
-	m.arrivals = arrivals{locator: locator, listed: node.Table.Store.Seats == 0, hearsayPaid: map[member.ID]time.Duration{}}
+	m.arrivals = arrivals{locator: locator, listed: node.Table.Store.Voters == 0, hearsayPaid: map[member.ID]time.Duration{}}
 	return m
 }
 
@@ -71,10 +71,10 @@ func (g *Group) Pin(now time.Duration) { g.tally.Pin(now) }
 
 // JustArrived reports whether the node that handed the group over may not have heard yet that it has arrived.
 func (mv *Mover) JustArrived(g *Group) bool {
-	return g.cameFrom != 0 && mv.Now()-g.cameAt < 4*mv.Health.Patience(g.cameFrom)
+	return g.cameFrom != 0 && mv.Now()-g.cameAt < 4*mv.Health.Timeout(g.cameFrom)
 }
 
-// SeatsLedBy gives the best seats under a given owner, or nil if it can have none.
-func (mv *Mover) SeatsLedBy(g *Group, owner member.ID) []member.ID {
-	return mv.Planner.Seat(owner, mv.situation(g))
+// VotersLedBy gives the best voters under a given owner, or nil if it can have none.
+func (mv *Mover) VotersLedBy(g *Group, owner member.ID) []member.ID {
+	return mv.Planner.Voter(owner, mv.situation(g))
 }

@@ -22,7 +22,7 @@ const (
 	sampleEvery    = 50 * time.Millisecond
 	troubleLasts   = time.Minute // after a verdict
 	maxPutOff      = 1 << 16     // groups in each queue
-	reviewedSeats  = 1 << 15     // the most lately used
+	reviewedVoters = 1 << 15     // the most lately used
 	mostTraceBytes = 8 << 20
 	reviewsPerTick = 256
 	hurriedMark    = 1 // begins a handoff's note
@@ -98,11 +98,11 @@ func (mv *Mover) Approach(g *Group, c *route.Call) {
 	}
 }
 
-// DeadSeats lists the seats of a replica's config that will never vote again.
-func DeadSeats(g *core.Replica) (dead []member.ID) {
-	for _, seat := range g.Header.Config.Seats {
-		if g.Gone(seat) {
-			dead = append(dead, seat.Node)
+// DeadVoters lists the voters of a replica's config that will never vote again.
+func DeadVoters(g *core.Replica) (dead []member.ID) {
+	for _, voter := range g.Header.Config.Voters {
+		if g.Gone(voter) {
+			dead = append(dead, voter.Node)
 		}
 	}
 	return dead
@@ -115,9 +115,9 @@ func (mv *Mover) deadline(g *Group) time.Duration {
 func (mv *Mover) situation(g *Group) placement.Group {
 	h := &g.Header
 	return placement.Group{
-		Level: h.Level, System: g.Group.System(), Seats: state.Nodes(h.Config.Seats), Dead: DeadSeats(g.Replica),
+		Level: h.Level, System: g.Group.System(), Voters: state.Nodes(h.Config.Voters), Dead: DeadVoters(g.Replica),
 		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g),
-		Diverted: slices.ContainsFunc(h.Config.Seats, func(seat state.SeatID) bool { return mv.Health.DivertedLately(seat.Node) }),
+		Diverted: slices.ContainsFunc(h.Config.Voters, func(voter state.VoterID) bool { return mv.Health.DivertedLately(voter.Node) }),
 	}
 }
 
@@ -126,7 +126,7 @@ func (mv *Mover) Place(g *Group) { mv.placeFor(g, false) }
 
 // placeFor is place, in a hurry if a caller has just turned up.
 func (mv *Mover) placeFor(g *Group, turnedUp bool) {
-	if !g.Owns() || g.Reseating() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
+	if !g.Owns() || g.Reconfiguring() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
 		return
 	}
 	if mv.Crowded() || mv.Guard.Leaving() || mv.awaitsVerdict(g) {
@@ -148,14 +148,14 @@ func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 	}
 	// A move ahead of a traveller can share the calls' frames and syncs. But it then takes a second, in which calls have no short cut.
 	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed || g.tally.Hot() || turnedUp ||
-		g.tally.Called() && mv.Health.RoundTrip(plan.Seats[0]) > leap
-	wereDown := mv.countDown(plan.Seats)
-	g.Reseat(plan.Seats, plan.Reason, urgent, func(ok bool) {
+		g.tally.Called() && mv.Health.RoundTrip(plan.Voters[0]) > leap
+	wereDown := mv.countDown(plan.Voters)
+	g.Reconfigure(plan.Voters, plan.Reason, urgent, func(ok bool) {
 		switch {
 		case ok && plan.Reason == placement.ReasonRepair:
 			mv.Counters.Repairs++
 		case ok:
-		case plan.Reason == placement.ReasonLate && mv.countDown(plan.Seats) > wereDown: // the next plan will do without it
+		case plan.Reason == placement.ReasonLate && mv.countDown(plan.Voters) > wereDown: // the next plan will do without it
 			g.tally.CallOff(mv.Now())
 			mv.placeFor(g, urgent)
 		default:
@@ -164,10 +164,10 @@ func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 	})
 }
 
-// awaitsVerdict keeps a stall beside a real outage from having seats replaced.
+// awaitsVerdict keeps a stall beside a real outage from having voters replaced.
 func (mv *Mover) awaitsVerdict(g *Group) bool {
-	seats := g.Header.Config.Seats
-	return slices.ContainsFunc(seats, func(seat state.SeatID) bool { return mv.Health.Doubtful(seat.Node) }) && mv.countDown(state.Nodes(seats)) > 1
+	voters := g.Header.Config.Voters
+	return slices.ContainsFunc(voters, func(voter state.VoterID) bool { return mv.Health.Doubtful(voter.Node) }) && mv.countDown(state.Nodes(voters)) > 1
 }
 
 func (mv *Mover) countDown(nodes []member.ID) (down int) {
@@ -192,7 +192,7 @@ func (mv *Mover) putOff(g *Group) {
 	}
 }
 
-// reviewAfterVerdicts queues the busy groups with two seats down, so that their next calls needn't be late to show it.
+// reviewAfterVerdicts queues the busy groups with two voters down, so that their next calls needn't be late to show it.
 func (mv *Mover) reviewAfterVerdicts() {
 	if mv.reviewed == mv.Health.Verdicts() {
 		return
@@ -201,9 +201,9 @@ func (mv *Mover) reviewAfterVerdicts() {
 	if len(mv.Health.Down()) < 2 {
 		return
 	}
-	mv.Table.Recent(mv.Part(reviewedSeats), func(r *core.Replica) {
+	mv.Table.Recent(mv.Part(reviewedVoters), func(r *core.Replica) {
 		if g := mv.owner.Moving(r, false); g != nil && r.Owns() && g.tally.Busy(mv.Now()) {
-			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Seats), mv.Health.Up); len(down) >= 2 {
+			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Voters), mv.Health.Up); len(down) >= 2 {
 				mv.putOff(g)
 			}
 		}

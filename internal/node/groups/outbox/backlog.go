@@ -10,25 +10,25 @@ import (
 )
 
 const (
-	// A group with letters wakes every second. One that hasn't for so long has none, or another owner.
+	// A group with messages wakes every second. One that hasn't for so long has none, or another owner.
 	countLasts = 15 * time.Second
-	// countEvery is lengthened as more groups have letters, so that they are counted at one a tick.
+	// countEvery is lengthened as more groups have messages, so that they are counted at one a tick.
 	countEvery = 2 * time.Second
 )
 
-// A count is of one group's waiting letters.
+// A count is of one group's waiting messages.
 type count struct {
 	state.Waiting
 	madeAt, wokeAt time.Duration
 }
 
-// Count is told of a group's wake. Letters that have left by then cost the report nothing.
+// Count is told of a group's wake. Messages that have left by then cost the report nothing.
 func (o *Outbox) Count(g *Group) {
 	c, known := o.waiting[g.Group]
 	if c.wokeAt = o.Now(); !known || c.wokeAt-c.madeAt >= max(countEvery, time.Duration(len(o.waiting))*turn.Tick) {
-		c.Waiting, c.madeAt = state.WaitingLetters(&g.Header, g.Keys()), c.wokeAt
+		c.Waiting, c.madeAt = state.WaitingMessages(&g.Header, g.Keys()), c.wokeAt
 	}
-	if c.Letters == 0 || state.NextReceiver(g.Keys(), "") == "" {
+	if c.OutboxMessages == 0 || state.NextReceiver(g.Keys(), "") == "" {
 		delete(o.waiting, g.Group)
 	} else {
 		o.waiting[g.Group] = c
@@ -42,7 +42,7 @@ func (o *Outbox) forgetCounts() {
 	}
 }
 
-// Backlog sums up the letters that wait in the groups which this node owns. It is nil if none does.
+// Backlog sums up the messages that wait in the groups which this node owns. It is nil if none does.
 func (o *Outbox) Backlog() *service.Backlog {
 	var sum state.Waiting
 	var from state.Group
@@ -50,18 +50,18 @@ func (o *Outbox) Backlog() *service.Backlog {
 		if r := o.Table.Resident(name); r != nil && !r.Owns() {
 			continue
 		}
-		if sum.Letters == 0 || c.Since < sum.Since || c.Since == sum.Since && name < from {
+		if sum.OutboxMessages == 0 || c.Since < sum.Since || c.Since == sum.Since && name < from {
 			from, sum.Since, sum.To = name, c.Since, c.To
 		}
-		sum.Letters += c.Letters
+		sum.OutboxMessages += c.OutboxMessages
 	}
 	return o.Describe(from, sum)
 }
 
-// Describe gives nil for no letters.
+// Describe gives nil for no messages.
 func (o *Outbox) Describe(from state.Group, w state.Waiting) *service.Backlog {
-	if w.Letters == 0 {
+	if w.OutboxMessages == 0 {
 		return nil
 	}
-	return &service.Backlog{Messages: w.Letters, OldestMs: max(o.Health.Time().UnixMilli()-w.Since, 0), From: string(from), To: string(w.To)}
+	return &service.Backlog{Messages: w.OutboxMessages, OldestMs: max(o.Health.Time().UnixMilli()-w.Since, 0), From: string(from), To: string(w.To)}
 }

@@ -25,7 +25,7 @@ func (o *Outbox) Tidy(g *Group) {
 		return
 	}
 	d := g.Draft()
-	if o.Catalog.KeepsCounts() && !mutant.On("counts are forgotten during a backup") || state.LettersHeld(d, now) {
+	if o.Catalog.KeepsCounts() && !mutant.On("counts are forgotten during a backup") || state.MessagesHeld(d, now) {
 		d.PutOffTidy(now)
 		o.owner.Change(g.Replica, d, nil)
 		return
@@ -49,7 +49,7 @@ func (o *Outbox) Tidy(g *Group) {
 		idle := &step.Senders[i]
 		c := &route.Call{Group: idle.From, Op: route.Recall, Caller: call.Caller{Kind: call.FromGroup, ID: string(g.Group)}, Argument: wire.Encode(&route.Recalling{Through: idle.Number})}
 		o.Router.Send(c, route.Options{Timeout: recallTimeout}, func(a *route.Answer) {
-			// A sender that doesn't exist may yet be imported, with its letters.
+			// A sender that doesn't exist may yet be imported, with its messages.
 			idle.Heard, idle.Unknown = a.Deleted || a.Err == nil || mutant.On("receiver forgets a sender unasked"), a.Absent
 			answered()
 		})

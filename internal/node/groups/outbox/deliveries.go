@@ -9,10 +9,10 @@ import (
 
 const (
 	maxDeliveries = 32 // to different groups at once, from one
-	// Letters may breed faster than they run. With so many under way, a node's groups send one at a time, and then wait for their next wake.
+	// Messages may breed faster than they run. With so many under way, a node's groups send one at a time, and then wait for their next wake.
 	manyDeliveries, mostDeliveries = 256, 1024
 	mostToOne                      = mostDeliveries / 8
-	mostLetterBytes                = 16 << 20
+	mostMessageBytes               = 16 << 20
 
 	silentFor, mostSilent = time.Minute, 1 << 16
 )
@@ -33,7 +33,7 @@ type deliveries struct {
 // places counts some attempts under way, and their arguments' bytes.
 type places struct{ taken, bytes int }
 
-func (p places) below(most int) bool { return p.taken < most && p.bytes < mostLetterBytes }
+func (p places) below(most int) bool { return p.taken < most && p.bytes < mostMessageBytes }
 
 func newDeliveries(lanes int) deliveries {
 	return deliveries{weight: lanes, to: map[state.Group]int{}, silentUntil: map[state.Group]time.Duration{}}

@@ -1,4 +1,4 @@
-// Package outbox sends the letters that a node's groups have committed, each until its outcome is known.
+// Package outbox sends the messages that a node's groups have committed, each until its outcome is known.
 package outbox
 
 import (
@@ -17,7 +17,7 @@ type Outbox struct {
 	failures *failures.List
 
 	deliveries     deliveries
-	searches       []*Group      // for letters, that go on in later ticks
+	searches       []*Group      // for messages, that go on in later ticks
 	rootFreshUntil time.Duration // see rootIsFresh
 	readingRoot    bool
 
@@ -28,7 +28,7 @@ type Outbox struct {
 
 // Owner is the way to change a group.
 type Owner interface {
-	// Change makes a draft the group's next state. If that lets a letter leave, it calls Deliver. Done may be nil.
+	// Change makes a draft the group's next state. If that lets a message leave, it calls Deliver. Done may be nil.
 	Change(r *core.Replica, d *state.Draft, done func(ok bool))
 	// Busy reports whether a slow write is running, which a change would make start again.
 	Busy(r *core.Replica) bool

@@ -12,22 +12,22 @@ import (
 	"tagalong/internal/wire"
 )
 
-// An HTTP request is a letter whose receiver is an endpoint. A regional sends it: the owner of its sender's shard of the directory,
+// An HTTP request is a message whose receiver is an endpoint. A regional sends it: the owner of its sender's shard of the directory,
 // which spreads the work, and lets the router find another if that one fails. journal/outbound-requests.md has the reasons.
 
-// request is post for a letter to an endpoint.
+// request is post for a message to an endpoint.
 func (o *Outbox) request(p *posting) {
 	attempt, version := p.batch[0], o.VersionOf(p.to)
 	errand := route.Errand{Endpoint: p.to.Public().Name, Catalog: max(o.Links.CatalogVersion(), p.barrier.Version)}
 	switch {
-	case wire.Decode(attempt.Letter.Argument, &errand.Request) != nil:
+	case wire.Decode(attempt.OutboxMessage.Argument, &errand.Request) != nil:
 		p.bounce(state.Bounce{Cause: "the request is malformed", Version: version})
 		return
 	case attempt.Passes && attempt.Version < version: // the change may have mended the earlier ones
 		p.bounce(state.Bounce{Version: version})
 		return
 	}
-	context, reply := errand.Request.Context, attempt.Letter.Reply
+	context, reply := errand.Request.Context, attempt.OutboxMessage.Reply
 	errand.Request.Context = nil
 	c := &route.Call{Group: directory.Parent(p.from), Op: route.Request, Argument: wire.Encode(&errand)}
 	o.Router.Send(c, route.Options{Create: call.Strict, Timeout: outbound.Timeout + call.DefaultTimeout}, func(a *route.Answer) {

@@ -29,7 +29,7 @@ type Node struct {
 	Counters service.Counters // those that only work on groups knows
 }
 
-// MaxChanges bounds the changes of seats that are under way on one node.
+// MaxChanges bounds the changes of voters that are under way on one node.
 const MaxChanges = 256
 
 // Throttled scales background work down as nodes grow late, so that it never turns a busy moment into an outage.
@@ -44,7 +44,7 @@ func (n *Node) throttled(amount int) int {
 	return max(amount*int(tolerated)/int(max(n.Health.Slack(), tolerated)), 4)
 }
 
-// Crowded reports whether no more changes of seats should begin.
+// Crowded reports whether no more changes of voters should begin.
 func (n *Node) Crowded() bool { return n.Table.Changes() >= n.throttled(MaxChanges) }
 
 // Down is false of no node at all.
@@ -68,5 +68,5 @@ func RouteOf(r *core.Replica) session.Route {
 	if r.Owns() || r.Parting() {
 		owner = r.ID.Node
 	}
-	return session.Route{Epoch: r.Header.Epoch, Owner: owner, Seats: state.Nodes(r.Header.Config.Voters())}
+	return session.Route{Epoch: r.Header.Epoch, Owner: owner, Voters: state.Nodes(r.Header.Config.AllVoters())}
 }

@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A large cluster loses disks all the time, and each had shared groups with few nodes. Only those search their seats.
+// A large cluster loses disks all the time, and each had shared groups with few nodes. Only those search their voters.
 
 // DisksLeft hears of a member that has lost a disk, or has changed its standing. Was may be nil.
 func (rp *Repairer) DisksLeft(was, is *member.Member) {
@@ -18,16 +18,16 @@ func (rp *Repairer) DisksLeft(was, is *member.Member) {
 	if is.Standing == member.Active {
 		last--
 	}
-	rp.departed = slices.DeleteFunc(rp.departed, func(disk state.SeatID) bool { return disk.Node == is.ID && disk.Incarnation >= first })
+	rp.departed = slices.DeleteFunc(rp.departed, func(disk state.VoterID) bool { return disk.Node == is.ID && disk.Incarnation >= first })
 	for incarnation := first; incarnation <= last; incarnation++ {
-		rp.departed = append(rp.departed, state.SeatID{Node: is.ID, Incarnation: incarnation})
+		rp.departed = append(rp.departed, state.VoterID{Node: is.ID, Incarnation: incarnation})
 	}
 	rp.entries.again()
-	rp.scrub.afterRest()
+	rp.replicaGC.afterRest()
 	rp.hurryRepair() // one that is stalled may have lacked this node
 }
 
-// tickDepartures goes on looking until the next search, since a seat may yet be sent a config from before the news.
+// tickDepartures goes on looking until the next search, since a voter may yet be sent a config from before the news.
 func (rp *Repairer) tickDepartures() {
 	if slices.ContainsFunc(rp.departed, rp.Table.MayShareWith) {
 		rp.departed = nil

@@ -15,9 +15,9 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// If the call that bore a group never reached it, it is on no disk but the directory's, and would lose one seat after another unseen.
+// If the call that bore a group never reached it, it is on no disk but the directory's, and would lose one voter after another unseen.
 // So each repair ends with a search of the directory, which wakes the newborn groups that are misplaced.
-// Every seat of a shard searches it, since shards change hands during a repair.
+// Every voter of a shard searches it, since shards change hands during a repair.
 // A drain then waits until no entry names its node. Only those that did are read meanwhile, and all once more at its end.
 
 const (
@@ -57,7 +57,7 @@ func (g *strandedGroups) add(name state.Group) {
 func (e *entrySearch) again()        { e.due, e.whole, e.at, e.pause = true, true, 0, 0 }
 func (e *entrySearch) pending() bool { return e.due || e.searching }
 
-// Stranded counts the groups in some lanes' shards, or with seats there, that can never have a quorum again, and names a few.
+// Stranded counts the groups in some lanes' shards, or with voters there, that can never have a quorum again, and names a few.
 func Stranded(lanes ...*Repairer) (count int, some []string) {
 	var listed, remnants int // of those that aren't named
 	for _, rp := range lanes {
@@ -70,11 +70,11 @@ func Stranded(lanes ...*Repairer) (count int, some []string) {
 	return len(some) + max(listed, remnants), some[:min(len(some), 2*strandedNamed)]
 }
 
-// Vacated reports whether a draining node is named neither by this node's shards nor by its seat of the root.
+// Vacated reports whether a draining node is named neither by this node's shards nor by its voter of the root.
 func (rp *Repairer) Vacated(node member.ID, revision uint32) bool {
 	searched, vacated := rp.entries.last.vacated[node]
-	rp.Table.Peek(directory.Root, func(root *core.Seat) {
-		vacated = vacated && (!slices.Contains(state.Nodes(root.Header.Config.Voters()), node) || mutant.On("drain leaves an old seat of the root"))
+	rp.Table.Peek(directory.Root, func(root *core.Voter) {
+		vacated = vacated && (!slices.Contains(state.Nodes(root.Header.Config.AllVoters()), node) || mutant.On("drain leaves an old voter of the root"))
 	})
 	return vacated && searched == revision
 }
@@ -99,7 +99,7 @@ func (rp *Repairer) tickEntries() {
 	var wake []state.Group // of several shards, if each has few
 	rp.sweeper.Begin(&sweep.Pass{
 		AtOnce: 1, Below: afterSystemGroups,
-		Pick: func(name state.Group, _ *core.Seat) bool {
+		Pick: func(name state.Group, _ *core.Voter) bool {
 			return (name == directory.Root || isShard(name)) && !mutant.On("repair overlooks unborn groups")
 		},
 		Start: func(g *core.Replica, done func()) {
@@ -170,7 +170,7 @@ func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]
 		if found.suspects += len(names); found.suspects <= mostFollowed {
 			found.followed[name] = names
 		}
-		if found.awaited > awaited { // this seat of it may be behind
+		if found.awaited > awaited { // this voter of it may be behind
 			wake = append(wake, name)
 		}
 		done(wake)
@@ -183,9 +183,9 @@ func (rp *Repairer) note(found *findings, name state.Group, config *state.Config
 		found.stranded.add(name)
 		return false
 	}
-	for _, seat := range config.Voters() {
-		if m := rp.Catalog.Member(seat.Node); m != nil && m.Standing == member.Draining && !rp.Table.Retired(seat) {
-			delete(found.vacated, seat.Node)
+	for _, voter := range config.AllVoters() {
+		if m := rp.Catalog.Member(voter.Node); m != nil && m.Standing == member.Draining && !rp.Table.Retired(voter) {
+			delete(found.vacated, voter.Node)
 			found.awaited++
 		}
 	}

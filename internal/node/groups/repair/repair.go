@@ -29,17 +29,17 @@ type search struct {
 	rootGrown    bool
 	found        int64          // by the last pass
 	mine         int64          // of those, the ones that this node must see to
-	remnants     strandedGroups // of which it has seats, and which count as neither
+	remnants     strandedGroups // of which it has voters, and which count as neither
 	stalled      bool           // the last pass found no fewer than the one before
 }
 
 // Repair starts a search for groups that are under strength.
 func (rp *Repairer) Repair() {
-	rp.scrub.again()
+	rp.replicaGC.again()
 	rp.CheckDomains()
 }
 
-// CheckDomains is Repair when no seat has been lost, but some may now be badly placed.
+// CheckDomains is Repair when no voter has been lost, but some may now be badly placed.
 func (rp *Repairer) CheckDomains() {
 	rp.due, rp.found, rp.stalled = true, 0, false
 	rp.entries.again()
@@ -64,18 +64,18 @@ func UnderStrength(lanes ...*Repairer) int64 {
 	return max(mine, least)
 }
 
-// Remnants counts this node's seats in groups that can never have a quorum again.
+// Remnants counts this node's voters in groups that can never have a quorum again.
 func (rp *Repairer) Remnants() int64 { return int64(rp.remnants.count) }
 
-// weak reports whether a seat should be replaced.
-func (rp *Repairer) weak(seat state.SeatID) bool {
-	m := rp.Catalog.Member(seat.Node)
-	return rp.Table.Retired(seat) || rp.Health.Lost(seat.Node) || m != nil && m.Standing != member.Active
+// weak reports whether a voter should be replaced.
+func (rp *Repairer) weak(voter state.VoterID) bool {
+	m := rp.Catalog.Member(voter.Node)
+	return rp.Table.Retired(voter) || rp.Health.Lost(voter.Node) || m != nil && m.Standing != member.Active
 }
 
-// misplaced reports whether a group has a seat to replace, or most of its seats in one domain though its owner could do better.
+// misplaced reports whether a group has a voter to replace, or most of its voters in one domain though its owner could do better.
 func (rp *Repairer) misplaced(name state.Group, config *state.Config, owner member.ID) bool {
-	return slices.ContainsFunc(config.Voters(), rp.weak) || rp.Planner.Lopsided(state.Nodes(config.Seats), owner, name.System())
+	return slices.ContainsFunc(config.AllVoters(), rp.weak) || rp.Planner.Lopsided(state.Nodes(config.Voters), owner, name.System())
 }
 
 // RootIsShort reports whether this node founded a root that one lost disk could end,
@@ -83,15 +83,15 @@ func (rp *Repairer) misplaced(name state.Group, config *state.Config, owner memb
 func (rp *Repairer) RootIsShort() bool {
 	if !rp.rootGrown {
 		r := rp.Table.Get(directory.Root)
-		rp.rootGrown = r == nil || len(r.Header.Config.Seats) >= 3 && r.Header.Settled()
+		rp.rootGrown = r == nil || len(r.Header.Config.Voters) >= 3 && r.Header.Settled()
 	}
 	return !rp.rootGrown
 }
 
-// responsible reports whether this node owns a seat's group, or is next in line to an owner that is gone.
-func (rp *Repairer) responsible(seat *core.Seat) bool {
-	owner, config := seat.Promised.Owner, &seat.Header.Config
-	alive := slices.ContainsFunc(config.Voters(), func(v state.SeatID) bool { return v.Node == owner && rp.Table.Live(v) })
+// responsible reports whether this node owns a voter's group, or is next in line to an owner that is gone.
+func (rp *Repairer) responsible(voter *core.Voter) bool {
+	owner, config := voter.Promised.Owner, &voter.Header.Config
+	alive := slices.ContainsFunc(config.AllVoters(), func(v state.VoterID) bool { return v.Node == owner && rp.Table.Live(v) })
 	return owner == rp.Self || !alive && rp.Table.Successor(config, owner) == rp.Self
 }
 
@@ -122,23 +122,23 @@ func (rp *Repairer) tickRepair() {
 	var found, mine int64
 	var remnants strandedGroups
 	rp.sweeper.Begin(&sweep.Pass{
-		AtOnce: repairsAtOnce, Sieve: func() func(*core.Seat) bool { return suspect },
-		Pick: func(name state.Group, seat *core.Seat) bool {
-			if h := &seat.Header; !rp.misplaced(name, &h.Config, seat.Promised.Owner) && !movedUnlisted(h) {
+		AtOnce: repairsAtOnce, Sieve: func() func(*core.Voter) bool { return suspect },
+		Pick: func(name state.Group, voter *core.Voter) bool {
+			if h := &voter.Header; !rp.misplaced(name, &h.Config, voter.Promised.Owner) && !movedUnlisted(h) {
 				return false
 			}
-			if found++; rp.Router.Stranded(&seat.Header.Config) {
+			if found++; rp.Router.Stranded(&voter.Header.Config) {
 				return true
-			} else if rp.responsible(seat) {
+			} else if rp.responsible(voter) {
 				mine++
 				rp.mine = max(rp.mine, mine)
 				return true
 			}
-			// When nothing improves, this seat's idea of the owner may be what is wrong.
+			// When nothing improves, this voter's idea of the owner may be what is wrong.
 			return rp.stalled
 		},
 		Start: func(g *core.Replica, done func()) {
-			name, counted := g.Group, !rp.Router.Stranded(&g.Header.Config) && rp.responsible(&g.Seat)
+			name, counted := g.Group, !rp.Router.Stranded(&g.Header.Config) && rp.responsible(&g.Voter)
 			rp.repair(g, func(stranded bool) {
 				if stranded {
 					found--
@@ -159,7 +159,7 @@ func (rp *Repairer) tickRepair() {
 	})
 }
 
-// repair wakes a group. Other nodes are asked whether it is stranded, since this seat may be out of date either way.
+// repair wakes a group. Other nodes are asked whether it is stranded, since this voter may be out of date either way.
 func (rp *Repairer) repair(g *core.Replica, done func(stranded bool)) {
 	name := g.Group
 	touch := func(then func(*route.Answer)) {

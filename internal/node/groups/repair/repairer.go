@@ -1,4 +1,4 @@
-// Package repair keeps a node's groups at full strength and well spread, idle ones too, and finds the seats that are no longer needed.
+// Package repair keeps a node's groups at full strength and well spread, idle ones too, and finds the voters that are no longer needed.
 package repair
 
 import (
@@ -16,7 +16,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Repairer makes passes over the node's seats for as long as any is in a group with a seat to replace.
+// Repairer makes passes over the node's voters for as long as any is in a group with a voter to replace.
 type Repairer struct {
 	*parts.Node
 	// AskStranded finds out from other nodes whether a group can never have a quorum again.
@@ -29,24 +29,24 @@ type Repairer struct {
 	search
 	spreader
 	entries   entrySearch
-	scrub     scrub
+	replicaGC replicaGC
 	sharer    sharer
-	departed  []state.SeatID // disks that have left since the last search began
+	departed  []state.VoterID // disks that have left since the last search began
 	auditing  bool
 	lost      []member.ID // nodes that have been down for long
 	inspectAt time.Duration
 }
 
-// Audit asks the directory whether a seat is still wanted, and deletes it or has the owner see to it. Done may be nil.
+// Audit asks the directory whether a voter is still wanted, and deletes it or has the owner see to it. Done may be nil.
 type Audit func(r *core.Replica, done func())
 
 // New begins with a search if the cluster has ever lost a disk.
-func New(node *parts.Node, sweeper *sweep.Sweeper, mover *moves.Mover, auditSeat Audit) *Repairer {
-	rp := &Repairer{Node: node, sweeper: sweeper, mover: mover, audit: auditSeat}
+func New(node *parts.Node, sweeper *sweep.Sweeper, mover *moves.Mover, auditVoter Audit) *Repairer {
+	rp := &Repairer{Node: node, sweeper: sweeper, mover: mover, audit: auditVoter}
 	frames.Handle(rp.Links.Inbox, func(frames.Sender, *audit) { rp.auditAll() })
 	if slices.ContainsFunc(rp.Catalog.Members(), func(m member.Member) bool { return m.Incarnation > 1 || m.Standing != member.Active }) {
 		rp.Repair()
-	} else if rp.Table.Store.Seats > 0 {
+	} else if rp.Table.Store.Voters > 0 {
 		rp.CheckDomains()
 	}
 	return rp
@@ -66,7 +66,7 @@ func (rp *Repairer) Tick() {
 	rp.tickDepartures()
 	rp.tickRepair()
 	rp.tickEntries()
-	rp.tickScrub()
+	rp.tickReplicaGC()
 	rp.tickShares()
 	rp.tickSpread()
 }
@@ -83,7 +83,7 @@ func (rp *Repairer) OnUp(node member.ID) {
 	rp.hurryRepair()
 }
 
-// audit tells a node that was away for long that some of its seats have been replaced.
+// audit tells a node that was away for long that some of its voters have been replaced.
 type audit struct{}
 
 func (*audit) Kind() wire.Kind  { return wire.Audit }
@@ -95,18 +95,18 @@ func (rp *Repairer) auditAll() {
 	}
 	rp.auditing = true
 	rp.sweeper.Begin(&sweep.Pass{
-		AtOnce: sweep.FewAtOnce, Pick: func(state.Group, *core.Seat) bool { return true },
+		AtOnce: sweep.FewAtOnce, Pick: func(state.Group, *core.Voter) bool { return true },
 		Start: rp.audit, End: func() { rp.auditing = false },
 	})
 }
 
-// Reseated hears that an owner's config has changed, or that one of its seats is gone.
-func (rp *Repairer) Reseated(r *core.Replica) {
+// Reconfigured hears that an owner's config has changed, or that one of its voters is gone.
+func (rp *Repairer) Reconfigured(r *core.Replica) {
 	rp.spread = rp.spread && (!r.Group.System() || mutant.On("system groups stay where a repair has put them"))
-	rp.due = rp.due || len(moves.DeadSeats(r)) > 0 // the group may have been born after the last search, and its owner's try may fail
+	rp.due = rp.due || len(moves.DeadVoters(r)) > 0 // the group may have been born after the last search, and its owner's try may fail
 }
 
-// Published hears of a new config. Its seats were chosen when the move began or the name was minted, perhaps before the last search.
+// Published hears of a new config. Its voters were chosen when the move began or the name was minted, perhaps before the last search.
 func (rp *Repairer) Published(r *core.Replica) {
-	rp.due = rp.due || rp.misplaced(r.Group, &r.Header.Config, rp.Self) && !mutant.On("move leaves a seat on a draining node")
+	rp.due = rp.due || rp.misplaced(r.Group, &r.Header.Config, rp.Self) && !mutant.On("move leaves a voter on a draining node")
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // sharer moves shards to the regionals that they would be born on today, so that added ones take their share, and so do those that
-// have lost their seats. Nothing waits for that, so each owner moves one at a time, and yields to all else.
+// have lost their voters. Nothing waits for that, so each owner moves one at a time, and yields to all else.
 type sharer struct {
 	regionals     []member.ID
 	due, moving   bool
@@ -45,13 +45,13 @@ func (rp *Repairer) tickShares() {
 		s.due, s.cursor = false, firstShard
 	}
 	var chosen state.Group
-	s.cursor = rp.Table.Scan(s.cursor, rp.Part(sharesPerSlice), func(name state.Group, seat *core.Seat) {
-		if chosen != "" || !isShard(name) || !seat.Header.Exists() {
+	s.cursor = rp.Table.Scan(s.cursor, rp.Part(sharesPerSlice), func(name state.Group, voter *core.Voter) {
+		if chosen != "" || !isShard(name) || !voter.Header.Exists() {
 			return
 		}
-		if home := rp.awayFrom(name, &seat.Header.Config); home != nil {
-			// The other seats keep looking too, in case the owner changes first.
-			if s.due = true; rp.responsible(seat) && rp.mayShare(home) {
+		if home := rp.awayFrom(name, &voter.Header.Config); home != nil {
+			// The other voters keep looking too, in case the owner changes first.
+			if s.due = true; rp.responsible(voter) && rp.mayShare(home) {
 				chosen = name
 			}
 		}
@@ -66,10 +66,10 @@ func (rp *Repairer) tickShares() {
 
 func isShard(name state.Group) bool { return name.Public().Function == directory.ShardFunction }
 
-// awayFrom gives a shard's own regionals if one of them has no seat, and otherwise nil.
+// awayFrom gives a shard's own regionals if one of them has no voter, and otherwise nil.
 func (rp *Repairer) awayFrom(shard state.Group, config *state.Config) (home []member.ID) {
-	home, seated := rp.Planner.SystemSeats(directory.Hash(shard)), state.Nodes(config.Seats)
-	if !slices.ContainsFunc(home, func(node member.ID) bool { return !slices.Contains(seated, node) }) {
+	home, voting := rp.Planner.SystemVoters(directory.Hash(shard)), state.Nodes(config.Voters)
+	if !slices.ContainsFunc(home, func(node member.ID) bool { return !slices.Contains(voting, node) }) {
 		return nil
 	}
 	return home
@@ -83,11 +83,11 @@ func (rp *Repairer) mayShare(home []member.ID) bool {
 func (rp *Repairer) sendHome(shard state.Group) {
 	s, r := &rp.sharer, rp.Table.Get(shard)
 	var home []member.ID
-	if r != nil && r.Owns() && !r.Reseating() && r.Header.Config.Has(r.ID) && r.QuorumInReach() {
+	if r != nil && r.Owns() && !r.Reconfiguring() && r.Header.Config.Has(r.ID) && r.QuorumInReach() {
 		home = rp.awayFrom(shard, &r.Header.Config)
 	}
 	if s.moving = home != nil && rp.mayShare(home); s.moving {
 		pause := (shareEvery + time.Duration(r.Header.Bytes)*sharePerByte) * time.Duration(rp.Lanes)
-		r.Reseat(home, moves.ReasonReturned, false, func(bool) { s.moving, s.at = false, rp.Now()+pause })
+		r.Reconfigure(home, moves.ReasonReturned, false, func(bool) { s.moving, s.at = false, rp.Now()+pause })
 	}
 }

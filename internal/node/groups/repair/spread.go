@@ -42,13 +42,13 @@ func (rp *Repairer) tickSpread() {
 	}
 	rp.spread, rp.spreadAt = true, rp.Now()+spreadEvery
 	var narrow []state.Group
-	rp.Table.Scan("$", rp.Part(mostSystemGroups), func(name state.Group, seat *core.Seat) {
-		if !name.System() || !seat.Header.Exists() {
+	rp.Table.Scan("$", rp.Part(mostSystemGroups), func(name state.Group, voter *core.Voter) {
+		if !name.System() || !voter.Header.Exists() {
 			return
 		}
-		if wider := rp.Planner.Spread(state.Nodes(seat.Header.Config.Seats)); wider != nil {
+		if wider := rp.Planner.Spread(state.Nodes(voter.Header.Config.Voters)); wider != nil {
 			// The others keep looking too, in case the owner changes first.
-			if rp.spread = false; rp.responsible(seat) && !slices.ContainsFunc(wider, rp.Down) && len(narrow) < rp.Part(spreadsAtOnce) {
+			if rp.spread = false; rp.responsible(voter) && !slices.ContainsFunc(wider, rp.Down) && len(narrow) < rp.Part(spreadsAtOnce) {
 				narrow = append(narrow, name)
 			}
 		}
@@ -63,12 +63,12 @@ func (rp *Repairer) tickSpread() {
 
 func (rp *Repairer) widen(name state.Group) {
 	r := rp.Table.Get(name)
-	if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) || !r.QuorumInReach() || rp.Crowded() {
+	if r == nil || !r.Owns() || r.Reconfiguring() || !r.Header.Config.Has(r.ID) || !r.QuorumInReach() || rp.Crowded() {
 		return
 	}
-	seats := rp.Planner.Spread(state.Nodes(r.Header.Config.Seats))
-	if seats != nil && !slices.ContainsFunc(seats, rp.Down) {
-		r.Reseat(seats, placement.ReasonRepair, true, func(bool) {})
+	voters := rp.Planner.Spread(state.Nodes(r.Header.Config.Voters))
+	if voters != nil && !slices.ContainsFunc(voters, rp.Down) {
+		r.Reconfigure(voters, placement.ReasonRepair, true, func(bool) {})
 	}
 }
 
@@ -78,16 +78,16 @@ func (rp *Repairer) returnShards() {
 	rp.returnAt = rp.Now() + spreadEvery
 	for n, left := 0, rp.Part(returnsAtOnce); n < directory.Shards && left > 0; n++ {
 		r := rp.Table.Resident(directory.Shard(n))
-		if r == nil || !r.Owns() || r.Reseating() || !r.Header.Config.Has(r.ID) {
+		if r == nil || !r.Owns() || r.Reconfiguring() || !r.Header.Config.Has(r.ID) {
 			continue
 		}
-		home, seats := rp.Planner.SystemSeats(directory.Hash(r.Group)), r.Header.Config.Seats
+		home, voters := rp.Planner.SystemVoters(directory.Hash(r.Group)), r.Header.Config.Voters
 		if home == nil || home[0] == rp.Self || !rp.Health.Up(home[0]) ||
-			slices.ContainsFunc(seats, func(seat state.SeatID) bool { return r.Gone(seat) || !slices.Contains(home, seat.Node) }) {
+			slices.ContainsFunc(voters, func(voter state.VoterID) bool { return r.Gone(voter) || !slices.Contains(home, voter.Node) }) {
 			continue
 		}
 		if rp.returnAt = rp.Now() + returnEvery; rp.Health.Steady(home[0]) && !rp.Health.Full(home[0]) && rp.Links.Strain(home[0]) <= rp.Links.OwnStrain()+strainMargin && !rp.Crowded() {
-			r.Reseat(home, moves.ReasonReturned, true, func(bool) {})
+			r.Reconfigure(home, moves.ReasonReturned, true, func(bool) {})
 			left--
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Every write waits for its owner's disk, and every birth for its shard's. So a regional whose disk is slow hands the system groups
-// that it owns to their other seats. It keeps its own seats, which a quorum can do without, and returnShards brings them back.
+// that it owns to their other voters. It keeps its own voters, which a quorum can do without, and returnShards brings them back.
 const (
 	stepAsideEvery = time.Second
 	stepAsideAfter = 2500 * time.Millisecond // a bulk load makes syncs as slow, for a second or two
@@ -26,8 +26,8 @@ func (rp *Repairer) stepAside() {
 	}
 	rp.stepAsideAt = rp.Now() + stepAsideEvery
 	var owned []state.Group
-	rp.Table.Scan("$", rp.Part(mostSystemGroups), func(name state.Group, seat *core.Seat) {
-		if name.System() && seat.Header.Exists() && seat.Promised.Owner == rp.Self && rp.mover.Successor(&seat.Header.Config) >= 0 {
+	rp.Table.Scan("$", rp.Part(mostSystemGroups), func(name state.Group, voter *core.Voter) {
+		if name.System() && voter.Header.Exists() && voter.Promised.Owner == rp.Self && rp.mover.Successor(&voter.Header.Config) >= 0 {
 			owned = append(owned, name)
 		}
 	})

@@ -44,24 +44,24 @@ func (r roster) mayBeMisplaced() func(*state.Config) bool {
 		if on == nil {
 			on = r.soundness()
 		}
-		suspect := func(seat state.SeatID) bool { return seat.Incarnation < on[seat.Node].firstSound }
-		crowded := func(seat state.SeatID) bool {
-			domain := on[seat.Node].domain
-			return domain != "" && (&state.Config{Seats: config.Seats}).Quorum(func(other state.SeatID) bool { return on[other.Node].domain == domain })
+		suspect := func(voter state.VoterID) bool { return voter.Incarnation < on[voter.Node].firstSound }
+		crowded := func(voter state.VoterID) bool {
+			domain := on[voter.Node].domain
+			return domain != "" && (&state.Config{Voters: config.Voters}).Quorum(func(other state.VoterID) bool { return on[other.Node].domain == domain })
 		}
 		// A majority includes one of the first half.
-		return slices.ContainsFunc(config.Seats, suspect) || slices.ContainsFunc(config.Next, suspect) ||
-			slices.ContainsFunc(config.Seats[:(len(config.Seats)+1)/2], crowded)
+		return slices.ContainsFunc(config.Voters, suspect) || slices.ContainsFunc(config.Next, suspect) ||
+			slices.ContainsFunc(config.Voters[:(len(config.Voters)+1)/2], crowded)
 	}
 }
 
-// mayNeedRepair gives a test for core.Search that passes every seat which repair would pick just now.
-func (rp *Repairer) mayNeedRepair() func(*core.Seat) bool {
+// mayNeedRepair gives a test for core.Search that passes every voter which repair would pick just now.
+func (rp *Repairer) mayNeedRepair() func(*core.Voter) bool {
 	suspect := rp.roster().mayBeMisplaced()
-	return func(seat *core.Seat) bool { return suspect(&seat.Header.Config) || movedUnlisted(&seat.Header) }
+	return func(voter *core.Voter) bool { return suspect(&voter.Header.Config) || movedUnlisted(&voter.Header) }
 }
 
-// movedUnlisted is true of a group that can be found only through first seats which it is leaving, so it may lose no more of them.
+// movedUnlisted is true of a group that can be found only through first voters which it is leaving, so it may lose no more of them.
 func movedUnlisted(h *state.Header) bool {
 	return h.Published == 0 && h.Config.Number > 1 && state.BornMinted(h.Born)
 }

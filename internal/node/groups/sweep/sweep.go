@@ -1,5 +1,5 @@
-// Package sweep passes over a node's seats, a slice at a time, for work on idle groups. No index by peer is kept:
-// it would cost every move several writes on every seat. A lost disk has its fellow voters search their seats, and that is done beside their turns.
+// Package sweep passes over a node's voters, a slice at a time, for work on idle groups. No index by peer is kept:
+// it would cost every move several writes on every voter. A lost disk has its fellow voters search their voters, and that is done beside their turns.
 package sweep
 
 import (
@@ -10,20 +10,20 @@ import (
 )
 
 const (
-	seatsPerSlice = 256
-	foundPerSlice = 256
+	votersPerSlice = 256
+	foundPerSlice  = 256
 	// FewAtOnce suits a pass that is in no hurry.
 	FewAtOnce = 16
 )
 
-// Pass is one pass over the node's seats.
+// Pass is one pass over the node's voters.
 type Pass struct {
-	Pick   func(state.Group, *core.Seat) bool
+	Pick   func(state.Group, *core.Voter) bool
 	Start  func(r *core.Replica, done func())
 	AtOnce int
 	End    func() // may be nil
-	// Sieve, if set, gives a test for core.Search that all seats worth picking pass.
-	Sieve func() func(*core.Seat) bool
+	// Sieve, if set, gives a test for core.Search that all voters worth picking pass.
+	Sieve func() func(*core.Voter) bool
 	Below state.Group // if set, the pass may end there
 
 	queue              []state.Group
@@ -82,20 +82,20 @@ func (s *Sweeper) step(w *Pass) (more bool) {
 }
 
 func (s *Sweeper) scanSlice(w *Pass) {
-	offer := func(name state.Group, seat *core.Seat) {
-		if w.Pick(name, seat) {
+	offer := func(name state.Group, voter *core.Voter) {
+		if w.Pick(name, voter) {
 			w.queue = append(w.queue, name)
 		}
 	}
 	advance := func(next state.Group) { w.cursor, w.scanned = next, next == "" || w.Below != "" && next >= w.Below }
 	if w.Sieve == nil {
-		advance(s.Table.Scan(w.cursor, s.Part(seatsPerSlice), offer))
+		advance(s.Table.Scan(w.cursor, s.Part(votersPerSlice), offer))
 		return
 	}
 	w.searching = true
 	s.Table.Search(w.cursor, foundPerSlice, w.Sieve(), func(found []state.Group, next state.Group) {
 		for _, name := range found {
-			s.Table.Peek(name, func(seat *core.Seat) { offer(name, seat) })
+			s.Table.Peek(name, func(voter *core.Voter) { offer(name, voter) })
 		}
 		w.searching = false
 		advance(next)

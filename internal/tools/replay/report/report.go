@@ -54,28 +54,28 @@ type Fault struct {
 
 // Cluster is what the nodes counted while the clock ran. Counts of a killed process are known up to its last sample.
 type Cluster struct {
-	Moves              uint64           `json:"moves"`
-	MovesByReason      map[string]int64 `json:"moves_by_reason"`
-	ReseatsByReason    map[string]int64 `json:"reseats_by_reason"` // changes of voters, with or without a move
-	Reversals          uint64           `json:"reversals"`
-	Takeovers          uint64           `json:"takeovers"`
-	Verdicts           uint64           `json:"verdicts"` // of a node that a peer is down
-	Births             uint64           `json:"births"`
-	Syncs              uint64           `json:"syncs"`
-	Frames             uint64           `json:"frames"`
-	Messages           map[string]int64 `json:"messages"` // between nodes, by kind
-	Repairs            uint64           `json:"repairs"`
-	Evictions          uint64           `json:"evictions"`
-	BytesCopied        uint64           `json:"bytes_copied"`
-	BytesSent          uint64           `json:"bytes_sent"`
-	BusiestLink        string           `json:"busiest_link"`
-	LinkMbit           float64          `json:"busiest_link_mbit_s"` // its mean over the run
-	MoveStall          Millis           `json:"longest_move_stall_ms"`
-	FailoverStall      Millis           `json:"longest_failover_stall_ms"`
-	CPUSeconds         float64          `json:"cpu_seconds"`
-	RegionalCPUSeconds float64          `json:"regional_cpu_seconds"` // of those
-	LargestEdge        string           `json:"largest_edge"`
-	PeakMiB            float64          `json:"largest_edge_peak_mib"`
+	Moves                    uint64           `json:"moves"`
+	MovesByReason            map[string]int64 `json:"moves_by_reason"`
+	ReconfigurationsByReason map[string]int64 `json:"reseats_by_reason"` // changes of voters, with or without a move
+	Reversals                uint64           `json:"reversals"`
+	Takeovers                uint64           `json:"takeovers"`
+	Verdicts                 uint64           `json:"verdicts"` // of a node that a peer is down
+	Births                   uint64           `json:"births"`
+	Syncs                    uint64           `json:"syncs"`
+	Frames                   uint64           `json:"frames"`
+	Messages                 map[string]int64 `json:"messages"` // between nodes, by kind
+	Repairs                  uint64           `json:"repairs"`
+	Evictions                uint64           `json:"evictions"`
+	BytesCopied              uint64           `json:"bytes_copied"`
+	BytesSent                uint64           `json:"bytes_sent"`
+	BusiestLink              string           `json:"busiest_link"`
+	LinkMbit                 float64          `json:"busiest_link_mbit_s"` // its mean over the run
+	MoveStall                Millis           `json:"longest_move_stall_ms"`
+	FailoverStall            Millis           `json:"longest_failover_stall_ms"`
+	CPUSeconds               float64          `json:"cpu_seconds"`
+	RegionalCPUSeconds       float64          `json:"regional_cpu_seconds"` // of those
+	LargestEdge              string           `json:"largest_edge"`
+	PeakMiB                  float64          `json:"largest_edge_peak_mib"`
 	// FullStrength is how long after the last fault no node had a group to repair. It is null if that time didn't come.
 	FullStrength *float64 `json:"full_strength_after_s"`
 

@@ -128,7 +128,7 @@ func (r *Report) facts() (facts [][2]string) {
 	if c := r.Cluster; c != nil {
 		add("Moves", "%d (%.0f a minute), %d reversed; %.1f MB copied; longest stall %v ms", c.Moves, float64(c.Moves)*60/r.Run.Seconds, c.Reversals, float64(c.BytesCopied)/1e6, c.MoveStall)
 		add("Copied", "%s", c.copied())
-		add("Reasons", "of moves: %s; of new voters: %s", list(c.MovesByReason), list(c.ReseatsByReason))
+		add("Reasons", "of moves: %s; of new voters: %s", list(c.MovesByReason), list(c.ReconfigurationsByReason))
 		add("Failovers", "%d verdicts that a peer is down, %d takeovers, %d repairs; longest stall %v ms", c.Verdicts, c.Takeovers, c.Repairs, c.FailoverStall)
 		messages, commonest := sumUp(c.Messages)
 		add("Messages", "%s in %s frames; most are %s", r.often(messages), r.often(int64(c.Frames)), commonest)

@@ -63,7 +63,7 @@ func TestAMintedGroupIsServedWhileItsMetrosEdgesAreCutOff(t *testing.T) {
 	}
 }
 
-func TestAListIsWholeBesideMostOfAnUnusedNamesSeatsThatAreOut(t *testing.T) {
+func TestAListIsWholeBesideMostOfAnUnusedNamesVotersThatAreOut(t *testing.T) {
 	t.Parallel()
 	showsAt(t, strict, "list-partial-beside-most-first-seats", func(s *stage) error {
 		s.mint(s.c, "kv")

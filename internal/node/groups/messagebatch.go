@@ -10,35 +10,35 @@ import (
 	"tagalong/internal/wire"
 )
 
-// The letters of a batch run one by one, each as a call of its own. So they take turns with the node's other work, and share only their commit.
+// The messages of a batch run one by one, each as a call of its own. So they take turns with the node's other work, and share only their commit.
 
 // batchFor is how long a batch may go on before its sender is told how far it has come.
 const batchFor = 250 * time.Millisecond
 
-func (s *Server) deliverBatch(g *group, c *route.Call, letters *route.Letters) {
+func (s *Server) deliverBatch(g *group, c *route.Call, messages *route.OutboxMessages) {
 	s.hold(c, 2*batchFor)
-	s.deliverNext(c, &route.Batch{Letters: *letters, Under: g.Header.Stamp.Ballot, Bytes: len(c.Argument)})
+	s.deliverNext(c, &route.Batch{OutboxMessages: *messages, Under: g.Header.Position.Ballot, Bytes: len(c.Argument)})
 }
 
 func (s *Server) deliverNext(previous *route.Call, b *route.Batch) {
-	c, next := *previous, &b.Letters[b.At]
-	c.Op, c.Batch, c.Letter, c.Method, c.Argument = route.Deliver, b, next.Letter, next.Method, next.Argument
+	c, next := *previous, &b.OutboxMessages[b.At]
+	c.Op, c.Batch, c.OutboxMessage, c.Method, c.Argument = route.Deliver, b, next.OutboxMessage, next.Method, next.Argument
 	s.Later(func() { s.Router.Groups.Serve(&c) })
 }
 
-// answerIfBrokenOff has a batch sent again if the runs that its next letter follows may be lost, and reports whether it did.
+// answerIfBrokenOff has a batch sent again if the runs that its next message follows may be lost, and reports whether it did.
 func (s *Server) answerIfBrokenOff(g *group, c *route.Call) bool {
-	if g.Owns() && g.Header.Stamp.Ballot == c.Batch.Under || mutant.On("a batch outlives its owner") {
+	if g.Owns() && g.Header.Position.Ballot == c.Batch.Under || mutant.On("a batch outlives its owner") {
 		return false
 	}
 	s.Router.Answer(c, route.NotNow(call.NoQuorum, "%q has changed its owner", c.Group))
 	return true
 }
 
-// commitLetter is commit for a letter that has run.
-func (s *Server) commitLetter(g *group, c *route.Call, d *state.Draft) {
+// commitMessage is commit for a message that has run.
+func (s *Server) commitMessage(g *group, c *route.Call, d *state.Draft) {
 	b := c.Batch
-	if b == nil || int(b.At) == len(b.Letters)-1 || s.Now()-c.Arrived > batchFor {
+	if b == nil || int(b.At) == len(b.OutboxMessages)-1 || s.Now()-c.Arrived > batchFor {
 		s.commit(g, c, d, func(a *route.Answer) { a.Result = outcomeOf(c, nil) })
 		return
 	}
@@ -48,12 +48,12 @@ func (s *Server) commitLetter(g *group, c *route.Call, d *state.Draft) {
 }
 
 // fixedOutcome reports whether an attempt has an outcome already. In a batch, it goes on to the last that has.
-// Nothing may run after that: this may be a late copy, whose other numbers have since been given to other letters.
+// Nothing may run after that: this may be a late copy, whose other numbers have since been given to other messages.
 func fixedOutcome(keys state.Keys, c *route.Call) (bounce *state.Bounce, fixed bool) {
 	from := state.Group(c.Caller.ID)
-	bounce, fixed = state.Outcome(keys, from, c.Letter.Number, c.Letter.Imported)
-	for b := c.Batch; b != nil && fixed && bounce == nil && int(b.At) < len(b.Letters)-1; b.At++ {
-		next, known := &b.Letters[b.At+1], false
+	bounce, fixed = state.Outcome(keys, from, c.OutboxMessage.Number, c.OutboxMessage.Imported)
+	for b := c.Batch; b != nil && fixed && bounce == nil && int(b.At) < len(b.OutboxMessages)-1; b.At++ {
+		next, known := &b.OutboxMessages[b.At+1], false
 		if bounce, known = state.Outcome(keys, from, next.Number, next.Imported); !known && !mutant.On("a batch that has begun counts as run") {
 			break
 		}

@@ -13,9 +13,9 @@ import (
 	"tagalong/internal/wire"
 )
 
-const maxLooks = 256 // at receivers, in one search for letters to send
+const maxLooks = 256 // at receivers, in one search for messages to send
 
-// Deliver sends each receiver the group's next letters for it. It goes round them, so that none can starve the others.
+// Deliver sends each receiver the group's next messages for it. It goes round them, so that none can starve the others.
 func (o *Outbox) Deliver(g *Group) {
 	g.laps = 2 // the rest of this one, and then a whole one
 	o.search(g)
@@ -52,7 +52,7 @@ func (o *Outbox) search(g *Group) {
 		if to == "" {
 			g.lastReceiver = ""
 		}
-		if to == first || looks == 0 && state.LettersHeld(g.Keys(), o.Health.Time().UnixMilli()) {
+		if to == first || looks == 0 && state.MessagesHeld(g.Keys(), o.Health.Time().UnixMilli()) {
 			return
 		}
 		if g.lastReceiver = to; looks == 0 {
@@ -64,7 +64,7 @@ func (o *Outbox) search(g *Group) {
 			}
 		}
 	}
-	if g.laps > 0 && !g.searching && !mutant.On("a search for letters waits for the next wake") {
+	if g.laps > 0 && !g.searching && !mutant.On("a search for messages waits for the next wake") {
 		g.searching, o.searches = true, append(o.searches, g)
 		g.Pins++
 	}
@@ -76,7 +76,7 @@ type posting struct {
 	batch    []state.Attempt
 	began    uint64                // the version of the catalog, by which a restore's barrier knows it
 	barrier  state.Barrier         // the sender's
-	replies  []state.Letter        // that the sender sends itself as it takes in the outcome
+	replies  []state.OutboxMessage // that the sender sends itself as it takes in the outcome
 	finish   func(*state.Progress) // with nil if no outcome has come
 }
 
@@ -84,17 +84,17 @@ type posting struct {
 func (p *posting) bounce(b state.Bounce) { p.finish(&state.Progress{Bounce: &b}) }
 
 func (p *posting) reply(method string, argument []byte) {
-	p.replies = append(p.replies, state.Letter{To: p.from, Method: method, Argument: argument})
+	p.replies = append(p.replies, state.OutboxMessage{To: p.from, Method: method, Argument: argument})
 }
 
-// giveBack ends a posting whose receiver is gone. Its first letters come back if they ask for that, and otherwise the first bounces.
+// giveBack ends a posting whose receiver is gone. Its first messages come back if they ask for that, and otherwise the first bounces.
 func (p *posting) giveBack(bounce state.Bounce) {
 	to := p.to.Public()
 	for _, a := range p.batch {
-		if a.Letter.Reply == "" {
+		if a.OutboxMessage.Reply == "" {
 			break
 		}
-		p.reply(a.Letter.Reply, outward.Returned(to.Function, to.Name, a.Letter.Method, a.Letter.Argument))
+		p.reply(a.OutboxMessage.Reply, outward.Returned(to.Function, to.Name, a.OutboxMessage.Method, a.OutboxMessage.Argument))
 	}
 	if len(p.replies) == 0 {
 		p.bounce(bounce)
@@ -105,13 +105,13 @@ func (p *posting) giveBack(bounce state.Bounce) {
 
 // attempt posts a batch once it is committed. If no outcome comes, the group's next wake makes the same attempts again.
 func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
-	to, epoch, bytes := batch[0].Letter.To, g.Header.Epoch, 0
+	to, epoch, bytes := batch[0].OutboxMessage.To, g.Header.Epoch, 0
 	// It begins before the read, which shows that no restore has held the group since.
 	p := &posting{from: g.Group, to: to, batch: batch, began: o.Links.CatalogVersion(), barrier: state.BarrierOf(g.Keys())}
 	g.delivering = append(g.delivering, to)
 	g.Pins++
 	for _, a := range batch {
-		bytes += len(a.Letter.Argument)
+		bytes += len(a.OutboxMessage.Argument)
 	}
 	end := o.deliveries.begin(to, bytes, o.Now())
 	p.finish = func(progress *state.Progress) {
@@ -121,14 +121,14 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
 			switch {
 			case progress == nil || !g.Owns() || g.Header.Epoch != epoch:
-			case state.BarrierOf(g.Keys()) != p.barrier && !mutant.On("sender drops a letter under a restore's hold"):
-				o.Deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the letter
+			case state.BarrierOf(g.Keys()) != p.barrier && !mutant.On("sender drops a message under a restore's hold"):
+				o.Deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the message
 			default:
 				o.conclude(g, p, *progress)
 			}
 		})
 	}
-	// An owner may bounce a letter itself, for want of a function. One that it has replaced must not post that attempt
+	// An owner may bounce a message itself, for want of a function. One that it has replaced must not post that attempt
 	// once the function is there. So an owner first sees the function, and then that it is still the owner.
 	deployed := o.Catalog.Current(to.Public().Function) != nil || mutant.On("deposed owner posts to a new function")
 	post := func(ok bool) {
@@ -151,7 +151,7 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 			}
 		})
 	}
-	if mutant.On("send an uncommitted letter") || to.Endpoint() && mutant.On("a request leaves before its commit") {
+	if mutant.On("send an uncommitted message") || to.Endpoint() && mutant.On("a request leaves before its commit") {
 		o.Later(func() { post(true) })
 	} else {
 		g.Read(core.Linearizable, post)
@@ -161,18 +161,18 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 // call gives what is sent to a receiver whose function has a version.
 func (p *posting) call(version uint64) *route.Call {
 	c := &route.Call{Group: p.to, Caller: call.Caller{Kind: call.FromGroup, ID: string(p.from)}, FunctionVersion: version, Began: p.began}
-	passes := p.batch[0].Passes && !mutant.On("letter passes those that a deploy has mended")
+	passes := p.batch[0].Passes && !mutant.On("message passes those that a deploy has mended")
 	if passes {
 		c.FunctionVersion = min(p.batch[0].Version, version)
 	}
-	letters := make(route.Letters, len(p.batch))
+	messages := make(route.OutboxMessages, len(p.batch))
 	for i, a := range p.batch {
-		letters[i] = route.Enclosed{Letter: route.Letter{Number: a.Number, OnlyThatVersion: passes, Imported: a.Letter.Imported}, Method: a.Letter.Method, Argument: a.Letter.Argument}
+		messages[i] = route.Enclosed{OutboxMessage: route.OutboxMessage{Number: a.Number, OnlyThatVersion: passes, Imported: a.OutboxMessage.Imported}, Method: a.OutboxMessage.Method, Argument: a.OutboxMessage.Argument}
 	}
-	if first := letters[0]; len(letters) == 1 {
-		c.Op, c.Letter, c.Method, c.Argument = route.Deliver, first.Letter, first.Method, first.Argument
+	if first := messages[0]; len(messages) == 1 {
+		c.Op, c.OutboxMessage, c.Method, c.Argument = route.Deliver, first.OutboxMessage, first.Method, first.Argument
 	} else {
-		c.Op, c.Argument = route.DeliverBatch, wire.Encode(&letters)
+		c.Op, c.Argument = route.DeliverBatch, wire.Encode(&messages)
 	}
 	return c
 }
@@ -231,9 +231,9 @@ func (o *Outbox) askRemains(p *posting, bounce state.Bounce) {
 }
 
 func (o *Outbox) conclude(g *Group, p *posting, progress state.Progress) {
-	d, now, last := g.Draft(), o.Health.Time().UnixMilli(), p.batch[progress.Last].Letter
+	d, now, last := g.Draft(), o.Health.Time().UnixMilli(), p.batch[progress.Last].OutboxMessage
 	if failure := d.ConcludeBatch(p.batch, progress, now); failure != nil {
-		o.failures.ReportLetter(g.Group, last, failure)
+		o.failures.ReportMessage(g.Group, last, failure)
 		if failure.Version < o.VersionOf(last.To) { // a deploy has overtaken the answer
 			o.failures.Check(g.Group)
 		}

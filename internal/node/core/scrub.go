@@ -14,20 +14,20 @@ import (
 // Each node therefore reads all its replicas again and again, slowly and beside its turns.
 
 const (
-	roundEvery   = 12 * time.Hour // from the end of one to the start of the next
-	slicePause   = time.Second
-	seatsInSlice = 128
-	bytesInSlice = 2 << 20 // though a replica is always read whole
+	scrubEvery    = 12 * time.Hour // from the end of one to the start of the next
+	slicePause    = time.Second
+	votersInSlice = 128
+	bytesInSlice  = 2 << 20 // though a replica is always read whole
 )
 
-type rounds struct {
+type scrub struct {
 	at      time.Duration
 	next    state.Group
 	reading bool
 }
 
-func (t *Table) tickRounds() {
-	o := &t.checks.rounds
+func (t *Table) tickScrub() {
+	o := &t.checks.scrub
 	if o.reading || t.Now() < o.at || mutant.On("replica is checked only once in a run") {
 		return
 	}
@@ -39,31 +39,31 @@ func (t *Table) tickRounds() {
 				r.check()
 			}
 		}
-		if *o = (rounds{at: t.Now() + slicePause*time.Duration(t.Lanes), next: next}); next == "" {
-			o.at = t.Now() + roundEvery
+		if *o = (scrub{at: t.Now() + slicePause*time.Duration(t.Lanes), next: next}); next == "" {
+			o.at = t.Now() + scrubEvery
 		}
 	})
 }
 
 func checkSlice(disk env.Reader, from state.Group) (suspects []state.Group, next state.Group) {
 	var groups []state.Group
-	var seats []*Seat
+	var voters []*Voter
 	var bytes int64
-	disk.Scan(keyspace.Seat.Key(string(from)), keyspace.Seat.End(), func(key, value []byte) bool {
-		group, seat := state.Group(key[1:]), new(Seat)
-		if len(groups) == seatsInSlice || bytes >= bytesInSlice {
+	disk.Scan(keyspace.Voter.Key(string(from)), keyspace.Voter.End(), func(key, value []byte) bool {
+		group, voter := state.Group(key[1:]), new(Voter)
+		if len(groups) == votersInSlice || bytes >= bytesInSlice {
 			next = group
 			return false
 		}
-		if wire.Decode(value, seat) != nil {
+		if wire.Decode(value, voter) != nil {
 			suspects = append(suspects, group)
 		} else {
-			groups, seats, bytes = append(groups, group), append(seats, seat), bytes+seat.Header.SnapshotBytes()
+			groups, voters, bytes = append(groups, group), append(voters, voter), bytes+voter.Header.SnapshotBytes()
 		}
 		return true
 	})
-	for i, seat := range seats {
-		if state.Sum(seat.Slot.In(disk)) != seat.Header.Checksum {
+	for i, voter := range voters {
+		if state.Sum(voter.Slot.In(disk)) != voter.Header.Checksum {
 			suspects = append(suspects, groups[i])
 		}
 	}

@@ -156,7 +156,7 @@ var _ = tell(
 		s.awaitFailed(2) // the second message only waits
 		s.pass(s.upTo(8 * time.Second))
 		s.deployPost(1)
-	}, []string{"failed letter is dropped", "failed timer is dropped"}},
+	}, []string{"failed message is dropped", "failed timer is dropped"}},
 
 	story{"a long bad deploy ends after a restart, a move or the owner's death", posting, func(s *stage) {
 		to := s.addReceiver()
@@ -181,7 +181,7 @@ var _ = tell(
 		s.deployPost(1)
 		s.do(s.owner, &request{group: s.g, id: s.newID(), method: "send", arg: argument{Key: to.Name}})
 		s.pass(time.Second)
-	}, []string{"letter passes those that a deploy has mended"}},
+	}, []string{"message passes those that a deploy has mended"}},
 
 	story{"a message is refused for a moment, and the answers are lost", posting, func(s *stage) {
 		to := s.addReceiver()
@@ -190,7 +190,7 @@ var _ = tell(
 		s.mail(to, argument{})
 		s.pass(time.Second)
 		hear()
-	}, []string{"failed letter holds up nothing", "repeat of a bounce counts as taken"}},
+	}, []string{"failed message holds up nothing", "repeat of a bounce counts as taken"}},
 
 	story{"good messages pass poison, which is retried while one of them awaits its answer", posting, func(s *stage) {
 		to := s.addReceiver()
@@ -300,7 +300,7 @@ var _ = tell(
 		deliver()
 		s.pass(time.Second)
 		s.mail(hub, argument{})
-	}, []string{"forgotten letter runs again"}},
+	}, []string{"forgotten message runs again"}},
 
 	story{"a sender misses an answer for longer than counts are kept", posting, func(s *stage) {
 		hub := s.addReceiver()

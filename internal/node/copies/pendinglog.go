@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	maxSpoolBytes = 16 << 20
-	batchBytes    = 256 << 10
-	maxPushes     = 16 // in flight
+	maxPendingLogBytes = 16 << 20
+	batchBytes         = 256 << 10
+	maxPushes          = 16 // in flight
 	// windowBytes bounds the writes that are on their way to any one node, so that they can't fill a slow link.
 	windowBytes = 2 * batchBytes
 	// smallBytes of writes cost less to send again than it does to find out whether they have arrived.
@@ -28,14 +28,14 @@ const (
 	pushAgain    = 250 * time.Millisecond
 )
 
-// spool is a stream's uncommitted writes on one disk, with no gap: the site's own, or a buddy's.
-type spool struct {
+// pendingLog is a stream's uncommitted writes on one disk, with no gap: the site's own, or a buddy's.
+type pendingLog struct {
 	streamID
 	keeper *Keeper
 	site   *replica  // if this node is the stream's site and still shows these writes
 	source member.ID // the site, if this node is its buddy and has heard from it in this run
 
-	writes  []spooled
+	writes  []pendingWrite
 	bytes   int
 	written turn.Mark
 
@@ -57,13 +57,13 @@ type spool struct {
 	askAt    time.Duration // whether it is
 }
 
-type spooled struct {
+type pendingWrite struct {
 	state.Write
 	at     time.Duration
 	offset int // the bytes of those before it, from some start
 }
 
-// storedWrite is a spooled write on disk.
+// storedWrite is a logged write on disk.
 type storedWrite struct {
 	streamID
 	own bool
@@ -77,18 +77,18 @@ func (w *storedWrite) Code(c *wire.Coder) {
 }
 
 // key is valid until the keeper next makes one.
-func (sp *spool) key(position uint64) []byte {
+func (sp *pendingLog) key(position uint64) []byte {
 	k := sp.keeper
 	k.key = binary.BigEndian.AppendUint64(k.coder.Append(keyspace.Effect.AppendKey(k.key[:0], ""), &sp.streamID), position)
 	return k.key
 }
 
-// openSpools resumes the pushing of what an earlier run held. A site goes on showing its own writes, but adds none to that stream.
-func (k *Keeper) openSpools() {
+// openPendingLogs resumes the pushing of what an earlier run held. A site goes on showing its own writes, but adds none to that stream.
+func (k *Keeper) openPendingLogs() {
 	k.Disk.Scan(keyspace.Effect.Start(), keyspace.Effect.End(), func(_, value []byte) bool {
 		var w storedWrite
 		wire.MustDecode(slices.Clone(value), &w)
-		sp := k.spool(w.streamID)
+		sp := k.pendingLog(w.streamID)
 		if mutant.On("restart forgets pending writes") {
 			return true
 		}
@@ -98,41 +98,41 @@ func (k *Keeper) openSpools() {
 			sp.site.site.told = sp.last
 		}
 		if r := k.copies[w.Group]; w.own && r != nil && r.site == nil {
-			r.site, sp.site = &site{spool: sp, ending: true, told: sp.last}, r
+			r.site, sp.site = &site{pendingLog: sp, ending: true, told: sp.last}, r
 		}
 		return true
 	})
 }
 
-func (k *Keeper) spool(id streamID) *spool {
-	sp := k.spools[id]
+func (k *Keeper) pendingLog(id streamID) *pendingLog {
+	sp := k.pendingLogs[id]
 	if sp == nil {
 		id.Group = state.Group(strings.Clone(string(id.Group))) // it may be part of a frame
-		sp = &spool{streamID: id, keeper: k}
-		k.spools[id] = sp
+		sp = &pendingLog{streamID: id, keeper: k}
+		k.pendingLogs[id] = sp
 	}
 	sp.list()
 	return sp
 }
 
-func (sp *spool) list() {
+func (sp *pendingLog) list() {
 	if !sp.listed {
 		sp.listed = true
-		sp.keeper.spooling = append(sp.keeper.spooling, sp)
+		sp.keeper.activeLogs = append(sp.keeper.activeLogs, sp)
 	}
 }
 
-func (sp *spool) keep(w state.Write) {
+func (sp *pendingLog) keep(w state.Write) {
 	offset := 0
 	if len(sp.writes) > 0 {
 		offset = sp.writes[0].offset + sp.bytes
 	}
-	sp.writes, sp.last = append(sp.writes, spooled{Write: w, at: sp.keeper.Now(), offset: offset}), w.Position
+	sp.writes, sp.last = append(sp.writes, pendingWrite{Write: w, at: sp.keeper.Now(), offset: offset}), w.Position
 	sp.bytes += w.Size()
-	sp.keeper.spoolBytes.Add(w.Size())
+	sp.keeper.pendingLogBytes.Add(w.Size())
 }
 
-func (sp *spool) append(w state.Write, own bool) {
+func (sp *pendingLog) append(w state.Write, own bool) {
 	w.Compact()
 	sp.keep(w)
 	sp.list()
@@ -143,21 +143,21 @@ func (sp *spool) append(w state.Write, own bool) {
 	sp.written = k.DirtyLazily()
 }
 
-func (sp *spool) dropThrough(position uint64) {
+func (sp *pendingLog) dropThrough(position uint64) {
 	n := 0
 	for ; n < len(sp.writes) && sp.writes[n].Position <= position; n++ {
 		sp.keeper.Disk.Delete(sp.key(sp.writes[n].Position))
 		sp.bytes -= sp.writes[n].Size()
-		sp.keeper.spoolBytes.Add(-sp.writes[n].Size())
+		sp.keeper.pendingLogBytes.Add(-sp.writes[n].Size())
 	}
 	sp.writes = slices.Delete(sp.writes, 0, n)
 }
 
 // base is the position before the first write here. At a site, that is how far its copy holds the stream.
-func (sp *spool) base() uint64 { return sp.last - uint64(len(sp.writes)) }
+func (sp *pendingLog) base() uint64 { return sp.last - uint64(len(sp.writes)) }
 
 // after gives the writes after a position.
-func (sp *spool) after(position uint64) []spooled {
+func (sp *pendingLog) after(position uint64) []pendingWrite {
 	if len(sp.writes) == 0 || position < sp.writes[0].Position {
 		return sp.writes
 	}
@@ -165,7 +165,7 @@ func (sp *spool) after(position uint64) []spooled {
 }
 
 // bytesBetween is the size of the writes after one position, up to another.
-func (sp *spool) bytesBetween(from, to uint64) int {
+func (sp *pendingLog) bytesBetween(from, to uint64) int {
 	bytesAfter := func(position uint64) int {
 		if rest := sp.after(position); len(rest) > 0 {
 			return sp.bytes - (rest[0].offset - sp.writes[0].offset)
@@ -176,17 +176,17 @@ func (sp *spool) bytesBetween(from, to uint64) int {
 }
 
 // find gives the position of a request's write, or zero.
-func (sp *spool) find(id state.RequestID) state.Position {
+func (sp *pendingLog) find(id state.RequestID) state.StreamPosition {
 	for i := len(sp.writes) - 1; i >= 0; i-- {
 		if w := &sp.writes[i]; w.ID == id {
-			return state.Position{Stream: sp.Stream, At: w.Position}
+			return state.StreamPosition{Stream: sp.Stream, At: w.Position}
 		}
 	}
-	return state.Position{}
+	return state.StreamPosition{}
 }
 
 // batch gives a message's worth of them, which is valid until the keeper's next batch.
-func (sp *spool) batch(position uint64) []state.Write {
+func (sp *pendingLog) batch(position uint64) []state.Write {
 	k, size := sp.keeper, 0
 	clear(k.batched)
 	k.batched = k.batched[:0]
@@ -200,7 +200,7 @@ func (sp *spool) batch(position uint64) []state.Write {
 }
 
 // noteCommitted lets a buddy drop writes. A site keeps them until its copy shows them, or they would vanish in between.
-func (sp *spool) noteCommitted(position uint64) {
+func (sp *pendingLog) noteCommitted(position uint64) {
 	advanced := position > sp.committed
 	sp.committed = max(sp.committed, position)
 	if sp.site != nil && mutant.On("site drops a write before its copy shows it") {
@@ -218,14 +218,14 @@ func (sp *spool) noteCommitted(position uint64) {
 	}
 }
 
-// hurry has the owner commit all the writes now, even those that are on their way at leisure.
-func (sp *spool) hurry() {
+// hurry has the owner commit all the writes now, even those that are on their way lazily.
+func (sp *pendingLog) hurry() {
 	sp.awaited = sp.last
 	sp.push()
 }
 
 // push sends the owner what it hasn't been sent.
-func (sp *spool) push() {
+func (sp *pendingLog) push() {
 	k := sp.keeper
 	sp.list()
 	flying := sp.bytesBetween(sp.committed, sp.pushed)
@@ -291,9 +291,9 @@ func (sp *spool) push() {
 func pushTimeout(bytes int) time.Duration { return 2*time.Second + 2*route.SlowTransfer(bytes) }
 
 // end follows the news that the stream is sealed. The writes past a position are still to be brought, for the group to keep.
-func (sp *spool) end(through uint64) {
+func (sp *pendingLog) end(through uint64) {
 	if r := sp.site; r != nil {
-		sp.site, r.site.spool = nil, nil
+		sp.site, r.site.pendingLog = nil, nil
 		r.closeSite()
 	}
 	sp.noteCommitted(min(through, sp.last))
@@ -303,10 +303,10 @@ func (sp *spool) end(through uint64) {
 }
 
 // pressing reports whether the next push is due at once.
-func (sp *spool) pressing() bool { return sp.final || sp.awaited > sp.committed }
+func (sp *pendingLog) pressing() bool { return sp.final || sp.awaited > sp.committed }
 
 // abandoned reports whether a buddy should push in its site's stead.
-func (sp *spool) abandoned() bool {
+func (sp *pendingLog) abandoned() bool {
 	k := sp.keeper
 	return len(sp.writes) > 0 && (sp.source == 0 || !k.Health.Up(sp.source) || k.Now()-max(sp.writes[0].at, sp.movedAt) > forwardAfter)
 }
@@ -315,21 +315,21 @@ func (sp *spool) abandoned() bool {
 func (k *Keeper) expose() {
 	if k.exposedAt != k.Links.CatalogVersion() && !mutant.On("pending writes hide a lost disk") {
 		k.exposedAt = k.Links.CatalogVersion()
-		for _, sp := range k.spooling {
+		for _, sp := range k.activeLogs {
 			sp.exposed = sp.last
 		}
 	}
 }
 
-func (sp *spool) atRisk() bool { return len(sp.writes) > 0 && sp.committed < sp.exposed }
+func (sp *pendingLog) atRisk() bool { return len(sp.writes) > 0 && sp.committed < sp.exposed }
 
 // Streams counts those that this node has open as a site, or holds uncommitted writes of.
-func (k *Keeper) Streams() int { return len(k.spools) }
+func (k *Keeper) Streams() int { return len(k.pendingLogs) }
 
 // AtRisk counts the streams whose saved writes may be on this disk alone.
 func (k *Keeper) AtRisk() (streams int) {
 	k.expose()
-	for _, sp := range k.spooling {
+	for _, sp := range k.activeLogs {
 		if sp.atRisk() && !sp.stranded {
 			streams++
 		}
@@ -337,7 +337,7 @@ func (k *Keeper) AtRisk() (streams int) {
 	return streams
 }
 
-func (sp *spool) tick() (more bool) {
+func (sp *pendingLog) tick() (more bool) {
 	k := sp.keeper
 	if sp.site != nil || sp.abandoned() || sp.atRisk() {
 		sp.hurry() // a buddy does so only for a site that can't, or if the writes need a second disk
@@ -345,8 +345,8 @@ func (sp *spool) tick() (more bool) {
 		sp.push()
 	}
 	sp.listed = len(sp.writes) > 0 || sp.pushes > 0 || sp.final
-	if !sp.listed && sp.site == nil && k.spools[sp.streamID] == sp {
-		delete(k.spools, sp.streamID)
+	if !sp.listed && sp.site == nil && k.pendingLogs[sp.streamID] == sp {
+		delete(k.pendingLogs, sp.streamID)
 	}
 	return sp.listed
 }

@@ -23,18 +23,18 @@ const introduceEvery = 100 * time.Millisecond
 // introduceWithin is how long after its start a node holds back its readiness for a peer's word. That peer may be down.
 const introduceWithin = 2 * time.Second
 
-// testimony is what a node has stored about a peer's disk.
-type testimony struct {
+// storedCount is what a node has stored about a peer's disk.
+type storedCount struct {
 	incarnation uint32
 	run         uint64
 	mark        turn.Mark
 	tag         uint64
 	// Each run that is vouched for gets a new pass. Without it, a vote still in flight
-	// from an earlier run could be counted after the testimony was given.
+	// from an earlier run could be counted after the stored count was given.
 	pass, passRun uint64
 }
 
-func (t *testimony) Code(c *wire.Coder) {
+func (t *storedCount) Code(c *wire.Coder) {
 	wire.Uint(c, &t.incarnation)
 	wire.Fixed64(c, &t.run)
 	wire.Uint(c, &t.mark)
@@ -48,18 +48,18 @@ type peer struct {
 	id        member.ID
 	firstLive uint32 // incarnations below this are retired
 
-	testimony testimony // ours, about the peer
-	met       bool      // the testimony is on disk, even if it is empty
-	metAs     uint32    // the incarnation of its seat then, if that was in this run
-	claims    []claims
-	unsaved   bool
-	summons   Restart // that has yet to ask for the testimony, or zero
-	diskless  bool    // it has been removed
-	listed    bool    // among the awaited
+	storedCount       storedCount // ours, about the peer
+	met               bool        // the stored count is on disk, even if it is empty
+	metAs             uint32      // the incarnation of its voter then, if that was in this run
+	unconfirmedWrites []unconfirmedWrites
+	unsaved           bool
+	summons           Restart // that has yet to ask for the stored count, or zero
+	diskless          bool    // it has been removed
+	listed            bool    // among the awaited
 
-	sighting, savedSighting sighting
-	challengeAt             time.Duration
-	disbelieved             bool // and that has been logged
+	seenCount, savedSeenCount seenCount
+	challengeAt               time.Duration
+	disbelieved               bool // and that has been logged
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
@@ -67,17 +67,17 @@ type peer struct {
 	vouchedBy         presence // the first to
 	cleared           bool     // it has vouched, and the hearing since is over
 
-	familiar   bool // an earlier run had met it, so a farewell may name it
-	noted      bool // it has stored testimony of this run (farewell.go)
+	familiar   bool // an earlier run had met it, so a shutdown record may name it
+	noted      bool // it has stored stored count of this run (shutdown.go)
 	notedBy    presence
-	excuse     Excuse        // by the last run's farewell
-	presentAs  presence      // in that farewell
-	presentAge uint32        // the farewells before it that had the same disk present
+	excuse     Excuse        // by the last run's shutdown record
+	presentAs  presence      // in that shutdown record
+	presentAge uint32        // the shutdown records before it that had the same disk present
 	heardAs    presence      // in this run's roll call
 	leftAt     time.Duration // when it called its own roll, or zero
 }
 
-// owes reports whether the peer has yet to vouch for this run or, if it is familiar, to store testimony of it.
+// owes reports whether the peer has yet to vouch for this run or, if it is familiar, to store stored count of it.
 func (p *peer) owes() bool { return !p.vouched || p.familiar && !p.noted }
 
 type introduce struct{}
@@ -85,24 +85,24 @@ type introduce struct{}
 func (*introduce) Kind() wire.Kind  { return wire.Introduce }
 func (*introduce) Code(*wire.Coder) {}
 
-// vouch answers a run, which it names. One that names none only shows a sighting.
+// vouch answers a run, which it names. One that names none only shows a last seen count.
 type vouch struct {
-	testimony
-	sighting sighting
-	claims   []Claim
+	storedCount
+	seenCount         seenCount
+	unconfirmedWrites []UnconfirmedWrite
 }
 
 func (*vouch) Kind() wire.Kind { return wire.Vouch }
 func (v *vouch) Code(c *wire.Coder) {
-	v.testimony.Code(c)
-	v.sighting.Code(c)
-	wire.Slice(c, &v.claims)
+	v.storedCount.Code(c)
+	v.seenCount.Code(c)
+	wire.Slice(c, &v.unconfirmedWrites)
 }
 
-func (g *Guard) openTestimony() {
+func (g *Guard) openStoredCount() {
 	g.eachStored(keyspace.Witness, func(p *peer, record []byte) {
 		p.met, p.familiar = true, true
-		wire.MustDecode(record, &p.testimony)
+		wire.MustDecode(record, &p.storedCount)
 	})
 	g.introducedAt = g.turns.Now() + introduceWithin
 	// Ask now all whose word may be needed: by the time that it is, they may be out of reach.
@@ -145,7 +145,7 @@ func (g *Guard) SetDiskless(id member.ID, diskless bool) { g.peer(id).diskless =
 func (g *Guard) meet(id member.ID, incarnation uint32) {
 	p := g.peer(id)
 	if !p.met && id != g.self {
-		p.met, g.farewellStale = true, true
+		p.met, g.shutdownRecordStale = true, true
 		if incarnation != AnyDisk {
 			p.metAs = incarnation
 		}
@@ -166,7 +166,7 @@ func (g *Guard) awaits(id member.ID, incarnation uint32) bool {
 }
 
 // SharesWith reports whether this node has ever relied on the peer's disk.
-func (g *Guard) SharesWith(id member.ID) bool { return g.peers.Peek(id).testimony.mark > 0 }
+func (g *Guard) SharesWith(id member.ID) bool { return g.peers.Peek(id).storedCount.mark > 0 }
 
 // VouchedBy reports whether the peer has found nothing wrong with this disk, and asks it if it has yet to.
 func (g *Guard) VouchedBy(id member.ID) bool { return g.hasVouched(id) || g.ask(g.peer(id)) }
@@ -225,14 +225,14 @@ func (g *Guard) Unexcused() []string {
 	})
 }
 
-// current gives the testimony about the sender's incarnation, or nil if that has been replaced.
-func (g *Guard) current(from frames.Sender) *testimony {
-	t := &g.peer(from.ID).testimony
+// current gives the stored count about the sender's incarnation, or nil if that has been replaced.
+func (g *Guard) current(from frames.Sender) *storedCount {
+	t := &g.peer(from.ID).storedCount
 	if from.Incarnation < t.incarnation {
 		return nil
 	}
 	if from.Incarnation > t.incarnation {
-		*t = testimony{incarnation: from.Incarnation}
+		*t = storedCount{incarnation: from.Incarnation}
 	}
 	return t
 }
@@ -255,14 +255,14 @@ func (g *Guard) judge(from frames.Sender) (admitted, news bool) {
 	if from.Incarnation > 0 && g.Retired(from.ID, from.Incarnation) && !mutant.On("retired disk is heard") {
 		return false, false
 	}
-	t := &g.peers.Peek(from.ID).testimony
+	t := &g.peers.Peek(from.ID).storedCount
 	if t.refuses(from) {
 		return false, true
 	}
 	return g.Incarnation > 0, from.Incarnation > t.incarnation
 }
 
-func (t *testimony) refuses(from frames.Sender) bool {
+func (t *storedCount) refuses(from frames.Sender) bool {
 	if from.Incarnation != t.incarnation {
 		return from.Incarnation < t.incarnation
 	}
@@ -281,17 +281,17 @@ func (g *Guard) testify(from frames.Sender) {
 		g.saveLater(g.peer(from.ID))
 	}
 	p := g.peer(from.ID)
-	reply := &vouch{p.testimony, p.sighting, append(g.claimsOn(p), g.Pledges(p.id)...)}
+	reply := &vouch{p.storedCount, p.seenCount, append(g.unconfirmedOn(p), g.ShortcutWrites(p.id)...)}
 	reply.passRun = from.Run
 	g.turns.Await(g.witnessed, func() { g.net.Send(from.ID, reply) })
 }
 
 func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 	p := g.peer(from.ID)
-	if v.sighting.run == g.turns.Run && g.accused(p, v.sighting) {
+	if v.seenCount.run == g.turns.Run && g.accused(p, v.seenCount) {
 		return
 	}
-	// A disk that has yet to learn its incarnation can't tell whether the testimony is about it, and asks again.
+	// A disk that has yet to learn its incarnation can't tell whether the stored count is about it, and asks again.
 	if v.passRun != g.turns.Run || g.Incarnation == 0 && !g.turns.Fresh {
 		return
 	}
@@ -303,22 +303,22 @@ func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 		}
 		return
 	}
-	if g.Blind || mutant.On("sighting exposes nothing") {
-		v.sighting = sighting{}
+	if g.Blind || mutant.On("last seen count exposes nothing") {
+		v.seenCount = seenCount{}
 	}
-	if g.accused(p, sighting{v.incarnation, v.run, v.mark, v.tag}, v.sighting) {
+	if g.accused(p, seenCount{v.incarnation, v.run, v.mark, v.tag}, v.seenCount) {
 		return
 	}
-	g.dateClaims(from)
-	// The peer drops its claims once it has testimony of this run, so they must be on disk first.
-	g.turns.Await(g.OnClaims(state.SeatID{Node: from.ID, Incarnation: from.Incarnation}, v.claims), func() {
+	g.dateUnconfirmedWrites(from)
+	// The peer drops its unconfirmed writes once it has a stored count of this run, so they must be on disk first.
+	g.turns.Await(g.OnUnconfirmed(state.VoterID{Node: from.ID, Incarnation: from.Incarnation}, v.unconfirmedWrites), func() {
 		if !p.vouched && !g.turns.Fresh {
 			p.vouchedAt, g.hearing.answered = g.turns.Now(), append(g.hearing.answered, p)
 			if p.vouchedBy = (presence{from.Incarnation, from.Run}); from.Incarnation != 1 {
 				g.losses++
 			}
 		}
-		p.vouched, g.farewellStale = true, true
+		p.vouched, g.shutdownRecordStale = true, true
 		g.net.Release(p.id, v.pass)
 		// A disk that has yet to join takes no note, and never Attests.
 		if p.noted = p.noted || from.Incarnation == 0; p.owes() {
@@ -344,12 +344,12 @@ func (g *Guard) saveLater(p *peer) {
 	}
 }
 
-// Save stores the testimony and the claims that this turn has changed. It ends each turn.
+// Save writes the stored counts and the unconfirmed writes that this turn has changed. It ends each turn.
 func (g *Guard) Save() {
 	for _, p := range g.unsaved {
 		p.unsaved = false
-		g.set(keyspace.Witness, uint64(p.id), &p.testimony)
-		g.saveClaims(p)
+		g.set(keyspace.Witness, uint64(p.id), &p.storedCount)
+		g.saveUnconfirmedWrites(p)
 	}
 	g.unsaved = g.unsaved[:0]
 }

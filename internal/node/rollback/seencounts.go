@@ -11,21 +11,21 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Testimony is kept only by those who rely on a vote, and they may all be out, or put back themselves. But every frame says
+// Stored count is kept only by those who rely on a vote, and they may all be out, or put back themselves. But every frame says
 // how far its sender's disk is synced, so any node that has heard from a disk can expose an older copy of it.
-// No vote waits for a sighting to be stored: it is written now and then, and rides on some other sync.
+// No vote waits for a last seen count to be stored: it is written now and then, and rides on some other sync.
 
-const saveSightingsEvery = time.Second
+const saveSeenCountsEvery = time.Second
 
-// sighting is the latest state of a peer's disk that any frame has shown.
-type sighting struct {
+// seenCount is the latest state of a peer's disk that any frame has shown.
+type seenCount struct {
 	incarnation uint32
 	run         uint64
 	mark        turn.Mark
 	tag         uint64
 }
 
-func (s *sighting) Code(c *wire.Coder) {
+func (s *seenCount) Code(c *wire.Coder) {
 	wire.Uint(c, &s.incarnation)
 	wire.Fixed64(c, &s.run)
 	if wire.Uint(c, &s.mark); wire.More(c, true) {
@@ -33,10 +33,10 @@ func (s *sighting) Code(c *wire.Coder) {
 	}
 }
 
-func (g *Guard) openSightings() {
-	g.eachStored(keyspace.Sightings, func(p *peer, record []byte) {
-		wire.MustDecode(record, &p.sighting)
-		p.savedSighting = p.sighting
+func (g *Guard) openSeenCounts() {
+	g.eachStored(keyspace.SeenCounts, func(p *peer, record []byte) {
+		wire.MustDecode(record, &p.seenCount)
+		p.savedSeenCount = p.seenCount
 	})
 }
 
@@ -49,7 +49,7 @@ func (g *Guard) Sight(from frames.Sender) {
 	if p.vouchedBy == (presence{run: from.Run}) { // it had yet to join
 		p.vouchedBy.disk = from.Incarnation
 	}
-	seen, t := &p.sighting, &p.testimony
+	seen, t := &p.seenCount, &p.storedCount
 	switch {
 	case from.Incarnation == seen.incarnation && from.Run == seen.run:
 		if from.Synced < seen.mark {
@@ -58,8 +58,8 @@ func (g *Guard) Sight(from frames.Sender) {
 			seen.mark, seen.tag = from.Synced, from.Tag
 		}
 	case from.Incarnation < seen.incarnation:
-	case from.Incarnation > seen.incarnation, from.Run == t.passRun && from.Pass == t.pass, mutant.On("new run wipes a sighting"):
-		*seen = sighting{from.Incarnation, from.Run, from.Synced, from.Tag}
+	case from.Incarnation > seen.incarnation, from.Run == t.passRun && from.Pass == t.pass, mutant.On("new run wipes a last seen count"):
+		*seen = seenCount{from.Incarnation, from.Run, from.Synced, from.Tag}
 	}
 }
 
@@ -68,29 +68,29 @@ func (g *Guard) Sight(from frames.Sender) {
 func (g *Guard) challenge(p *peer) {
 	if now := g.turns.Now(); now >= p.challengeAt {
 		p.challengeAt = now + introduceEvery
-		g.net.Send(p.id, &vouch{sighting: p.sighting})
+		g.net.Send(p.id, &vouch{seenCount: p.seenCount})
 	}
 }
 
-func (g *Guard) tickSightings() {
-	if now := g.turns.Now(); now >= g.saveSightingsAt {
-		g.saveSightingsAt = now + saveSightingsEvery
-		g.farewellStale = true // a peer may have restarted
-		g.saveSightings()
+func (g *Guard) tickSeenCounts() {
+	if now := g.turns.Now(); now >= g.saveSeenCountsAt {
+		g.saveSeenCountsAt = now + saveSeenCountsEvery
+		g.shutdownRecordStale = true // a peer may have restarted
+		g.saveSeenCounts()
 	}
 }
 
-func (g *Guard) saveSightings() {
+func (g *Guard) saveSeenCounts() {
 	for _, p := range g.peers.All {
-		if p.sighting != p.savedSighting && !mutant.On("sighting isn't stored") {
-			p.savedSighting = p.sighting
-			g.set(keyspace.Sightings, uint64(p.id), &p.sighting)
+		if p.seenCount != p.savedSeenCount && !mutant.On("last seen count isn't stored") {
+			p.savedSeenCount = p.seenCount
+			g.set(keyspace.SeenCounts, uint64(p.id), &p.seenCount)
 		}
 	}
 }
 
 // lacks reports whether a state is said to be of this disk, and the disk doesn't hold it.
-func (g *Guard) lacks(seen sighting) bool {
+func (g *Guard) lacks(seen seenCount) bool {
 	if seen.incarnation != g.Incarnation || g.Incarnation == 0 || seen.mark == 0 || mutant.On("old disk goes unnoticed") {
 		return false
 	}
@@ -100,10 +100,10 @@ func (g *Guard) lacks(seen sighting) bool {
 
 // accused reports whether a peer names a state that this disk lacks, and gives the disk up if that is to be believed.
 // If not, the peer has merely failed to vouch, which is safe whoever is right.
-func (g *Guard) accused(p *peer, states ...sighting) bool {
-	states = slices.DeleteFunc(states, func(seen sighting) bool { return !g.lacks(seen) })
+func (g *Guard) accused(p *peer, states ...seenCount) bool {
+	states = slices.DeleteFunc(states, func(seen seenCount) bool { return !g.lacks(seen) })
 	switch {
-	case slices.ContainsFunc(states, func(seen sighting) bool { return g.believes(p, seen) }):
+	case slices.ContainsFunc(states, func(seen seenCount) bool { return g.believes(p, seen) }):
 		g.OnOldDisk(g.net.Name(p.id) + " has seen a later state of this node's disk")
 	case len(states) > 0 && !p.disbelieved:
 		p.disbelieved = true

@@ -6,35 +6,35 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Enclosed is one attempt among Letters.
+// Enclosed is one attempt among Messages.
 type Enclosed struct {
-	Letter
+	OutboxMessage
 	Method   string
 	Argument []byte
 }
 
 // Code implements wire.Value.
 func (e *Enclosed) Code(c *wire.Coder) {
-	e.Letter.Code(c)
+	e.OutboxMessage.Code(c)
 	wire.String(c, &e.Method)
 	wire.Bytes(c, &e.Argument)
 }
 
-// Letters is a batch of attempts. Its answer's Result is a state.Progress.
-type Letters []Enclosed
+// OutboxMessages is a batch of attempts. Its answer's Result is a state.Progress.
+type OutboxMessages []Enclosed
 
 // Code implements wire.Value.
-func (l *Letters) Code(c *wire.Coder) {
+func (l *OutboxMessages) Code(c *wire.Coder) {
 	wire.Slice(c, (*[]Enclosed)(l))
 	c.Require(func() bool { return len(*l) > 0 })
 }
 
-// Batch is an owner's way through some Letters, for each of which it makes a call that never leaves the node.
+// Batch is an owner's way through some Messages, for each of which it makes a call that never leaves the node.
 type Batch struct {
-	Letters Letters
-	At      uint64       // those before it have run
-	Under   state.Ballot // in whose writes they have
-	Bytes   int
+	OutboxMessages OutboxMessages
+	At             uint64       // those before it have run
+	Under          state.Ballot // in whose writes they have
+	Bytes          int
 }
 
 // Bytes is about how much memory a call holds on to, beside itself.

@@ -11,11 +11,11 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A node that stops cleanly ends its disk with a farewell, which names the peers that were away. The disk then holds all that
-// they can have seen, so the next run needs no word from them. But a copy has the farewell too, and another run may have used it.
-// So no run votes until the voters that were present have stored testimony of it, and any one of them then exposes the copy.
+// A node that stops cleanly ends its disk with a shutdown record, which names the peers that were away. The disk then holds all that
+// they can have seen, so the next run needs no word from them. But a copy has the shutdown record too, and another run may have used it.
+// So no run votes until the voters that were present have stored stored count of it, and any one of them then exposes the copy.
 
-type farewell struct {
+type shutdownRecord struct {
 	peers []attendance
 	// The disk must have reached the watermark of one of these runs. Both are zero after a clean stop.
 	needs, orNeeds uint64
@@ -28,7 +28,7 @@ type attendance struct {
 	away     bool
 	presence // zero if it can't attest
 	// An excuse may be passed on from run to run, but only a disk that was present all that time can attest to it.
-	excuseAge, presentAge uint32 // in earlier farewells
+	excuseAge, presentAge uint32 // in earlier shutdown records
 }
 
 // presence is the disk that has answered, and its run. A peer that is still in that run has not been put back since.
@@ -37,7 +37,7 @@ type presence struct {
 	run  uint64
 }
 
-func (f *farewell) Code(c *wire.Coder) {
+func (f *shutdownRecord) Code(c *wire.Coder) {
 	wire.Slice(c, &f.peers)
 	if wire.Fixed64(c, &f.needs); wire.More(c, true) {
 		wire.Fixed64(c, &f.orNeeds)
@@ -58,7 +58,7 @@ func (a *attendance) Code(c *wire.Coder) {
 	wire.Fixed64(c, &a.run)
 }
 
-// note asks a peer that has vouched for this run to store testimony of it, or says that it has.
+// note asks a peer that has vouched for this run to store stored count of it, or says that it has.
 type note struct {
 	stored  bool
 	leaving bool // it is a roll call
@@ -67,20 +67,20 @@ type note struct {
 func (*note) Kind() wire.Kind      { return wire.Note }
 func (n *note) Code(c *wire.Coder) { wire.Flags(c, &n.stored, &n.leaving) }
 
-// storedFarewell gives the last run's, or nil.
-func (g *Guard) storedFarewell() *farewell {
-	value, ok := g.turns.Disk.Get(keyspace.Farewell.Start())
+// storedShutdownRecord gives the last run's, or nil.
+func (g *Guard) storedShutdownRecord() *shutdownRecord {
+	value, ok := g.turns.Disk.Get(keyspace.ShutdownRecord.Start())
 	if !ok {
 		return nil
 	}
-	last := new(farewell)
+	last := new(shutdownRecord)
 	wire.MustDecode(value, last)
 	return last
 }
 
-// openFarewell uses the farewell up. No frame leaves before that is durable.
+// openShutdownRecord uses the shutdown record up. No frame leaves before that is durable.
 // Whole is the last run, if the disk holds all that it has said.
-func (g *Guard) openFarewell(last *farewell, whole uint64) {
+func (g *Guard) openShutdownRecord(last *shutdownRecord, whole uint64) {
 	if last == nil {
 		return
 	}
@@ -103,8 +103,8 @@ func (g *Guard) openFarewell(last *farewell, whole uint64) {
 			}
 		}
 	}
-	if !mutant.On("farewell outlasts its run") {
-		g.turns.Disk.Delete(keyspace.Farewell.Start())
+	if !mutant.On("shutdown record outlasts its run") {
+		g.turns.Disk.Delete(keyspace.ShutdownRecord.Start())
 	}
 }
 
@@ -119,7 +119,7 @@ func (g *Guard) onNote(from frames.Sender, n *note) {
 	if n.stored {
 		p.heardAs = presence{from.Incarnation, from.Run}
 		if !p.noted || p.notedBy.disk != p.heardAs.disk {
-			p.noted, p.notedBy, g.farewellStale = true, p.heardAs, true
+			p.noted, p.notedBy, g.shutdownRecordStale = true, p.heardAs, true
 		}
 		return
 	}
@@ -130,10 +130,10 @@ func (g *Guard) onNote(from frames.Sender, n *note) {
 	})
 }
 
-// Excuse is why a peer can have seen nothing that the disk lacks. It stands in for its word only beside seats that Attest.
+// Excuse is why a peer can have seen nothing that the disk lacks. It stands in for its word only beside voters that Attest.
 type Excuse struct {
 	Ground Ground
-	age    uint32 // the farewells that have passed it on
+	age    uint32 // the shutdown records that have passed it on
 }
 
 // Ground is what an excuse rests on.
@@ -157,15 +157,15 @@ func (e Excuse) And(other Excuse) Excuse {
 // Excuse gives a peer's.
 func (g *Guard) Excuse(id member.ID) Excuse { return g.peers.Peek(id).excuse }
 
-// Attests reports whether a seat's disk has been present at each farewell since the excuse was made, and has seen no run since but this one.
-func (g *Guard) Attests(seat state.SeatID, e Excuse) bool {
-	p := g.peers.Peek(seat.Node)
+// Attests reports whether a voter's disk has been present at each shutdown record since the excuse was made, and has seen no run since but this one.
+func (g *Guard) Attests(voter state.VoterID, e Excuse) bool {
+	p := g.peers.Peek(voter.Node)
 	if g.turns.TrustDisk && mutant.On("trusted disk needs no attester") {
 		return true
 	}
 	disk := p.notedBy.disk
 	present := p.presentAs.disk == disk && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
-	return p.noted && (disk == seat.Incarnation || seat.Incarnation == AnyDisk) && (present && p.credible(e.Ground) || mutant.On("new disk attests"))
+	return p.noted && (disk == voter.Incarnation || voter.Incarnation == AnyDisk) && (present && p.credible(e.Ground) || mutant.On("new disk attests"))
 }
 
 // credible is false, until the hearing is over, of a peer that has restarted since the roll call: its disk may have gone back with this one.
@@ -174,7 +174,7 @@ func (p *peer) credible(weakest Ground) bool {
 	return p.cleared || mutant.On("no hearing is held") || sameRun && (weakest == WasAway || mutant.On("watermark spares the hearing"))
 }
 
-// CallRoll has every fellow voter store testimony of this run, ahead of the Farewell. Any that does then exposes a disk which has never met it.
+// CallRoll has every fellow voter store stored count of this run, ahead of the Shutdown record. Any that does then exposes a disk which has never met it.
 func (g *Guard) CallRoll() {
 	g.Leaving = true
 	for _, p := range g.peers.All {
@@ -198,8 +198,8 @@ func (g *Guard) RollCalled() bool {
 // restartLasts is how long a peer that has stopped cleanly is expected back. It counts as present, or nodes that stop together would have nobody to attest.
 const restartLasts = 40 * time.Second
 
-// Farewell follows the run's last frame. Done is called once it is durable.
-func (g *Guard) Farewell(done func()) {
+// ShutdownRecord follows the run's last frame. Done is called once it is durable.
+func (g *Guard) ShutdownRecord(done func()) {
 	for _, p := range g.peers.All {
 		if !g.net.Up(p.id) {
 			p.heardAs = presence{} // its last frame may have crossed the roll call
@@ -210,31 +210,31 @@ func (g *Guard) Farewell(done func()) {
 			p.heardAs = p.notedBy
 		}
 	}
-	g.saveSightings()
+	g.saveSeenCounts()
 	g.stopped = true
-	f := g.farewell(func(p *peer) presence { return p.heardAs })
-	// The last of several voters to stop has nobody at its roll call. On a trusted disk the farewell for a crash always counts, and needs none.
+	f := g.shutdownRecord(func(p *peer) presence { return p.heardAs })
+	// The last of several voters to stop has nobody at its roll call. On a trusted disk the shutdown record for a crash always counts, and needs none.
 	if g.turns.TrustDisk && !mutant.On("trusted node relies on its roll call") {
-		f = g.crashFarewell()
+		f = g.crashShutdownRecord()
 	}
-	g.turns.Disk.Set(keyspace.Farewell.Start(), wire.Encode(f))
+	g.turns.Disk.Set(keyspace.ShutdownRecord.Start(), wire.Encode(f))
 	g.turns.Await(g.turns.Dirty(), done)
 }
 
-func (g *Guard) farewell(answer func(*peer) presence) *farewell {
+func (g *Guard) shutdownRecord(answer func(*peer) presence) *shutdownRecord {
 	passedOn, weakest := false, WasAway
 	for _, p := range g.peers.All {
 		if p.excuse.Ground != NoExcuse && p.owes() && !p.diskless {
 			passedOn, weakest = true, min(weakest, p.excuse.Ground)
 		}
 	}
-	f := new(farewell)
+	f := new(shutdownRecord)
 	for _, p := range g.peers.All {
 		if !p.met {
 			continue
 		}
 		// A peer whose word this run lacks may know of a later disk than the one that it began with.
-		a := attendance{peer: p.id, cleared: g.turns.Fresh || !p.owes() || mutant.On("farewell excuses a peer that never vouched"), presence: answer(p)}
+		a := attendance{peer: p.id, cleared: g.turns.Fresh || !p.owes() || mutant.On("shutdown record excuses a peer that never vouched"), presence: answer(p)}
 		a.away = a.disk == 0
 		if !a.cleared && p.excuse.Ground != NoExcuse {
 			a.cleared, a.excuseAge = true, p.excuse.age+1

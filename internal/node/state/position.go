@@ -71,14 +71,14 @@ func (b *Ballot) Code(c *wire.Coder) {
 	wire.Uint(c, &b.Hop)
 }
 
-// Stamp names one state of a group. Seq goes on rising from one ballot to the next.
-type Stamp struct {
+// Position names one state of a group. Seq goes on rising from one ballot to the next.
+type Position struct {
 	Ballot Ballot
 	Seq    uint64
 }
 
-// Less orders stamps, ballot first.
-func (s Stamp) Less(o Stamp) bool {
+// Less orders positions, ballot first.
+func (s Position) Less(o Position) bool {
 	if mutant.On("seq outranks ballot") && s.Seq != o.Seq {
 		return s.Seq < o.Seq
 	}
@@ -86,13 +86,13 @@ func (s Stamp) Less(o Stamp) bool {
 }
 
 // Code implements wire.Value.
-func (s *Stamp) Code(c *wire.Coder) {
+func (s *Position) Code(c *wire.Coder) {
 	s.Ballot.Code(c)
 	wire.Uint(c, &s.Seq)
 }
 
-// CodeUnder is Code in a message that has named a ballot, which is nearly always the stamp's own.
-func (s *Stamp) CodeUnder(c *wire.Coder, named *Ballot) {
+// CodeUnder is Code in a message that has named a ballot, which is nearly always the position's own.
+func (s *Position) CodeUnder(c *wire.Coder, named *Ballot) {
 	foreign := s.Ballot != *named
 	if wire.Flags(c, &foreign); foreign {
 		s.Ballot.Code(c)
@@ -102,18 +102,18 @@ func (s *Stamp) CodeUnder(c *wire.Coder, named *Ballot) {
 	wire.Uint(c, &s.Seq)
 }
 
-// SeatID names one replica. Once a seat is deleted, its ID never votes again.
-type SeatID struct {
+// VoterID names one replica. Once a voter is deleted, its ID never votes again.
+type VoterID struct {
 	Node        member.ID
 	Incarnation uint32
 	Serial      uint32
 }
 
-// BirthSerial marks the seats that a group is born with. Their nodes create them on first use, so a birth needs no round to mint them.
+// BirthSerial marks the voters that a group is born with. Their nodes create them on first use, so a birth needs no round to mint them.
 const BirthSerial = 0
 
 // Code implements wire.Value.
-func (s *SeatID) Code(c *wire.Coder) {
+func (s *VoterID) Code(c *wire.Coder) {
 	wire.Fixed32(c, &s.Node)
 	wire.Uint(c, &s.Incarnation)
 	wire.Uint(c, &s.Serial)
@@ -121,55 +121,55 @@ func (s *SeatID) Code(c *wire.Coder) {
 
 // Config is a group's voters, in order of succession. During a change it is joint: Next is the set to come. Its slices are never changed in place.
 type Config struct {
-	Number      uint64
-	Seats, Next []SeatID
+	Number       uint64
+	Voters, Next []VoterID
 }
 
-// Joint reports whether a change of seats is under way.
+// Joint reports whether a change of voters is under way.
 func (c *Config) Joint() bool { return len(c.Next) > 0 }
 
-// Has reports whether the seat votes.
-func (c *Config) Has(seat SeatID) bool {
-	return slices.Contains(c.Seats, seat) || slices.Contains(c.Next, seat)
+// Has reports whether the voter votes.
+func (c *Config) Has(voter VoterID) bool {
+	return slices.Contains(c.Voters, voter) || slices.Contains(c.Next, voter)
 }
 
-// Voters lists every voting seat once.
-func (c *Config) Voters() []SeatID {
-	voters := slices.Clip(c.Seats)
-	for _, seat := range c.Next {
-		if !slices.Contains(c.Seats, seat) {
-			voters = append(voters, seat)
+// AllVoters lists each voter of both sets once.
+func (c *Config) AllVoters() []VoterID {
+	voters := slices.Clip(c.Voters)
+	for _, voter := range c.Next {
+		if !slices.Contains(c.Voters, voter) {
+			voters = append(voters, voter)
 		}
 	}
 	return voters
 }
 
 // Agreed is the highest value that a quorum has reached.
-func (c *Config) Agreed(value func(SeatID) uint64) uint64 {
+func (c *Config) Agreed(value func(VoterID) uint64) uint64 {
 	if c.Joint() {
-		return min(majority(c.Seats, value), majority(c.Next, value))
+		return min(majority(c.Voters, value), majority(c.Next, value))
 	}
-	return majority(c.Seats, value)
+	return majority(c.Voters, value)
 }
 
-// Quorum reports whether the seats that say yes are a quorum.
-func (c *Config) Quorum(yes func(SeatID) bool) bool {
-	return c.Agreed(func(seat SeatID) uint64 {
-		if yes(seat) {
+// Quorum reports whether the voters that say yes are a quorum.
+func (c *Config) Quorum(yes func(VoterID) bool) bool {
+	return c.Agreed(func(voter VoterID) uint64 {
+		if yes(voter) {
 			return 1
 		}
 		return 0
 	}) > 0
 }
 
-func majority(seats []SeatID, value func(SeatID) uint64) uint64 {
-	if len(seats) == 0 {
+func majority(voters []VoterID, value func(VoterID) uint64) uint64 {
+	if len(voters) == 0 {
 		return 0
 	}
 	// They are few, so each is put in order as it comes.
 	values := make([]uint64, 0, 8)
-	for i, seat := range seats {
-		for values = append(values, value(seat)); i > 0 && values[i] < values[i-1]; i-- {
+	for i, voter := range voters {
+		for values = append(values, value(voter)); i > 0 && values[i] < values[i-1]; i-- {
 			values[i], values[i-1] = values[i-1], values[i]
 		}
 	}
@@ -179,23 +179,23 @@ func majority(seats []SeatID, value func(SeatID) uint64) uint64 {
 // Code implements wire.Value.
 func (c *Config) Code(w *wire.Coder) {
 	wire.Uint(w, &c.Number)
-	codeSeats(w, &c.Seats)
-	codeSeats(w, &c.Next)
+	codeVoters(w, &c.Voters)
+	codeVoters(w, &c.Next)
 }
 
-// codeSeats is wire.Slice with no indirect call, since every update and seat record has seats.
-func codeSeats(c *wire.Coder, seats *[]SeatID) {
+// codeVoters is wire.Slice with no indirect call, since every update and voter record has voters.
+func codeVoters(c *wire.Coder, voters *[]VoterID) {
 	const leastBytes = 6
-	for i := range wire.Length(c, seats, leastBytes) {
-		(*seats)[i].Code(c)
+	for i := range wire.Length(c, voters, leastBytes) {
+		(*voters)[i].Code(c)
 	}
 }
 
-// Nodes gives the nodes of some seats.
-func Nodes(seats []SeatID) []member.ID {
-	nodes := make([]member.ID, len(seats))
-	for i, seat := range seats {
-		nodes[i] = seat.Node
+// Nodes gives the nodes of some voters.
+func Nodes(voters []VoterID) []member.ID {
+	nodes := make([]member.ID, len(voters))
+	for i, voter := range voters {
+		nodes[i] = voter.Node
 	}
 	return nodes
 }

@@ -40,7 +40,7 @@ func (s *stage) deployBusyPost() {
 	}))
 }
 
-// unsettle makes one fault at the seats of a sender or its receiver, and gives its end.
+// unsettle makes one fault at the voters of a sender or its receiver, and gives its end.
 func (s *stage) unsettle(groups ...*group) (end func()) {
 	m := pick(s.rand, s.owner, s.b, s.c, s.c, s.d, s.byName["r1"], s.byName["r2"])
 	switch s.rand.IntN(5) {

@@ -54,8 +54,8 @@ var _ = tell(
 	story{"edges are drained and taken back, bear a name, and are given up and replaced", strict, func(s *stage) {
 		defer func(g *group, groups []*group) { s.g, s.groups = g, groups }(s.g, s.groups)
 		s.settleOn(s.b, s.byName["r1"], s.byName["r2"])
-		seats := s.spare(s.c)
-		edges := s.edgesOf(seats)[:len(seats)/2+1]
+		voters := s.spare(s.c)
+		edges := s.edgesOf(voters)[:len(voters)/2+1]
 		for i, m := range edges {
 			lift := s.drop(anyone, edges[(i+1)%len(edges)], wire.Query) // a drain is recorded only while a birthplace names its node
 			s.mustDrain(m)
@@ -81,15 +81,15 @@ var _ = tell(
 	}, []string{"an undone drain counts at a removal"}},
 
 	story{"an edge that has missed two drains bears a name on the drained nodes, just before their removal", strict, func(s *stage) {
-		seats := s.spare(s.c)
+		voters := s.spare(s.c)
 		s.pass(time.Second)
-		s.keepInTheDark(seats[0])
-		back := s.isolate(seats[0])
-		drained := s.edgesOf(seats[1:])[:2]
+		s.keepInTheDark(voters[0])
+		back := s.isolate(voters[0])
+		drained := s.edgesOf(voters[1:])[:2]
 		s.mustDrain(drained...)
-		s.isolate(append(drained, seats[0])...)
+		s.isolate(append(drained, voters[0])...)
 		back()
-		s.mustWriteAt(seats[0], progressWithin)
+		s.mustWriteAt(voters[0], progressWithin)
 		s.removeTogether(drained...)
 		s.pass(time.Second)
 		s.mustNotListAsWhole(s.byName["r1"])
