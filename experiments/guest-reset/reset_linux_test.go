@@ -1,4 +1,4 @@
-// Package guestreset holds the ways to restore a guest's memory that lost; see journal/guest-reset.md.
+// Package guestreset holds the ways to restore a guest's memory that lost; see journal/decisions/functions/guest-reset.md.
 // Run `go test -bench .`. Each round writes 16 pages of a 4.5 MiB private mapping, and restores them.
 package guestreset
 

@@ -2,7 +2,7 @@
 
 usage: python3 rotate.py DISK_CORE PID...     (the core that takes the disk's interrupts: see BLOCK in /proc/softirqs)
 
-Set the printed times beside the seconds of a replay's report. journal/town-accounting.md has the figures.
+Set the printed times beside the seconds of a replay's report. journal/decisions/measuring/town-accounting.md has the figures.
 """
 
 import contextlib

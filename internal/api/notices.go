@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/call"
 )
 
-// A notice costs a write for each of thousands of sockets, and each client's work in turn (journal/telling-clients.md).
+// A notice costs a write for each of thousands of sockets, and each client's work in turn (journal/decisions/outages/telling-clients.md).
 const (
 	longestReturn   = time.Second            // over which clients hear that a node is back
 	idleNotice      = 200 * time.Millisecond // and those who make no calls there, that it is out

@@ -1,7 +1,7 @@
 // Package crew runs, on a node's other cores, the work that its loop needn't do itself: sockets, with their TLS and coding, and the node's other lanes.
 //
 // A hand-over costs a wake-up, which is more than a quiet node's whole turn spends on such work. So a crew is Needed only while
-// the loop is busy, and otherwise has no goroutine. journal/all-cores.md has the figures, and the designs that lost.
+// the loop is busy, and otherwise has no goroutine. journal/decisions/call-cost/all-cores.md has the figures, and the designs that lost.
 package crew
 
 import (

@@ -21,7 +21,7 @@ type Config struct {
 	// LeastIndexed is how many keys a prefix needs to be given an index. Zero means the usual number.
 	LeastIndexed int
 	// AcceptsJumps has the cluster's time follow any jump of the regionals' clocks. It spares a cluster on one machine the operator's command
-	// after its virtual machine was frozen. Anywhere else one bad time server would end keys: see journal/cluster-time.md.
+	// after its virtual machine was frozen. Anywhere else one bad time server would end keys: see journal/decisions/bounded-and-causal/cluster-time.md.
 	AcceptsJumps bool
 }
 

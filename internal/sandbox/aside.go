@@ -10,7 +10,7 @@ import (
 )
 
 // While the node's loop is pressed, calls that would fit a turn run aside: in batches, on its crew, under a turn's limits.
-// That needs none of the memory and the fair shares that workers have, and so costs the loop far less. journal/all-cores.md
+// That needs none of the memory and the fair shares that workers have, and so costs the loop far less. journal/decisions/call-cost/all-cores.md
 const (
 	// A call steps aside if it takes several times what that costs the loop: so much, and more for each KiB of state that is copied.
 	leastAside, leastPerKiB = 20 * time.Microsecond, 1500 * time.Nanosecond

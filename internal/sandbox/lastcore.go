@@ -9,7 +9,7 @@ import (
 
 // Go polls the network only from an idle processor, and has no priorities. So once guests, the collector and a compaction have them all, a call waits 10 ms to be read.
 // A node therefore takes one more processor for each worker while half of those are in use, and the kernel shares the cores.
-// Under a quota it leaves a core to its loop instead, since using more would stop the whole process until the next period. journal/dear-methods.md
+// Under a quota it leaves a core to its loop instead, since using more would stop the whole process until the next period. journal/decisions/functions/dear-methods.md
 var (
 	quota = runtime.GOMAXPROCS(0) // as the process starts, Go sets it to the quota, or else to the machine's cores
 	cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })

@@ -21,7 +21,7 @@ import (
 // An image's native folder holds a module's machine code, and the module's outline: all of it but the functions' bodies.
 //
 // Left to itself the engine would decode, validate and keep every body at each load, and read all the code into private
-// memory. So it is given the outline, and a copy of the real code is mapped in place of the outline's. journal/many-modules.md
+// memory. So it is given the outline, and a copy of the real code is mapped in place of the outline's. journal/decisions/functions/many-modules.md
 const (
 	outlineFile = "outline.wasm"
 	outlineDir  = "outline" // the engine's cache of it, under a name that depends on the engine's version and the processor

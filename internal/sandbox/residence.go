@@ -7,7 +7,7 @@ const (
 	usualOpenBytes = 15 << 20
 )
 
-// openBytes estimates what an image holds by itself, and what it shares with those of the same code. journal/many-modules.md
+// openBytes estimates what an image holds by itself, and what it shares with those of the same code. journal/decisions/functions/many-modules.md
 func (im *image) openBytes() (own, shared int) {
 	tables := 330*im.engine.functions + 20*im.TableSize + 500*im.Types + 40*im.TypeParts
 	return im.instanceBytes() + im.snapshot.Size(), tables + len(im.engine.code.Bytes)

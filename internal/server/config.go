@@ -50,7 +50,7 @@ type Config struct {
 	// TrustDisk is the operator's word that the folder never goes back to a snapshot or an old copy, and keeps what it has synced through a power cut.
 	// It gains this: after a boot the node votes beside a peer that is out, so a box that dies in a wide power cut stops no group.
 	// It is off because a false word can lose acknowledged writes, and because each takeover then takes a sync longer.
-	// Turn it on for bare boxes with no snapshots, whose drives bear power cuts. See journal/trusted-disks.md.
+	// Turn it on for bare boxes with no snapshots, whose drives bear power cuts. See journal/decisions/outages/trusted-disks.md.
 	TrustDisk bool
 
 	Placement string // a policy's name; empty means follow

@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/server/store"
 )
 
-// journal/lanes-on-threads.md has the figures behind these.
+// journal/decisions/call-cost/lanes-on-threads.md has the figures behind these.
 const (
 	mostLanes = 4
 	// mebibytesPerLane keeps a small node's shares of memory whole.

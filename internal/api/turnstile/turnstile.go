@@ -1,7 +1,7 @@
 // Package turnstile limits the work that a crowd of connections brings beside a node's loop: handshakes and closes.
 //
 // Go has no priorities, and reads the network only from an idle processor. Thousands of goroutines that can all run
-// would keep the loop waiting, and would each finish only after their clients had given up. See journal/reconnect-storm.md.
+// would keep the loop waiting, and would each finish only after their clients had given up. See journal/decisions/overload/reconnect-storm.md.
 package turnstile
 
 import (

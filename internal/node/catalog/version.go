@@ -13,7 +13,7 @@ import (
 )
 
 // The root holds the cluster's version. A node takes it on, as its disk's format too, in the turn in which it learns of it,
-// and until then hears nothing else from nodes that have. So a disk never holds what its format lacks (journal/cluster-version.md).
+// and until then hears nothing else from nodes that have. So a disk never holds what its format lacks (journal/decisions/outages/cluster-version.md).
 const (
 	raiseVersionMethod = "raise-version"
 	versionEntry       = "v"

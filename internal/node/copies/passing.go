@@ -9,7 +9,7 @@ import (
 )
 
 // A caller that has moved on may write once more to a group that it no longer follows, to take its leave. A site for that write
-// would cost a snapshot and two minutes of updates, and serve no call. See journal/sites-for-passers-by.md.
+// would cost a snapshot and two minutes of updates, and serve no call. See journal/decisions/storage/sites-for-passers-by.md.
 
 // leastMissed is how many writes a caller must have missed, for its group to count as busy with others.
 const leastMissed = 8

@@ -7,7 +7,7 @@ import (
 )
 
 // A node that is back is sent all that it missed, by every owner at once, while other calls may already need its vote.
-// So it takes those updates as chores. To the protocol each is a message that took longer to arrive. See journal/crowd-in-an-outage.md.
+// So it takes those updates as chores. To the protocol each is a message that took longer to arrive. See journal/decisions/overload/crowd-in-an-outage.md.
 
 const (
 	heavyUpdateBytes = 4 << 10

@@ -6,7 +6,7 @@ import (
 )
 
 // A busy edge leaves prompt frames unread until its next turn, but wakes for the bulk lane.
-// So a frame with no time to spare is followed by an empty one there, which rings its receiver (journal/doorbell.md).
+// So a frame with no time to spare is followed by an empty one there, which rings its receiver (journal/decisions/call-cost/doorbell.md).
 
 // rings reports whether a kind of message is a step on the way to an owner. A call that waits for one has its usual way still to go.
 func rings(kind wire.Kind) bool {

@@ -8,7 +8,7 @@ import (
 
 // TCP takes two round trips to mend a lost packet, or 200 ms if no other follows it, and holds up all that comes behind. No call has that long.
 // So while packets are being lost, each prompt frame also goes by the bulk lane, which is another connection, and the first to arrive counts.
-// A network that loses nothing pays for one question to the kernel in lossSample frames (journal/lost-packets.md).
+// A network that loses nothing pays for one question to the kernel in lossSample frames (journal/decisions/slow-nodes/lost-packets.md).
 const (
 	lossSample   = 32       // frames to one peer
 	doubledBytes = 16 << 10 // a longer frame may be what fills the link

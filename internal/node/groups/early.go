@@ -13,7 +13,7 @@ import (
 )
 
 // Blind runs are alike only under one version of the code. So after a deploy, the owner runs no request that a far site may have
-// answered early under the earlier code, until that site has brought such writes. See journal/early-answer-across-deploy.md.
+// answered early under the earlier code, until that site has brought such writes. See journal/bugs/deploys/early-answer-across-deploy.md.
 const (
 	// leaseLasts spans a site's renewals, and the way back to its copy. It is also how long after its last word a site can hold up new IDs.
 	leaseLasts = core.CopyLease/3 + 2*time.Second

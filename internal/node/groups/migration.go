@@ -17,7 +17,7 @@ import (
 
 // A causal group migrates only once its streams are closed, since no merge of old code's writes is right for every migration.
 // If some don't close in time, the migration is postponed: the other sites open again, and the old code serves until those have closed.
-// See journal/deploy-loses-causal-adds.md.
+// See journal/bugs/deploys/deploy-loses-causal-adds.md.
 const (
 	closeWithin = 2 * time.Second
 	// heldUpLasts is how long a node is named after it was last seen to hold up a migration. It spans two renewals of a site.

@@ -2,7 +2,7 @@
 //
 // An index is derived from one slot of the node's disk, and is only in memory. A call builds it once its prefix has proved large
 // and been asked for again, and the Store's changes keep it up. So it knows nothing of levels, owners or moves: a replica that is
-// copied afresh has a new slot. Any index may be dropped at any time. journal/ranked-reads.md has the reasons.
+// copied afresh has a new slot. Any index may be dropped at any time. journal/decisions/functions/ranked-reads.md has the reasons.
 package index
 
 import (

@@ -4,7 +4,7 @@
 // wait in lanes: the modest ahead of the greedy (shares.go). Only a long queue that keeps growing is overload (trend.go). Until then
 // nothing is refused; from then on, a lane that stands serves its newest calls and refuses its oldest (lane.go),
 // refused callers are told to stay away (pause.go), and calls start no faster than they can be in time (pace.go).
-// journal/overload.md has the designs that lost.
+// journal/decisions/overload/overload.md has the designs that lost.
 package intake
 
 import (

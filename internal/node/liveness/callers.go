@@ -11,7 +11,7 @@ import (
 )
 
 // A standby must tell thousands of sockets of an outage, and a few of them make most of the calls. Only the edge itself knows which,
-// so it keeps its standby informed. Those few can then be told on mere suspicion (journal/telling-clients.md).
+// so it keeps its standby informed. Those few can then be told on mere suspicion (journal/decisions/outages/telling-clients.md).
 const (
 	callersTicks = 20
 	mostCallers  = 2048 // in one report; more would say little new

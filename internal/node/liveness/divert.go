@@ -9,7 +9,7 @@ import (
 )
 
 // No spare helps a call whose own entry is slow. So an edge that is much slower than its neighbours asks a share of its clients to use
-// their next entry, and their groups follow. The share rises quickly and falls slowly, so that it can't flap (journal/diverting.md).
+// their next entry, and their groups follow. The share rises quickly and falls slowly, so that it can't flap (journal/decisions/slow-nodes/diverting.md).
 const (
 	timesWorse    = 3 // than the neighbours: where all are slow, moving clients only adds work
 	peersCompared = 5

@@ -9,7 +9,7 @@ import (
 )
 
 // A write is one step, however large: the disk keeps a turn whole or not at all. So a node that is about to take a long one
-// first tells its peers how long it may be silent. A real failure just then is found that much later. See journal/large-write-stalls-node.md.
+// first tells its peers how long it may be silent. A real failure just then is found that much later. See journal/bugs/serving/large-write-stalls-node.md.
 const (
 	longestExcuse = time.Second
 	// LeastExcused is the estimate from which work is worth that. Full frames of small messages stay under it.

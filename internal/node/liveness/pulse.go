@@ -9,7 +9,7 @@ import (
 
 // The more calls an edge has, the more each millisecond of an unnoticed outage costs. So a busy edge keeps a pulse with its nearest
 // neighbour, which is its players' standby: every frame says how soon the next will come. The two share most groups, so calls' frames
-// make most of the pulse. The promise allows for the edge's own recent stalls, which only it can know (journal/quick-verdicts.md).
+// make most of the pulse. The promise allows for the edge's own recent stalls, which only it can know (journal/decisions/outages/quick-verdicts.md).
 const (
 	quickestPulse = 5 * time.Millisecond
 	workPerPulse  = 4                    // calls taken or run, so that pulses cost a small share of what calls do

@@ -10,7 +10,7 @@ import (
 
 // A peer on a busy host is up, and usually quick, but now and then keeps an answer for longer than a call can wait. By the time that
 // is known it is too late to ask another. So each peer's worst lateness is remembered, and while a call could not bear it, a spare
-// is asked at once. The measure is of whole answers, since a peer can't see its own network stall (journal/slow-peers.md).
+// is asked at once. The measure is of whole answers, since a peer can't see its own network stall (journal/decisions/slow-nodes/slow-peers.md).
 const (
 	entryWork  = 3 * time.Millisecond
 	leastSpare = 5 * time.Millisecond // that even a far peer may be late by

@@ -8,7 +8,7 @@ import (
 )
 
 // A node whose host stalls it wakes late. It can measure that with no calls and no peers, and its own long turns don't count,
-// which its clients would only take along. Each tick is a sample (journal/a-slow-box.md).
+// which its clients would only take along. Each tick is a sample (journal/decisions/slow-nodes/a-slow-box.md).
 const (
 	stallsOver   = 8 * time.Second // the share is a moving average
 	mostForStall = 3               // samples, so that one outage is no slowness

@@ -8,7 +8,7 @@ import (
 )
 
 // Edges that are cut off together hear each other, so none is isolated. But no domain has a majority of any group's voters.
-// So an edge that has lost all other domains sends its clients away, as an isolated one does (journal/stranded-domain.md).
+// So an edge that has lost all other domains sends its clients away, as an isolated one does (journal/decisions/slow-nodes/stranded-domain.md).
 
 // stranded reports whether this edge has lately been so.
 func (d *Detector) stranded(now time.Duration) bool {

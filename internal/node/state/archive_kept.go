@@ -13,7 +13,7 @@ import (
 
 // A receipt says only how far a sender's attempts have come, and a sender that is turned back may give their numbers to other messages.
 // So its mail to a receiver that isn't turned back with it must not go back either. The sender as it stands knows which
-// of the backup's messages still wait. journal/kept-receiver-runs-a-message-again.md has the reasons.
+// of the backup's messages still wait. journal/bugs/backups/kept-receiver-runs-a-message-again.md has the reasons.
 
 // archived is an archive's keys, which are in order.
 type archived []Change

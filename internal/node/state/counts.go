@@ -10,7 +10,7 @@ import (
 //
 // A sender forgets a channel with no messages, and from then on numbers all new channels above it. A receiver forgets a receipt
 // once the sender has said that it has heard the outcome, and from then on bounces any such number from a sender that it doesn't know.
-// So no message runs twice, whatever the clocks say. journal/message-counts.md has the reasons. Times are in milliseconds.
+// So no message runs twice, whatever the clocks say. journal/decisions/messages-and-backups/message-counts.md has the reasons. Times are in milliseconds.
 const (
 	ledgerKey = "l"
 

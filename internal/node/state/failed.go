@@ -11,7 +11,7 @@ import (
 //
 // A failed message leaves the outbox, and goes back for each retry. At first it holds up the messages behind it, so that
 // a short trouble changes no order. After that they pass it, and a receiver's failed messages are tried in rounds,
-// from the first to the last. journal/failed-messages.md has the reasons. Times are in milliseconds.
+// from the first to the last. journal/decisions/messages-and-backups/failed-messages.md has the reasons. Times are in milliseconds.
 const (
 	failedKeys = "f" // receiver, number
 

@@ -9,7 +9,7 @@ import (
 
 // A site's run of a request is skipped if another run has committed first. Until its copy shows that other run, the site goes on as if
 // its own had happened: its calls don't see the adds which that run removed. So its later deletes must not take those.
-// See journal/retried-take-loses-saved-adds.md.
+// See journal/bugs/causal/retried-take-loses-saved-adds.md.
 
 // hiding says which calls of an echo's site don't see it. The zero value is none.
 type hiding struct {

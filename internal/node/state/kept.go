@@ -11,7 +11,7 @@ import (
 )
 
 // A site's write that can't be merged rightly is kept among the group's failures, until an operator retries or discards it,
-// or its request commits by another way. Like request records, kept writes don't count in the group's size. See journal/kept-writes.md.
+// or its request commits by another way. Like request records, kept writes don't count in the group's size. See journal/decisions/bounded-and-causal/kept-writes.md.
 const (
 	keptRequestKeys = "j" // a call's request ID and digest; the value is its kept write's key
 	keptKeys        = "k" // stream, nonce, position

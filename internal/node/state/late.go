@@ -14,7 +14,7 @@ import (
 // Late is writes that a site ran under one version of a function, and that reach the owner after the group has left that version.
 //
 // Their effects are in the old terms, so they are applied to the values that the migration began with. Those are migrated again,
-// without the writes and with them, and the group takes the difference. See journal/late-writes.md.
+// without the writes and with them, and the group takes the difference. See journal/decisions/bounded-and-causal/late-writes.md.
 type Late struct {
 	Before, After *Draft // in memory, so that a migration may read them on any goroutine
 

@@ -12,7 +12,7 @@ import (
 //
 // Two rules make an early attempt as good as one made in its turn. The sender commits how far the batch goes, and begins no retry
 // before that or a bounce. The receiver takes a later attempt only from the call whose previous one it has just run.
-// journal/messages-in-batches.md has the reasons.
+// journal/decisions/messages-and-backups/messages-in-batches.md has the reasons.
 const batchMessages, batchBytes = 1024, 256 << 10
 
 // Gather makes a batch of the messages that wait for a receiver, unless one is open. It follows Conclude, in the same write.

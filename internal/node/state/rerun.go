@@ -7,7 +7,7 @@ import (
 )
 
 // A site's run of a request is skipped if another run has committed first, and the two may differ. So the owner runs again
-// each later write that has read while that one was pending, and so on for those. See journal/write-builds-on-a-skipped-run.md.
+// each later write that has read while that one was pending, and so on for those. See journal/bugs/causal/write-builds-on-a-skipped-run.md.
 
 // Doubts reports whether a stream's next write must run again, unless it is a repeat. One that changed nothing has built on nothing.
 func (s *Stream) Doubts(w *Write) bool {

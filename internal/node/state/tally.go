@@ -21,7 +21,7 @@ const settled = 1 << 56
 // A site sees a prefix of the group's commits, and all of its own writes. So its delete takes a prefix of each other stream's adds,
 // and all of its own stream's, unless they are hidden from it. So one running total for each stream is enough.
 // An add is known by the Version that it made.
-// See journal/causal-deletes.md.
+// See journal/decisions/bounded-and-causal/causal-deletes.md.
 type tally struct {
 	shares []share
 	echoes []echo

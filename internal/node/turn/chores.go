@@ -10,7 +10,7 @@ import (
 
 // A Chore is work that a crowd multiplies: timers that fall due, held calls, watchers. Each call of it does one item.
 // A turn does chores for a slice of its time, so however many there are, they keep no beat or call waiting for longer.
-// What an item relies on may have changed since the last. See journal/chores.md.
+// What an item relies on may have changed since the last. See journal/decisions/overload/chores.md.
 type Chore func() (more bool)
 
 const (

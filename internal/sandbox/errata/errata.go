@@ -1,6 +1,6 @@
 // Package errata rewrites a module so that it has none of the forms that wazero 1.12.0 compiles wrongly.
 //
-// Each rewrite gives the same results and traps. journal/miscompiled-code.md has the causes.
+// Each rewrite gives the same results and traps. journal/bugs/functions/miscompiled-code.md has the causes.
 package errata
 
 import (

@@ -1,5 +1,5 @@
 // Package hostjson converts between JSON and values in a guest's memory, exactly as Go's encoding/json would in the guest,
-// where it is ten to forty times slower (journal/host-json.md).
+// where it is ten to forty times slower (journal/decisions/functions/host-json.md).
 //
 // The guest describes its types in its own memory, so the host keeps nothing from one conversion to the next, and trusts none of it.
 // The host reports no errors. At anything wrong or unusual it declines, having changed nothing, and the guest's own library decides.

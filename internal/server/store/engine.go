@@ -120,7 +120,7 @@ func (e *engine) pebbleOptions() *pebble.Options {
 		},
 	}
 	// Expired request records make every new table dense with tombstones. Compacting for that alone more than doubles
-	// a disk's writes, to save a twentieth of its space: see journal/tombstones.md.
+	// a disk's writes, to save a twentieth of its space: see journal/decisions/storage/tombstones.md.
 	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.SpanPolicyFunc = endTablesWithSlots

@@ -1,7 +1,7 @@
 package store
 
 // limits are how a store shares out its memory, and how large the parts of its files may grow. Each compaction of level 0
-// rewrites the whole level below, so a store that takes more writes needs larger layers and levels: see journal/store-limits.md.
+// rewrites the whole level below, so a store that takes more writes needs larger layers and levels: see journal/decisions/storage/store-limits.md.
 type limits struct {
 	layer, cache int   // a layer may overrun, and a second one be retiring
 	pebble       int64 // its cache and memtables

@@ -161,7 +161,7 @@ func BenchmarkCall(b *testing.B) {
 	}
 }
 
-// The limits are up to a fifth above what a call costs. A change that needs more should say why in journal/call-budget.md.
+// The limits are up to a fifth above what a call costs. A change that needs more should say why in journal/decisions/call-cost/call-budget.md.
 func TestACallKeepsToItsBudget(t *testing.T) {
 	g := newGame(t, 100*edges)
 	costs := g.cost(t, actions, callsPerSecond)

@@ -12,7 +12,7 @@ import (
 )
 
 // Unsure is the operator's word on state from the first release that may or may not have been migrated.
-// That release's archives don't say which version wrote them, and a migration leaves no trace: see journal/first-backups.md.
+// That release's archives don't say which version wrote them, and a migration leaves no trace: see journal/decisions/messages-and-backups/first-backups.md.
 type Unsure string
 
 // The answers.

@@ -35,7 +35,7 @@ func firstMetro(c *city.City) {
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(n member.Profile) bool { return n.Metro != first })
 }
 
-// slowTunnels gives edges as many copies as real ones had, though more of them for distance (journal/a-noisy-metro.md).
+// slowTunnels gives edges as many copies as real ones had, though more of them for distance (journal/decisions/slow-nodes/a-noisy-metro.md).
 func slowTunnels(c *city.City) { c.RoundTrips.EdgeToEdge += 2 }
 
 func (d *district) inhabit(length time.Duration) *gameCity {

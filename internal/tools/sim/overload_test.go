@@ -205,7 +205,7 @@ func (c *crush) capacity() (perSecond float64) {
 	}
 }
 
-// BenchmarkOverload gives the figures of journal/overload.md. Run it with -benchtime 1x -v.
+// BenchmarkOverload gives the figures of journal/decisions/overload/overload.md. Run it with -benchtime 1x -v.
 func BenchmarkOverload(b *testing.B) {
 	for _, cpus := range []int{0, 1} {
 		for m, name := range []string{"heedless", "pushy", "polite"} {

@@ -112,7 +112,7 @@ func TestAnOutageIsNoSlowness(t *testing.T) {
 	})
 }
 
-// New voters would cost more than they gain, on machines that are busy (journal/a-noisy-metro.md).
+// New voters would cost more than they gain, on machines that are busy (journal/decisions/slow-nodes/a-noisy-metro.md).
 func TestGroupsKeepTwoVotersThatStall(t *testing.T) {
 	t.Parallel()
 	d := newDistrict("far-9-dense", 1)

@@ -2,7 +2,7 @@
 //
 // A write adds its change to its group's backlog, in the same commit (record.go). The owner ships committed changes, those of
 // many groups at once (ship.go), to the function's shards: system groups that each keep a log (shard.go), which readers page through (read.go).
-// See journal/change-feed.md.
+// See journal/decisions/messages-and-backups/change-feed.md.
 package feed
 
 import (

@@ -13,7 +13,7 @@ import (
 )
 
 // An HTTP request is a message whose receiver is an endpoint. A regional sends it: the owner of its sender's shard of the directory,
-// which spreads the work, and lets the router find another if that one fails. journal/outbound-requests.md has the reasons.
+// which spreads the work, and lets the router find another if that one fails. journal/decisions/messages-and-backups/outbound-requests.md has the reasons.
 
 // request is post for a message to an endpoint.
 func (o *Outbox) request(p *posting) {

@@ -6,7 +6,7 @@ import "unsafe"
 
 // bump hands out a call's first allocations, side by side and already zero. The usual allocator was nearly half of a guest's own time,
 // and wrote to twice the pages. None is given back, but the collector traces through them, so that a dead one keeps nothing in the heap alive.
-// journal/bump-allocator.md
+// journal/decisions/functions/bump-allocator.md
 var bump struct {
 	left    uintptr // of bumpSpace, between the records and the objects
 	records int
