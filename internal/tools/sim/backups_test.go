@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/service"
 )
 
-var _ = tell(
+var _ = backupsStories.tell(
 	story{"the date steps ahead during a backup", posting, func(s *stage) {
 		s.crowd(s.g)
 		s.sleep(8 * time.Minute)

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/node"
 )
 
-var _ = tell(
+var _ = deploysStories.tell(
 	story{"a rollback is overtaken by a deploy", strict, func(s *stage) {
 		var seen function.Deployment
 		s.demand("look", func(n *node.Node, done func(*call.Error)) {

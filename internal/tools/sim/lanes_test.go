@@ -12,7 +12,7 @@ import (
 
 var threadedSeeds = flag.Uint64("sim.threaded", 12, "how many seeds are also played with their lanes on threads")
 
-var _ = tell(story{"a voter's machine crashes, and the survey of one of its voters is held up", strict, func(s *stage) {
+var _ = lanesStories.tell(story{"a voter's machine crashes, and the survey of one of its voters is held up", strict, func(s *stage) {
 	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
 	s.blind, s.keepsMemory = false, false
 	s.drop(s.owner, s.c, wire.Polled)

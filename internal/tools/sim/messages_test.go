@@ -161,7 +161,7 @@ func overhearAll(t *testing.T) map[string][]byte {
 	}
 	defer func() { overhear = nil }()
 	var all sync.WaitGroup
-	for _, s := range stories {
+	for _, s := range allStories() {
 		all.Go(func() { s.take(1) })
 	}
 	Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0), func(Result) {})

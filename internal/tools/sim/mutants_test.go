@@ -52,6 +52,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			mutant.Set(name)
+			stories := allStories()
 			if i := slices.IndexFunc(stories, func(s story) bool { return slices.Contains(s.catches, name) }); i >= 0 {
 				catchByStory(t, stories[i])
 			} else {

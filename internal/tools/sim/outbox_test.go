@@ -146,7 +146,7 @@ func (s *stage) peersOf(g *group) (peers int) {
 	return peers
 }
 
-var _ = tell(
+var _ = outboxStories.tell(
 	story{"a short bad deploy meets messages and a timer", posting, func(s *stage) {
 		to := s.addReceiver()
 		s.deployPost(brokenRelease)

@@ -90,7 +90,7 @@ func (s *stage) slander(thief, m *machine) {
 	}
 }
 
-var _ = tell(story{"a stolen edge tells every node that its disk is old", strict, func(s *stage) {
+var _ = stolenStories.tell(story{"a stolen edge tells every node that its disk is old", strict, func(s *stage) {
 	for _, m := range s.machines {
 		if m != s.c {
 			s.slander(s.c, m)
@@ -176,7 +176,7 @@ func (s *stage) idle(d time.Duration) {
 	s.pass(5 * time.Second)
 }
 
-var _ = tell(story{"an old copy is exposed by the tag of an earlier run", strict, func(s *stage) {
+var _ = stolenStories.tell(story{"an old copy is exposed by the tag of an earlier run", strict, func(s *stage) {
 	copied := s.restartCleanly(s.a)
 	s.mustWriteAt(s.owner, failOverWithin)
 	s.putBack(s.a, copied)

@@ -49,7 +49,7 @@ func (s *stage) showLastBallot(group state.Group) {
 	}
 }
 
-var _ = tell(story{"a stolen edge shows the root the last ballot", strict, func(s *stage) {
+var _ = stolenStories.tell(story{"a stolen edge shows the root the last ballot", strict, func(s *stage) {
 	s.showLastBallot(directory.Root)
 	s.publish("news")
 }, []string{"an edge's call to a platform's group is taken whole"}},

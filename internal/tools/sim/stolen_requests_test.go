@@ -172,7 +172,7 @@ func (s *stage) operateAsThief(entry *machine) {
 	}
 }
 
-var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *stage) {
+var _ = stolenStories.tell(story{"a stolen edge asks the root for changes", strict, func(s *stage) {
 	regional := s.c.Profile
 	regional.Kind = member.Regional
 	message := s.rootCall("setting", fields{"Name": "trust", "Value": []byte("x")})
@@ -322,7 +322,7 @@ var _ = tell(story{"a stolen edge asks the root for changes", strict, func(s *st
 	}, []string{"a call is from the entry that it names", "an edge passes on an operator's call"}},
 )
 
-var _ = tell(story{"a stolen edge describes itself absurdly", strict, func(s *stage) {
+var _ = stolenStories.tell(story{"a stolen edge describes itself absurdly", strict, func(s *stage) {
 	for i, absurd := range []float64{0, -1, 1e18, -1e18} {
 		profile := s.c.Profile
 		profile.Lat, profile.Lon, profile.Cores, profile.MemoryMiB = absurd*1e290, absurd, int(absurd), int(absurd)

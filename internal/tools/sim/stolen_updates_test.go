@@ -102,7 +102,7 @@ func (s *stage) newValue() state.Change {
 	return s.held('a', "forged")
 }
 
-var _ = tell(story{"a stolen owner writes a value twice in one update", strict, func(s *stage) {
+var _ = stolenStories.tell(story{"a stolen owner writes a value twice in one update", strict, func(s *stage) {
 	value := s.newValue()
 	s.frame(s.forge(value, value).bySteps())
 }, []string{"a value changes once in an update"}}, story{"a stolen owner writes a value twice in a patch", strict, func(s *stage) {

@@ -23,7 +23,7 @@ func init() {
 	functions[greetingExport] = greeting
 }
 
-var _ = tell(
+var _ = watchesStories.tell(
 	story{"a crowd watches a strict group", strict, crowdShares, nil},
 	story{"a crowd watches a bounded group", bounded, crowdShares, nil},
 	story{"a crowd watches a causal group", causal, crowdShares, nil},

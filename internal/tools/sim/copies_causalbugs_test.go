@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+)
+
+// callWith makes a call in a session.
+func (g aside) callWith(session string, at *machine, method, argument, id string) call.Reply {
+	req := invoking(g.Group, method, argument, id)
+	req.Session = session
+	return g.callAt(at, req)
+}
+
+func refused(what string, reply call.Reply) error {
+	if reply.Err != nil {
+		return fmt.Errorf("%s gives %w", what, reply.Err)
+	}
+	return nil
+}
+
+// lacksCause reports a state that shows the key "effect" without the key "cause".
+func (g aside) lacksCause(at *machine) error {
+	if shown := g.callWith("", at, "dump", `{}`, "").Result; bytes.Contains(shown, []byte("effect")) && !bytes.Contains(shown, []byte("cause")) {
+		return fmt.Errorf("%s shows %s", at.Name, shown)
+	}
+	return nil
+}
+
+const putCause, putEffect = `{"key":"cause","value":"x"}`, `{"key":"effect","value":"x"}`
+
+var _ = copiesStories.tell(
+	story{"a site that has restarted in a cut-off domain refuses a write, and says why", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		back := s.isolate(s.c, s.d)
+		g.addLocally(s.c)
+		s.restart(s.c)
+		s.pass(time.Second)
+		req, began := invoking(g.Group, "add", `{"key":"n","n":1}`, ""), s.now
+		req.Timeout = 10 * time.Second
+		if err := s.callAt(s.c, req).Err; err == nil || err.Code != call.NoQuorum || err.MaybeApplied || s.now-began > 3*time.Second {
+			s.failf("after %v the write gives %+v", s.now-began, err)
+		}
+		s.after(200*ms, back)
+		g.add(s.c)
+		g.mustCount(3)
+	}, nil},
+)
+
+func TestASiteThatRestartsWhileCutOffTakesLocalWrites(t *testing.T) {
+	t.Parallel()
+	shows(t, "restarted-cut-off-site-refuses-writes", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		s.restart(s.c)
+		s.pass(3 * time.Second)
+		g.mustReadAt(s.c)
+		return refused("a write", g.callWith("", s.c, "put", putCause, ""))
+	})
+}
+
+func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) {
+	t.Parallel()
+	shows(t, "full-node-keeps-no-site", func(s *stage) error {
+		s.c.crash()
+		s.c.MemoryMiB = 64
+		s.c.start()
+		s.await(progressWithin, s.weakness)
+		var answered []call.Group
+		const room = 640
+		for i := range room + 20 {
+			last := named("kv", "filler"+strconv.Itoa(i))
+			answered = append(answered, last)
+			s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(last, call.Causal, done) })
+			s.expect(s.c.Name, invoking(last, "count", `{"key":"n"}`, ""), `{"count":0}`)
+		}
+		if s.pass(time.Second); s.c.status().Copies < room {
+			s.failf("the node has only %d copies", s.c.status().Copies)
+		}
+		s.isolate(s.c)
+		defer func() { // a story ends by demanding a site of some node, which needs room
+			s.heal()
+			s.pass(130 * time.Second)
+		}()
+		for _, g := range answered[room:] {
+			if err := refused("a read", s.callAt(s.c, invoking(g, "count", `{"key":"n"}`, ""))); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func TestASessionThatSawACutOffSitesWriteIsServedElsewhere(t *testing.T) {
+	t.Parallel()
+	shows(t, "session-waits-for-cut-off-site", func(s *stage) error {
+		g := s.asideAt(s.c, s.d)
+		s.isolate(s.c)
+		g.callWith("", s.c, "put", putCause, "")
+		saw := g.callWith("", s.c, "dump", `{}`, "")
+		return refused("a read at another site", g.callWith(saw.Session, s.d, "dump", `{}`, ""))
+	})
+}
+
+func TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen(t *testing.T) {
+	t.Parallel()
+	shows(t, "shared-id-precedes-its-cause", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		cause := g.callWith("", s.c, "put", putCause, "")
+		s.mustBeLocal(cause)
+		s.mustBeLocal(g.callWith(cause.Session, s.c, "put", putEffect, "shared"))
+		g.callWith("", s.owner, "put", putEffect, "shared")
+		return g.lacksCause(s.owner)
+	})
+}
+
+func TestAWriteThatIsSentAgainAfterALossComesWithItsCauses(t *testing.T) {
+	t.Parallel()
+	shows(t, "resent-write-outlives-its-cause", func(s *stage) error {
+		g := s.asideAt(s.c)
+		back := s.isolate(s.c)
+		cause := g.callWith("", s.c, "put", putCause, "")
+		g.callWith(cause.Session, s.c, "put", putEffect, "kept")
+		s.destroy(s.c)
+		back()
+		s.c.start()
+		s.await(repairWithin, s.weakness)
+		lost := g.callWith(cause.Session, s.owner, "put", putEffect, "kept")
+		if lost.Err == nil || lost.Err.Code != call.SessionLost {
+			s.failf("the write gives %v when it is sent again", lost.Err)
+		}
+		g.callWith(lost.Session, s.owner, "put", putEffect, "kept") // as the clients do
+		return g.lacksCause(s.owner)
+	})
+}
+
+func TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite(t *testing.T) {
+	t.Parallel()
+	shows(t, "other-call-under-used-id-gets-no-409", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		s.mustWork(g.callWith("", s.owner, "put", putCause, "used").Err)
+		if reply := g.callWith("", s.c, "put", putEffect, "used"); reply.Err == nil {
+			return fmt.Errorf("the second call gives %s", reply.Result)
+		}
+		return nil
+	})
+}
+
+// repeatMuchLater gives the answer to a write's repeat, once its group has had time and cause to forget it.
+func (g aside) repeatMuchLater() call.Reply {
+	id := g.timedID(0)
+	g.mustWork(g.callWith("", g.owner, "put", putCause, id).Err)
+	for range 3 {
+		g.sleep(11 * time.Minute)
+		g.pass(10 * time.Second)
+		g.add(g.owner)
+		g.pass(time.Second)
+	}
+	return g.callWith("", g.owner, "put", putCause, id)
+}
+
+func TestASiteThatIsOutKeepsAQuietGroupFromForgettingRequests(t *testing.T) {
+	t.Parallel()
+	story{kind: causal, play: func(s *stage) { s.mustGet(call.RequestExpired, s.asideAt(s.c).repeatMuchLater()) }}.takeAll(t)
+	story{kind: causal, play: func(s *stage) {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		s.mustWork(g.repeatMuchLater().Err)
+	}}.takeAll(t)
+}
+
+func TestACutOffSiteThatLacksADeploysModuleGoesOnServing(t *testing.T) {
+	t.Parallel()
+	shows(t, "cut-off-site-lacks-new-module", func(s *stage) error {
+		g := s.asideAt(s.c)
+		s.deployBesideFullDisks(s.c)
+		defer func() { s.c.cantLoad = false }() // the checks that end a story need every node well
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		return refused("a read", g.callWith("", s.c, "count", `{"key":"n"}`, ""))
+	})
+}
+
+func TestANodeBehindACutLinkGoesOnServingOnceCutOff(t *testing.T) {
+	t.Parallel()
+	shows(t, "site-behind-cut-link-refuses-when-cut-off", func(s *stage) error {
+		g := s.asideAt()
+		s.drop(s.owner, s.c)
+		s.drop(s.c, s.owner)
+		for range 8 {
+			s.mustWork(g.callWith("", s.c, "count", `{"key":"n"}`, "").Err)
+			s.pass(time.Second)
+		}
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		return refused("a read", g.callWith("", s.c, "count", `{"key":"n"}`, ""))
+	})
+}

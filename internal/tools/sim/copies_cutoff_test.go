@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+)
+
+func init() { functions["kv"].methods["balk"] = method{false, func(*invocation) object { return nil }} }
+
+// mustReadAt demands that one call is answered by the node that it enters at.
+func (g aside) mustReadAt(m *machine) { g.mustRun(m, "count", `{"key":"n"}`, 1, m) }
+
+// mustReadAfterRestart calls a node before it has given up on checking its clock.
+func (g aside) mustReadAfterRestart(m *machine) {
+	g.restart(m)
+	g.pass(200 * ms)
+	g.mustReadAt(m)
+}
+
+var _ = copiesStories.tell(
+	story{"a site with no pending write restarts while it is cut off", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.pass(2 * time.Second)
+		s.isolate(s.c)
+		s.restart(s.c)
+		s.pass(200 * ms)
+		g.mustReadAt(s.c)
+	}, nil},
+
+	story{"a site with no pending write restarts while it is cut off with a neighbour", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.pass(2 * time.Second)
+		s.isolate(s.c, s.d)
+		g.mustReadAfterRestart(s.c)
+	}, nil},
+
+	story{"a site with a pending write restarts while it is cut off with a neighbour", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.isolate(s.c, s.d)
+		s.pass(4 * time.Second)
+		g.addLocally(s.c)
+		g.mustReadAfterRestart(s.c)
+	}, nil},
+
+	story{"nodes that have only refused or watched a causal group are cut off", causal, func(s *stage) {
+		g := s.asideAt()
+		watch := invoking(g.Group, "count", `{"key":"n"}`, "")
+		watch.Watch = true
+		if s.callAt(s.c, watch).Err != nil || s.callAt(s.d, invoking(g.Group, "balk", `{}`, "")).Err.Code != call.FunctionError {
+			s.failf("the calls go wrong")
+		}
+		s.pass(time.Second)
+		s.isolate(s.c)
+		s.isolate(s.d)
+		g.mustReadAt(s.c)
+		g.mustReadAt(s.d)
+	}, nil},
+
+	story{"a cut-off site is not called for three minutes", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		s.sleep(3 * time.Minute)
+		g.mustReadAt(s.c)
+	}, nil},
+)
