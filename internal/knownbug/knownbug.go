@@ -3,7 +3,7 @@ package knownbug
 
 import "testing"
 
-// Shows runs the check of a promise that the README lists, under that name, among the known issues.
+// Shows runs the check of a promise that docs/known-issues.md lists as broken, under that name.
 // The check gives an error while the promise is broken, and the test fails once it is kept. A set-up that fails must end the test itself.
 func Shows(t *testing.T, name string, check func() error) {
 	t.Helper()

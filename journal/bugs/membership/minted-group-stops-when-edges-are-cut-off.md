@@ -12,7 +12,7 @@ With no fault at all, each of the group's first writes waited for a regional.
 **No rule gives both.** Regionals can't tell two edges that are dead from two that are cut off and have borne a group. Either those edges refuse the call, or the backup is partial.
 The refusal met players, after one fault. The partial backup takes two edges out at once, says that it is partial, and loses nothing.
 
-**Test.** `TestAMintedGroupIsServedWhileItsMetrosEdgesAreCutOff`. `TestAListIsWholeBesideAnyTwoEdgesThatAreOut` had two edges. It is now `TestAListIsWholeBesideAMetrosOnlyTwoEdgesThatAreOut`, with the same check, and is expected to fail.
+**Test.** `TestAMintedGroupIsServedWhileItsMetrosEdgesAreCutOff`. `TestAListIsWholeBesideAnyTwoEdgesThatAreOut` had two edges. It is now `TestAListIsWholeBesideAMetrosOnlyTwoEdgesThatAreOut`, with the same check, and is an expected failure.
 `TestAListIsWholeBesideAnyTwoEdgesOfFourThatAreOut` holds what is left of the earlier fix.
 
 **Cost.** In such a metro, [two edges that are out make lists and backups partial](list-partial-beside-most-first-seats.md), as in the second release.

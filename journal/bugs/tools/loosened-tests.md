@@ -12,7 +12,7 @@ A review of the history (by a model) listed ten. A maintainer who had written no
 | `crowdShares` | not to count a causal group's first round | All four rounds count. The first form passed 300 takes with no fix aimed at it |
 | `TestOverloadIsRefusedWithinTheBudgetAndPasses` | to demand refusals only of writes | Of reads too. Ten floods of reads each had over 4,000, on a busy machine. In three of them some calls still timed out, 3% at most |
 | The closed loop after an overload | to pause before its second loop | Both forms are tested. See below |
-| The outside check's cut-off site | not to demand writes after a restart | The bug is [open](../causal/causal-limits.md#a-site-that-restarts-while-cut-off-takes-no-writes), with a test that is expected to fail. The check is unchanged |
+| The outside check's cut-off site | not to demand writes after a restart | The bug is [open](../causal/causal-limits.md#a-site-that-restarts-while-cut-off-takes-no-writes), with an expected failure. The check is unchanged |
 | The outside check's `crowded` | from 2,000 causal groups to 600 | The same, for [a node that is full of copies](../causal/causal-limits.md#a-node-that-is-full-of-copies-refuses-other-groups-when-it-is-cut-off) |
 
 **The closed loop.** Without the pause, the second 500 callers arrive while the first 500 still wait. The test's name says 500, so the pause was right. Even with it, 7 seeds of 124 failed, [for a reason that is now fixed](../serving/pace-makes-its-own-overload.md).
