@@ -35,7 +35,7 @@ type Env struct {
 
 // Clock tells the time.
 type Clock interface {
-	// Now is monotonic, counts time spent paused or suspended, and is within 1% of the true rate. It is read afresh on each use.
+	// Now is monotonic, counts time spent paused or suspended, and is within an eighth of the true rate. It is read afresh on each use.
 	Now() time.Duration
 	// Wall may be wrong, and may step.
 	Wall() time.Time

@@ -119,7 +119,7 @@ func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config
 	voters, _ := splitFormer(config.Voters)
 	var wanted []state.VoterID
 	for _, set := range [...][]state.VoterID{voters, config.Next} {
-		// The attesters of a clean stop show that the break has lost nothing.
+		// The attesters of a clean stop show that the unclean start has lost nothing.
 		spared := t.Guard.WholeAtStop(confirmed) && t.attested(set, len(set)/2, t.unheard(set).Excuse)
 		if len(set) > 3 && !spared && !t.SkipsSurveys && !mutant.On("voter votes without a survey") {
 			wanted = append(wanted, set...)

@@ -13,7 +13,7 @@ import (
 
 // A node that stops cleanly ends its disk with a shutdown record, which names the peers that were away. The disk then holds all that
 // they can have seen, so the next run needs no word from them. But a copy has the shutdown record too, and another run may have used it.
-// So no run votes until the voters that were present have stored stored count of it, and any one of them then exposes the copy.
+// So no run votes until the voters that were present have stored its count, and any one of them then exposes the copy.
 
 type shutdownRecord struct {
 	peers []attendance
@@ -58,7 +58,7 @@ func (a *attendance) Code(c *wire.Coder) {
 	wire.Fixed64(c, &a.run)
 }
 
-// note asks a peer that has vouched for this run to store stored count of it, or says that it has.
+// note asks a peer that has vouched for this run to store its count, or says that it has.
 type note struct {
 	stored  bool
 	leaving bool // it is a roll call
@@ -174,7 +174,7 @@ func (p *peer) credible(weakest Ground) bool {
 	return p.cleared || mutant.On("no hearing is held") || sameRun && (weakest == WasAway || mutant.On("watermark spares the hearing"))
 }
 
-// CallRoll has every fellow voter store stored count of this run, ahead of the Shutdown record. Any that does then exposes a disk which has never met it.
+// CallRoll has every fellow voter store this run's count, ahead of the shutdown record. Any that does then exposes a disk which has never met it.
 func (g *Guard) CallRoll() {
 	g.Leaving = true
 	for _, p := range g.peers.All {

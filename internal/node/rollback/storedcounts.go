@@ -68,7 +68,7 @@ type peer struct {
 	cleared           bool     // it has vouched, and the hearing since is over
 
 	familiar   bool // an earlier run had met it, so a shutdown record may name it
-	noted      bool // it has stored stored count of this run (shutdown.go)
+	noted      bool // it has stored this run's count (shutdown.go)
 	notedBy    presence
 	excuse     Excuse        // by the last run's shutdown record
 	presentAs  presence      // in that shutdown record
@@ -77,7 +77,7 @@ type peer struct {
 	leftAt     time.Duration // when it called its own roll, or zero
 }
 
-// owes reports whether the peer has yet to vouch for this run or, if it is familiar, to store stored count of it.
+// owes reports whether the peer has yet to vouch for this run or, if it is familiar, to store its count.
 func (p *peer) owes() bool { return !p.vouched || p.familiar && !p.noted }
 
 type introduce struct{}

@@ -42,7 +42,7 @@ func (g *Guard) openUncleanStarts(whole bool) {
 	}
 }
 
-// Lineage names the runs since the last break, and is never zero. The disk holds all that any of them has synced.
+// Lineage names the runs since the last unclean start, and is never zero. The disk holds all that any of them has synced.
 func (g *Guard) Lineage() uint64 { return g.uncleanStarts.lineage }
 
 func (g *Guard) setUncleanStarts(b uncleanStarts) {
@@ -62,7 +62,7 @@ func (g *Guard) UncleanStartsAt(catalog uint64) (count uint32, known bool) {
 	return g.uncleanStartsBefore.count, g.broken && catalog >= g.uncleanStartsBefore.since
 }
 
-// WholeAtStop reports whether a voter that was confirmed at some count of breaks has since had only this run's, which followed a clean stop.
+// WholeAtStop reports whether a voter that was confirmed at some count of unclean starts has since had only this run's, which followed a clean stop.
 func (g *Guard) WholeAtStop(confirmed uint32) bool {
 	return g.broken && g.stoppedCleanly && (confirmed == g.uncleanStarts.count-1 || mutant.On("clean stop hides an unclean start"))
 }

@@ -13,7 +13,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Stored count can only be stored once a peer has synced, and to wait for that would put a write's syncs in series.
+// A count can only be stored once a peer has synced, and to wait for that would put a write's syncs in series.
 // Until then the node stores an unconfirmed write instead, and hands it to the peer if that restarts.
 
 // UnconfirmedWrite says that a peer's voter may have been counted as holding a position.
