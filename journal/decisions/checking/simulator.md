@@ -92,6 +92,8 @@ was ahead sent every call to the heir. Now the heir asks that seat to stand. All
 
 Simulated hours leave out the stretches that a run skips at once.
 
+At `8d4f6b3d`, 20,000 seeds passed: 14,000 with `-from 273000000`, 4,000 with two bad disks (`-from 4567000000`), and 2,000 with trusted disks (`-from 8862000000`).
+
 ## What is left
 - A repeating timer that fires while the cluster's time is over a second ahead isn't held to its next period.
 - `TestSeeds` demands three quarters of bounded and causal requests, but two thirds of strict ones: 75.0% of those were answered in 1,500 seeds, and 76.7% in 12,000.

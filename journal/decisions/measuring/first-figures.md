@@ -181,7 +181,7 @@ Each edge machine also played its own cells' players. [The journal](scale.md) ha
 | check of a 1% sample, and of all totals | passed | **failed**. No total is below its acknowledged writes. What was flagged fits the two missing records, but for [one group that had no quorum](../old-disks/old-disks.md#a-restart-beside-a-destroyed-node) at the end |
 
 An idle node costs no more in a larger cluster. These are real processes on one 32-core virtual machine (`tagalong up --city far-96`, and `far-400`), with ten groups
-born at each node, measured once over 12 s. [The simulator](../../../docs/guarantees.md#the-simulator) shows the same of its traffic at 1,240 nodes.
+born at each node, measured once over 12 s. [The simulator](../../../docs/checking.md#the-simulator) shows the same of its traffic at 1,240 nodes.
 
 | nodes | an edge: share of a core | frames a second | memory | a regional: share of a core | frames a second | memory |
 | --- | --- | --- | --- | --- | --- | --- |
