@@ -37,3 +37,5 @@ the size of that code is already [half of a cold call](guest-cost.md). I didn't 
 ## A trap that the snapshot sets
 Go seeds `math/rand` at start, and QuickJS seeds `Math.random`, so every call would roll the same dice. The JavaScript SDK replaces `Math.random`. Go has no way to replace the global source, so
 the SDK links to the two variables, under a build tag that `tagalong deploy` sets. If a Go release renames them, `TestGoSDK` fails.
+
+While the reset asked the kernel after every call, that added about 12 µs to a Go call, and 7 to one in TypeScript.

@@ -116,3 +116,5 @@ Every dump in the simulator compares its node's index with a scan.
 - Positions are read by a skim of the bytes, which hands anything unusual to `encoding/json`. A fuzz test holds the two to the same answers.
 - A value with no position fails the call and is named. Skipping it would give an empty map to someone who had written `latitude`.
 - Distance is on a sphere, so it holds at the poles and across the date line. There is no search on a plane.
+
+Before the studio's backend used `Top`, its top 20 of 50 and of 500, by a scan and a sort with warm caches, took 64 and 780 µs in Go, and 200 and 3,300 µs in TypeScript.
