@@ -70,10 +70,13 @@ func TestMediumCallsLeaveTheTurnsToOthersOnceTheirShareIsSpent(t *testing.T) {
 	r := newRig(t, Config{})
 	hash := r.load(looper())
 	busy := r.loop(hash, "busy", 2*lightFuel)
-	for range 3 {
+	for i := range 3 {
 		// On a busy machine one may take so long that the next goes to a worker.
-		if cost := r.calmly(busy); cost.Queued == 0 && r.medium == 0 {
+		switch cost := r.calmly(busy); {
+		case cost.Queued == 0 && r.medium == 0:
 			t.Fatal("a medium call within a turn was not charged")
+		case cost.Queued != 0 && i == 0:
+			t.Fatal("the first medium call was kept out of the turn")
 		}
 	}
 	r.medium.spend(monotonic(), time.Hour)
