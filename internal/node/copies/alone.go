@@ -155,7 +155,7 @@ func (r *replica) refuseFull(q *Request) {
 	r.show(q)
 }
 
-// finishAlone pending logs a run, or refuses its call. Room is asked for again, since many may begin before any has shown its size.
+// finishAlone adds a run to the pending log, or refuses its call. Room is asked for again, since many may begin before any has shown its size.
 func (r *replica) finishAlone(q *Request, run *run) {
 	if run.outcome.Err == nil && !r.hasRoom(0) {
 		r.refuseFull(q)

@@ -66,7 +66,7 @@ func (r *replica) serveEarly(q *Request) {
 	r.write(q, job, early)
 }
 
-// finishEarly pending logs a run, if it may be answered before it is ordered.
+// finishEarly adds a run to the pending log, if it may be answered before it is ordered.
 func (r *replica) finishEarly(q *Request, run *run) {
 	blind := run.outcome.Blind || mutant.On("a run that has read is answered early")
 	switch {
