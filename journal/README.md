@@ -697,6 +697,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Tests that had been loosened after they failed](bugs/tools/loosened-tests.md)
 - [A move was reported to have stalled for 2.5 s](bugs/tools/move-stall-counts-session-wait.md)
 - [A replay's plot drew a median of 7.5 ms at 10](bugs/tools/plot-clips-values.md)
+- [Undoing a bad deploy erased items that the warehouse had missed](bugs/tools/put-back-erases-missed-keys.md)
 - [The Rust example read a counter of 500 as 0](bugs/tools/rust-example-reads-zero.md)
 - [The simulator's seeds missed a migration that runs twice, and a key that comes back](bugs/tools/seeds-miss-slow-runs.md)
 - [A takeover was reported to have stalled for 28.7 s](bugs/tools/takeover-stall-counts-own-pause.md)

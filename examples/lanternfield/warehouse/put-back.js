@@ -12,6 +12,23 @@ const rows = async (text, ...values) => (await db.query(text, values)).rows;
 /** @param {Buffer | null} bytes */
 const text = (bytes) => (bytes ? { base64: bytes.toString("base64") } : undefined);
 
+/**
+ * A patch replaces all keys, so the warehouse needs all that the player had before the first bad write, and every write since.
+ * @param {Buffer} player
+ * @param {string} first
+ */
+async function knowsAllKeys(player, first) {
+  const [{ unbroken, copying }] = await rows(
+    `with start as (select coalesce(max(version), 1) as since from changes where player = $1 and version < $2 and reset)
+     select count(*) = max(version - since) + 1 as unbroken,
+       bool_and(partial) filter (where version < $2 and (reset or method = '$copy')) as copying
+     from changes, start where player = $1 and version >= since`,
+    player,
+    first,
+  );
+  return unbroken && !copying;
+}
+
 /** @param {{player: Buffer, first: string, last: string}} touched */
 async function putBack({ player, first, last }) {
   const [{ version, broken }] = await rows(
@@ -19,6 +36,8 @@ async function putBack({ player, first, last }) {
     player,
     first,
   );
+  if (broken) return "has changed since";
+  if (!(await knowsAllKeys(player, first))) return "has keys that the warehouse has missed";
   const spoilt = "select key from writes where player = $1 and version between $2 and $3";
   const since = await rows(
     `select from writes where player = $1 and version > $3 and key in (${spoilt})`,
@@ -26,7 +45,7 @@ async function putBack({ player, first, last }) {
     first,
     last,
   );
-  if (broken || since.length > 0) return "has changed since";
+  if (since.length > 0) return "has changed since";
 
   const wanted = await rows(
     `select * from keys_before($1, $2) where key in (${spoilt})

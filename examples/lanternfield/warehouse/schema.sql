@@ -1,6 +1,7 @@
 -- Every write to a satchel. Players choose names and keys, and may put in them what text can't hold, so those are bytea.
 create table if not exists changes (
-  player bytea, version bigint, time timestamptz, method text, caller bytea, function_version bigint, gap boolean, reset boolean,
+  player bytea, version bigint, time timestamptz, method text, caller bytea, function_version bigint,
+  gap boolean, reset boolean, partial boolean,
   primary key (player, version)
 );
 create table if not exists writes (
