@@ -36,7 +36,10 @@ type identity struct {
 	account
 }
 
-var errUnknownToken = errors.New("it is none of this cluster's, or it has been rotated or removed")
+var (
+	errUnknownToken = errors.New("it is none of this cluster's, or it has been rotated or removed")
+	errUnsureOfTime = errors.New("the token is out of date by this node's clock, which it can't yet check with the rest of its cluster")
+)
 
 // recognize checks a token by what the node knows now. It never blocks.
 func (s *Server) recognize(token string) (grant, error) {
@@ -49,8 +52,11 @@ func (s *Server) recognize(token string) (grant, error) {
 	case kind == schema.MetricsCredential && s.cfg.Host.Accepts(schema.CredentialOf(token), token):
 		g.role, g.Kind = scraper, call.Player
 	case strings.Count(token, ".") == 2:
+		sure := s.sureOfTime.Load() // first, since a guess may be put right meanwhile
 		pass, err := s.rules().login.Verify(token, s.now(), time.Now())
-		if err != nil {
+		if !sure && players.IsUntimely(err) {
+			return grant{}, errUnsureOfTime
+		} else if err != nil {
 			return grant{}, err
 		}
 		g.role, g.Caller, g.expires = player, call.Caller{Kind: call.Player, ID: pass.Player}, pass.Expires
@@ -122,7 +128,7 @@ func mayBeNews(err error) bool {
 }
 
 func refusalOf(err error) *call.Error {
-	if errors.Is(err, players.ErrNoKeys) || err == errBehind { // the token may well be good
+	if errors.Is(err, players.ErrNoKeys) || err == errBehind || err == errUnsureOfTime { // the token may well be good
 		return call.Errorf(call.NoQuorum, "%v", err)
 	}
 	return call.Errorf(call.Unauthenticated, "the token is refused: %v", err)

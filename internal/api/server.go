@@ -91,7 +91,8 @@ type Server struct {
 
 	known      atomic.Pointer[catalog]
 	knownAt    atomic.Int64 // when known was last found current, as time since started
-	awaitsTime atomic.Bool  // so skew is a guess
+	awaitsTime atomic.Bool  // so skew is about to change
+	sureOfTime atomic.Bool  // or else skew is a guess
 	skew       atomic.Int64 // the cluster's time less this machine's, had its date never stepped since started
 	requests   budget       // for calls in flight
 	watching   budget       // for watches and held reads, which last

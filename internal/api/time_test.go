@@ -30,3 +30,18 @@ func TestNoTokenEndsByAClockThatIsYetToBeChecked(t *testing.T) {
 	time.AfterFunc(300*time.Millisecond, func() { c.Turn(func() { c.Skew, c.Guessing = 0, false }) })
 	callAs(t, n, key.sign("", claimsOf("alice", time.Hour))).want(t, 200)
 }
+
+func TestNoTokenIsRefusedByAGuessOfTheTime(t *testing.T) {
+	t.Parallel()
+	c, key := apitest.Start(t, "a"), newLoginKey("k")
+	n := c.Nodes[0]
+	ended := key.sign("", claimsOf("alice", time.Hour))
+	unbegun := key.sign("", claimsOf("alice", 6*time.Hour)+fmt.Sprintf(`,"nbf":%d`, time.Now().Add(5*time.Hour).Unix()))
+	for unsure, status := range map[bool]int{true: 503, false: 401} {
+		c.Turn(func() { c.Skew, c.Unsure = 3*time.Hour, unsure })
+		pasteKeys(t, n, key.jwk("")).want(t, 200)
+		callAs(t, n, ended).want(t, status)
+		callAs(t, n, unbegun).want(t, status)
+		callAs(t, n, key.sign("", claimsOf("alice", 6*time.Hour))).want(t, 200)
+	}
+}

@@ -16,7 +16,7 @@ func (n *Node) Time() time.Time { return n.mesh.Health.Time() }
 // AwaitsTime implements service.Node.
 func (n *Node) AwaitsTime() bool { return n.mesh.Health.AwaitsTime() }
 
-// SureOfTime reports whether Time is the cluster's, and no guess.
+// SureOfTime implements service.Node.
 func (n *Node) SureOfTime() bool { return n.mesh.Health.SureOfTime() }
 
 // AcceptClocks implements service.Node.

@@ -15,6 +15,8 @@ type Times interface {
 	Time() time.Time
 	// AwaitsTime is true for a moment after a start or a long pause, while the node asks its peers. Time may then be far off.
 	AwaitsTime() bool
+	// SureOfTime is false while Time is a guess, as at a node that has started out of the others' reach.
+	SureOfTime() bool
 	// AcceptClocks has the cluster take its time anew from the regionals' clocks, be that a jump ahead or back.
 	AcceptClocks(done func(*call.Error))
 }

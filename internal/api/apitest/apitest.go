@@ -37,6 +37,7 @@ type Cluster struct {
 	Nodes    []*Node
 	Skew     time.Duration // of the cluster's clock; change it within a Turn
 	Guessing bool          // the nodes have yet to learn the time; likewise
+	Unsure   bool          // they have asked for it in vain, and go by Skew; likewise
 
 	turn      sync.Mutex
 	tokens    sync.Map // of token, by credential
@@ -368,6 +369,7 @@ func (n inner) Members() []member.Member         { return n.members }
 func (n inner) Functions() []function.Deployment { return n.functions }
 func (n inner) Setting(name string) []byte       { return n.settings[name] }
 func (n inner) AwaitsTime() bool                 { return n.Guessing }
+func (n inner) SureOfTime() bool                 { return !n.Guessing && !n.Unsure }
 func (n inner) Time() time.Time                  { return time.Now().Add(n.Skew) }
 
 func (n inner) Status() service.Status {

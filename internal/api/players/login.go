@@ -103,6 +103,11 @@ func (l *Login) Verify(token string, now, clock time.Time) (Pass, error) {
 	return Pass{}, ErrUnknownKey
 }
 
+// IsUntimely reports whether Verify refused a token for having ended, or not begun.
+func IsUntimely(err error) bool {
+	return errors.Is(err, jwt.ErrTokenExpired) || errors.Is(err, jwt.ErrTokenNotValidYet)
+}
+
 func readClaims(token *jwt.Token, claims jwt.MapClaims, now time.Time, leeway time.Duration) (player string, expires time.Time, _ error) {
 	if _, critical := token.Header["crit"]; critical {
 		return "", expires, errors.New(`its header lists extensions as "crit", and none is supported`)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node"
 )
 
 // restartCutOffEdges restarts some edges while none can reach a regional, and demands that no guess of theirs is ahead.
@@ -29,6 +30,20 @@ var _ = timeStories.tell(
 	story{"two cut-off edges boot with clocks that are ahead, beside one that has kept the time", strict, func(s *stage) {
 		s.restartCutOffEdges(3*time.Hour, []*machine{s.owner, s.a}, s.c)
 	}, []string{"a guess passes the time that a peer has kept"}},
+
+	story{"an edge boots alone with its clock ahead, and knows that its time is a guess", strict, func(s *stage) {
+		s.isolate(s.a)
+		s.a.skew = 3 * time.Hour
+		s.cutPower([]*machine{s.a}, time.Second)
+		if s.pass(10 * time.Second); ask(s.a.process, (*node.Node).SureOfTime) {
+			s.failf("it would refuse tokens by a time that is %v ahead", s.a.timeAhead())
+		}
+		s.heal()
+		if s.pass(5 * time.Second); !ask(s.a.process, (*node.Node).SureOfTime) {
+			s.failf("it is back, and still can't say that a token has ended")
+		}
+		s.demandTime(s.machines, 0)
+	}, nil},
 
 	story{"cut-off edges restart with clocks that were ahead already", strict, func(s *stage) {
 		edges := s.allOf(member.Edge)
