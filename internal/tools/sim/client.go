@@ -171,6 +171,8 @@ func (c *client) invent(g *group, write bool) *request {
 	switch {
 	case write && g.Function == "post":
 		r.method, r.arg = c.postCall()
+	case write && g.Function == trader:
+		r.method, r.arg = c.traderCall(g)
 	case write && g.Function == "inventory":
 		r.method, r.arg = pick(c.rand, "grant", "spend"), argument{Item: key, N: n}
 	case write && g.Function == "score":
@@ -199,7 +201,7 @@ func (c *client) invent(g *group, write bool) *request {
 		r.arg.Tag = c.unique()
 	}
 	// Without an ID the entry mints one, and the client's retry is a new request.
-	if write && (g.level == call.Causal || g.Function == "post" || c.chance(0.9)) {
+	if write && (g.level == call.Causal || g.Function == "post" || g.Function == trader || c.chance(0.9)) {
 		r.id = c.newID()
 	}
 	return r
@@ -326,7 +328,7 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 		r.receipts = recent(r.receipts, session.ReceiptMark+reply.Session)
 		c.unsaved = append(c.unsaved, r)
 	}
-	if r.Function == "post" {
+	if r.Function == "post" || r.Function == trader && reply.Saved == call.SavedYes {
 		c.post.acknowledged(r.group, r.method, r.arg)
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -166,8 +167,8 @@ func init() {
 }
 
 // catchUp dumps every group, and demands that its feed comes that far and agrees.
-func (f *follower) catchUp() {
-	groups := slices.Clone(f.meddled)
+func (f *follower) catchUp(others ...call.Group) {
+	groups := slices.Concat(f.meddled, others)
 	for _, g := range f.groups {
 		groups = append(groups, g.Group)
 	}
@@ -184,6 +185,20 @@ func (f *follower) catchUp() {
 	if report := f.judge(); !report.Passed() {
 		f.failf("%s", report.Findings[0])
 	}
+}
+
+// lastFed gives each key that a group has ever had, as the feed last showed it.
+func (f *follower) lastFed(g call.Group) []service.Key {
+	keys, version := map[service.Text]service.Key{}, uint64(0)
+	for _, r := range f.records {
+		if c := r.Change; c != nil && c.Name() == g.String() && c.Version > version {
+			version = c.Version
+			for _, k := range c.Keys {
+				keys[k.Key] = k
+			}
+		}
+	}
+	return slices.Collect(maps.Values(keys))
 }
 
 func (f *follower) dump(g call.Group) *history.Dump {

@@ -56,7 +56,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 			if i := slices.IndexFunc(stories, func(s story) bool { return slices.Contains(s.catches, name) }); i >= 0 {
 				catchByStory(t, stories[i])
 			} else {
-				catchBySeed(t)
+				catchBySeed(t, 1)
 			}
 		})
 	}
@@ -68,7 +68,21 @@ func TestEveryMutantOfMigrationsAndExpiryIsCaughtBySeeds(t *testing.T) {
 	for _, name := range []string{"a migration runs again", "a read's time passes that of a slow write", "a new owner goes by its own clock", "a read keeps its time to itself", "the time jumps with the clocks"} {
 		t.Run(name, func(t *testing.T) {
 			mutant.Set(name)
-			catchBySeed(t)
+			catchBySeed(t, 1)
+		})
+	}
+}
+
+func TestEveryMutantOfRequestsBatchesAndFeedsIsCaughtBySeeds(t *testing.T) {
+	defer mutant.Set("")
+	for _, name := range []string{
+		"a request leaves before its commit", "a request's key is its attempt's", "a request counts as sent unanswered", "a reply is not sent", "a request outlasts its response",
+		"send an uncommitted message", "message is taken twice", "a batch that has begun counts as run", "a deleted receiver forgets what it took",
+		"an uncommitted change is fed", "a batch counts as stored unanswered", "a delete outruns the feed",
+	} {
+		t.Run(name, func(t *testing.T) {
+			mutant.Set(name)
+			catchBySeed(t, TradeFrom)
 		})
 	}
 }
@@ -86,11 +100,11 @@ func catchByStory(t *testing.T, s story) {
 	t.Fatalf("it survived the story %q", s.name)
 }
 
-func catchBySeed(t *testing.T) {
+func catchBySeed(t *testing.T, from uint64) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var first Result
-	Sweep(ctx, 1, *hunt, runtime.GOMAXPROCS(0), func(r Result) {
+	Sweep(ctx, from, *hunt, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Failure != "" && (first.Seed == 0 || r.Seed < first.Seed) {
 			first = r
 			stop()

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"testing"
 	"time"
 
 	"tagalong/guest/typed"
@@ -15,6 +16,18 @@ import (
 	"tagalong/internal/outbound"
 	"tagalong/internal/wire"
 )
+
+func TestSeedsWithTraders(t *testing.T) {
+	t.Parallel()
+	summary := sweep(t, TradeFrom, *seeds/5)
+	t.Logf("\n%s", summary)
+	for _, name := range []string{"requests sent", "requests repeated", "requests failed", "messages returned", "fed repeats", "fed $delete",
+		"early writes", "local writes", "moves", "takeovers", "disks lost", "pairs of disks lost", "upgrades finished"} {
+		if summary.Stats[name] == 0 {
+			t.Errorf("no seed had %s", name)
+		}
+	}
+}
 
 func init() {
 	busyPost["ask"] = method{true, current(func(c *invocation) {
@@ -43,6 +56,28 @@ func init() {
 	})}
 }
 
+// store is a stage whose service answers with a request's body.
+type store struct {
+	*stage
+	received map[string]int // by key
+	failing  float64        // the share of attempts that it takes, and then fails
+}
+
+func atStore(play func(*store)) func(*stage) {
+	return func(on *stage) {
+		s := &store{stage: on, received: map[string]int{}}
+		s.service = func(r *outbound.Request) (outbound.Response, time.Duration) {
+			s.received[r.Key]++
+			response := outbound.Response{Status: 200, Body: r.Body}
+			if s.chance(s.failing) {
+				response = pick(s.rand, outbound.Response{Status: 503}, outbound.Response{Failure: "no answer"})
+			}
+			return response, between(s.rand, ms, 300*ms)
+		}
+		play(s)
+	}
+}
+
 func (s *stage) nameStore(released uint64) {
 	table := outbound.Table{Endpoints: map[string]outbound.Endpoint{"store": {}}, Released: released}
 	s.demand("name an endpoint", func(n *node.Node, done func(*call.Error)) { n.SetSetting(outbound.Setting, encode(table), done) })
@@ -60,23 +95,23 @@ func (s *stage) openStore() {
 }
 
 // awaitResponses demands that just the requests which have committed have left, and that each has had its response.
-func (s *stage) awaitResponses(least int, limit time.Duration) {
+func (s *store) awaitResponses(least int, limit time.Duration) {
 	s.await(limit, func() string {
 		var book struct{ Counts map[string]int64 }
 		if json.Unmarshal(s.callAt(s.d, call.Request{Group: s.g.Group, Method: "audit", Argument: []byte("{}")}).Result, &book) != nil {
 			return "the group can't be audited"
 		}
-		for key := range s.post.outside.received {
+		for key := range s.received {
 			if book.Counts["asked/"+key] == 0 {
 				s.failf("a request has left that never committed")
 			}
 		}
 		for name := range book.Counts {
-			if key, asked := strings.CutPrefix(name, "asked/"); asked && (s.post.outside.received[key] == 0 || book.Counts["answered/"+key] == 0) {
+			if key, asked := strings.CutPrefix(name, "asked/"); asked && (s.received[key] == 0 || book.Counts["answered/"+key] == 0) {
 				return "a request has committed, and has had no response"
 			}
 		}
-		if len(s.post.outside.received) < least {
+		if len(s.received) < least {
 			return "too few requests have left"
 		}
 		return ""
@@ -95,16 +130,16 @@ func (s *stage) gateway() *machine {
 	return nil
 }
 
-func (s *stage) mustHaveSent(requests int) {
-	if sent := len(s.post.outside.received); sent != requests {
+func (s *store) mustHaveSent(requests int) {
+	if sent := len(s.received); sent != requests {
 		s.failf("%d requests have left, not %d", sent, requests)
 	}
 }
 
 var _ = outboxStories.tell(
-	story{"requests meet faults, and a service that fails", posting, func(s *stage) {
+	story{"requests meet faults, and a service that fails", posting, atStore(func(s *store) {
 		s.openStore()
-		s.post.outside.failing = 0.3
+		s.failing = 0.3
 		for range 8 {
 			s.write(s.g.Group, "ask", argument{})
 			entry := s.a.process
@@ -116,11 +151,11 @@ var _ = outboxStories.tell(
 			s.pass(s.upTo(1500 * ms))
 			end()
 		}
-		s.post.outside.failing = 0
+		s.failing = 0
 		s.awaitResponses(8, 2*progressWithin)
-	}, []string{"a reply is not sent"}},
+	}), []string{"a reply is not sent", "a request's key is its attempt's", "a request outlasts its response"}},
 
-	story{"an owner that reaches no other voter makes requests that never commit", posting, func(s *stage) {
+	story{"an owner that reaches no other voter makes requests that never commit", posting, atStore(func(s *store) {
 		s.openStore()
 		s.drop(s.owner, s.a)
 		s.drop(s.owner, s.b)
@@ -128,17 +163,26 @@ var _ = outboxStories.tell(
 		s.owner.crash()
 		s.write(s.g.Group, "ask", argument{})
 		s.awaitResponses(1, progressWithin)
-	}, []string{"a request leaves before its commit"}},
+	}), []string{"a request leaves before its commit"}},
 
-	story{"the regional that sends a group's requests dies with one in flight", posting, func(s *stage) {
+	story{"the regional that sends a group's requests dies with one in flight", posting, atStore(func(s *store) {
 		s.openStore()
 		s.write(s.g.Group, "ask", argument{})
-		s.within(time.Second, func() bool { return len(s.post.outside.received) > 0 })
+		s.within(time.Second, func() bool { return len(s.received) > 0 })
 		s.gateway().crash()
 		s.awaitResponses(1, 5*time.Second)
-	}, nil},
+	}), nil},
 
-	story{"requests wait long for their endpoint to be named", posting, func(s *stage) {
+	story{"an owner can't reach the regional that sends its requests", posting, atStore(func(s *store) {
+		s.openStore()
+		reach := s.drop(s.owner, anyone, wire.Call)
+		s.write(s.g.Group, "ask", argument{})
+		s.pass(2 * outbound.Timeout)
+		reach()
+		s.awaitResponses(1, progressWithin)
+	}), []string{"a request counts as sent unanswered"}},
+
+	story{"requests wait long for their endpoint to be named", posting, atStore(func(s *store) {
 		s.deployBusyPost()
 		s.write(s.g.Group, "ask", argument{})
 		s.write(s.g.Group, "ask", argument{})
@@ -146,9 +190,9 @@ var _ = outboxStories.tell(
 		s.awaitFailed(2)
 		s.nameStore(0)
 		s.awaitResponses(2, 3*time.Second)
-	}, nil},
+	}), nil},
 
-	story{"requests are held after a restore, of which their regional is the last to hear", posting, func(s *stage) {
+	story{"requests are held after a restore, of which their regional is the last to hear", posting, atStore(func(s *store) {
 		s.openStore()
 		s.write(s.g.Group, "ask", argument{})
 		s.awaitResponses(1, progressWithin)
@@ -163,7 +207,7 @@ var _ = outboxStories.tell(
 		s.mustHaveSent(1)
 		s.nameStore(s.raiseBarrier(1))
 		s.awaitResponses(2, 3*time.Second)
-	}, []string{"a request leaves a restored cluster", "a request leaves by a regional that is behind"}},
+	}), []string{"a request leaves a restored cluster", "a request leaves by a regional that is behind"}},
 
 	story{"batches for a receiver that is gone come back amid faults", posting, func(s *stage) {
 		gone := named("post", "gone")

@@ -29,6 +29,7 @@ type plan struct {
 	keepsMemory bool // a crash ends only the process, unless the power is cut
 	trustsDisks bool // as the operator says of all nodes, from their next start
 	fed         bool // every function has a feed
+	trades      bool // there are traders
 	twoBadDisks bool // at a time, and not one
 	blind       bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -114,12 +115,11 @@ const (
 
 func refusing(write func(*invocation)) func(*invocation) object {
 	return func(c *invocation) object {
-		p, key := &c.world.post, fmt.Sprint(c.Group, c.Caller, c.arg.N)
-		if p.refused == nil {
-			p.refused = map[string]int{}
+		p, times := &c.world.post, c.arg.Limit
+		if c.Code.Module == fmt.Sprint("release", brokenRelease) || c.arg.Item == poison && !p.immune {
+			times = math.MaxInt
 		}
-		if c.Code.Module == fmt.Sprint("release", brokenRelease) || c.arg.Item == poison && !p.immune || p.refused[key] < c.arg.Limit {
-			p.refused[key]++
+		if p.refuses(fmt.Sprint(c.Group, c.Caller, c.arg.N), times) {
 			c.world.stats["messages and timers refused"]++
 			return nil
 		}
@@ -134,7 +134,18 @@ type postOffice struct {
 	refused   map[string]int
 	immune    bool                // to poison
 	discarded map[[2]string]int64 // by sender and receiver
-	outside   outside
+}
+
+// refuses is true the first so many times that it is asked about something.
+func (p *postOffice) refuses(what string, times int) bool {
+	if p.refused[what] >= times {
+		return false
+	}
+	if p.refused == nil {
+		p.refused = map[string]int{}
+	}
+	p.refused[what]++
+	return true
 }
 
 func (p *postOffice) woke(group, key string) {
@@ -146,10 +157,12 @@ func (p *postOffice) woke(group, key string) {
 
 // acknowledged notes what a write has promised.
 func (p *postOffice) acknowledged(g *group, method string, arg argument) {
-	switch method {
-	case "send":
+	switch {
+	case g.Function == trader:
+		p.promised = append(p.promised, g.Name+" "+strconv.Itoa(arg.Tag))
+	case method == "send":
 		p.promised = append(p.promised, arg.Key+" got/"+g.Name)
-	case "arm":
+	case method == "arm":
 		p.promised = append(p.promised, g.Name+" due/"+arg.Key)
 	}
 }
@@ -158,7 +171,7 @@ func (p *postOffice) acknowledged(g *group, method string, arg argument) {
 func (p *postOffice) asleep() string {
 	for _, promise := range p.promised {
 		if !p.ran[promise] {
-			return "nothing has run for post/" + promise
+			return "nothing has run for " + promise
 		}
 	}
 	return ""

@@ -48,11 +48,14 @@ func Run(seed uint64, trace io.Writer) Result { return runOn(seed, trace, false)
 func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(rng)
-	if seed >= FedFrom {
+	switch {
+	case seed >= TradeFrom:
+		p = p.withTraders(rng)
+	case seed >= FedFrom:
 		p = p.withFeeds()
-	} else if seed >= TrustedDisksFrom {
+	case seed >= TrustedDisksFrom:
 		p = p.withTrustedDisks()
-	} else if seed >= TwoDisksFrom {
+	case seed >= TwoDisksFrom:
 		p = p.withTwoBadDisks(rng)
 	}
 	p.lanes = lanesOf(seed)
@@ -75,7 +78,10 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			w.placeOnFive()
 		}
 		var feeds *follower
-		if w.fed {
+		var traders *trade
+		if w.trades {
+			traders = w.follow().openTrade()
+		} else if w.fed {
 			feeds = w.follow()
 			feeds.meddle()
 		}
@@ -86,14 +92,19 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		}
 		w.within(time.Hour, func() bool { return w.now >= w.nemesis.until })
 		checkTime()
-		w.nemesis.heal()
+		if w.nemesis.heal(); w.trades {
+			traders.mend()
+		}
 		for _, name := range w.outages {
 			w.serveThrough(name, pick(rng, w.machines...))
 		}
-		w.conclude()
-		if w.fed {
+		switch w.conclude(); {
+		case w.trades:
+			traders.settle()
+			traders.catchUp(doomedTrader)
+		case w.fed:
 			feeds.catchUp()
-		} else if seed%lotteryEvery == 0 {
+		case seed%lotteryEvery == 0:
 			w.playLottery(pick(rng, w.machines...), pick(rng, w.machines...))
 		}
 	})
@@ -246,7 +257,11 @@ func (w *world) conclude() {
 	if w.clocksWereWrong { // a removed node is told no time
 		w.returnToClocks(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == drained }))
 	}
-	w.await(progressWithin, w.post.asleep)
+	if w.trades {
+		w.await(settledWithin, w.post.asleep)
+	} else {
+		w.await(progressWithin, w.post.asleep)
+	}
 	if drained != nil {
 		w.demand("reinstating "+drained.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(drained.Name, member.Active, done) })
 		if w.clocksWereWrong {

@@ -13,9 +13,9 @@ import (
 	"tagalong/internal/wire"
 )
 
-// releases are the one that founds the cluster, and the next. Unless the plan has upgrades, the first is this one.
+// releases are the one that founds the cluster, and the next. Unless the plan has upgrades, the first is this one. So it is for traders, whom no earlier one can serve.
 func (p *plan) releases() (old, next version.Range) {
-	if old = version.Supported(); slices.Contains(p.faults, "upgrade") {
+	if old = version.Supported(); slices.Contains(p.faults, "upgrade") && !p.trades {
 		old.Latest = old.Oldest
 	}
 	return old, version.Range{Oldest: old.Oldest, Latest: old.Latest + 1}

@@ -51,6 +51,7 @@ type world struct {
 	states      map[positionOf]summary
 	badDisks    uint64 // a bit for each machine that has lost one
 	post        postOffice
+	service     outside
 	nemesis     nemesis
 	stats       Stats
 	serial      int // the last unique number

@@ -6,6 +6,7 @@ import (
 	"tagalong/guest/entry/outward"
 	"tagalong/internal/call"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/outbound"
@@ -28,11 +29,15 @@ func (o *Outbox) request(p *posting) {
 		return
 	}
 	context, reply := errand.Request.Context, attempt.OutboxMessage.Reply
-	errand.Request.Context = nil
+	if errand.Request.Context = nil; mutant.On("a request's key is its attempt's") {
+		errand.Request.Key += fmt.Sprint("/", attempt.Number)
+	}
 	c := &route.Call{Group: directory.Parent(p.from), Op: route.Request, Argument: wire.Encode(&errand)}
 	o.Router.Send(c, route.Options{Create: call.Strict, Timeout: outbound.Timeout + call.DefaultTimeout}, func(a *route.Answer) {
 		var r outbound.Response
 		switch {
+		case a.Err != nil && mutant.On("a request counts as sent unanswered"):
+			p.finish(new(state.Progress))
 		case a.Err != nil || wire.Decode(a.Result, &r) != nil:
 			p.finish(nil)
 		case r.Failure != "":
@@ -42,6 +47,10 @@ func (o *Outbox) request(p *posting) {
 		default:
 			if reply != "" {
 				p.reply(reply, outward.Response(int(r.Status), r.Body, r.Truncated, context))
+			}
+			if mutant.On("a request outlasts its response") && attempt.Number == attempt.OutboxMessage.Number {
+				p.bounce(state.Bounce{Cause: "it stays", Version: version})
+				return
 			}
 			p.finish(new(state.Progress))
 		}

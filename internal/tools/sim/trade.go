@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+	"tagalong/internal/outbound"
+	"tagalong/internal/service"
+)
+
+// TradeFrom is the first of the seeds with traders (trader.go), whose requests and batches of messages meet the faults. Every function has a feed too.
+const TradeFrom = 4 * TwoDisksFrom
+
+// An operator now and then removes the second endpoint for a while.
+const steadyEndpoint, fickleEndpoint = "store", "push"
+
+// settledWithin allows for a queue of requests, which leave one at a time.
+const settledWithin = 2 * time.Minute
+
+// doomedTrader only receives, until it is deleted.
+var doomedTrader = call.Group{Function: trader, Name: "doomed"}
+
+// withTraders gives some plans the disks' faults that otherwise have seeds of their own.
+func (p plan) withTraders(rng *rand.Rand) plan {
+	switch rng.IntN(8) {
+	case 0:
+		p = p.withTwoBadDisks(rng)
+	case 1:
+		p = p.withTrustedDisks()
+	}
+	p.trades, p.fed, p.kinds, p.pause = true, true, p.kinds[:rng.IntN(2)], max(p.pause, 50*time.Millisecond)
+	for range 1 + rng.IntN(3) {
+		level := pick(rng, call.Strict, call.Strict, call.Bounded, call.Causal, call.Causal)
+		if p.twoBadDisks {
+			level = min(level, call.Bounded)
+		}
+		p.kinds = append(p.kinds, groupKind{trader, level})
+	}
+	return p
+}
+
+// trade plays the service that traders call, and the operator who meddles with them.
+type trade struct {
+	*follower
+	keys map[string]string // under which each parcel has come to the service
+}
+
+func (f *follower) openTrade() *trade {
+	t := &trade{follower: f, keys: map[string]string{}}
+	t.service = t.serve
+	t.demand("name the endpoints", naming(steadyEndpoint, fickleEndpoint))
+	t.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(doomedTrader, call.Strict, done) })
+	t.sometime("delete a trader", func(at *node.Node, done func(*call.Error)) { at.Delete(doomedTrader, done) })
+	for range t.rand.IntN(3) {
+		g := pick(t.rand, t.groupsOf(trader)...)
+		t.sometime("remove an endpoint", naming(steadyEndpoint))
+		t.sometime("name it again", naming(steadyEndpoint, fickleEndpoint))
+		t.sometime("retry what has failed", func(at *node.Node, done func(*call.Error)) {
+			at.Review(g.Group, service.Review{Action: service.RetryFailed}, func(_ service.Reviewed, err *call.Error) { done(err) })
+		})
+	}
+	return t
+}
+
+// sometime gives a command amid the faults.
+func (t *trade) sometime(what string, command func(*node.Node, func(*call.Error))) {
+	t.after(t.upTo(t.length), func() { t.nemesis.anywhere(what, command) })
+}
+
+func naming(endpoints ...string) func(*node.Node, func(*call.Error)) {
+	table := outbound.ReadTable(nil)
+	for _, name := range endpoints {
+		table.Endpoints[name] = outbound.Endpoint{}
+	}
+	return func(at *node.Node, done func(*call.Error)) { at.SetSetting(outbound.Setting, encode(table), done) }
+}
+
+// mend names both endpoints, once no removal is still on its way. After a longer absence, a request that fails again may rightly wait for minutes.
+func (t *trade) mend() {
+	t.pass(call.DefaultTimeout)
+	t.demand("name the endpoints", naming(steadyEndpoint, fickleEndpoint))
+}
+
+func (t *trade) serve(r *outbound.Request) (outbound.Response, time.Duration) {
+	var p parcel
+	if err := json.Unmarshal(r.Body, &p); err != nil || len(r.Context) > 0 {
+		t.failf("the service gets %+v: %v", r, err)
+	}
+	t.admit(p, r.Key)
+	response, wait := outbound.Response{Status: 200, Body: []byte(p.String())}, between(t.rand, time.Millisecond, 200*time.Millisecond)
+	switch heard := r.Path != "/"; {
+	case t.post.refuses(p.String(), p.Failures):
+		t.stats["requests failed"]++
+		response = pick(t.rand, outbound.Response{Status: 503}, outbound.Response{Status: 307}, outbound.Response{Status: 429, RetryAfter: 2 * time.Second},
+			outbound.Response{Failure: "its answer broke off"}, outbound.Response{Failure: "no answer", TimedOut: t.chance(0.2)})
+		if response.TimedOut {
+			wait = outbound.Timeout
+		}
+	case heard:
+		response.Status = pick[uint32](t.rand, 200, 200, 404)
+	default:
+		t.post.woke(p.Sender, strconv.Itoa(p.Tag))
+	}
+	return response, wait
+}
+
+// admit holds a request to what can be told as it leaves.
+func (t *trade) admit(p parcel, key string) {
+	first, repeats := t.keys[p.String()]
+	disks := bits.OnesCount64(t.holders[p.Tag])
+	switch {
+	case disks < 2:
+		t.failf("the request %s leaves while its write is durable on %d disks", p, disks)
+	case repeats && key != first:
+		t.failf("the request %s has left under two keys", p)
+	case repeats:
+		t.stats["requests repeated"]++
+	case p.Number > 1 && p.Receiver == steadyEndpoint && t.keys[p.previous().String()] == "":
+		t.failf("the request %s leaves out of order", p)
+	default:
+		t.stats["requests sent"]++
+		t.keys[p.String()] = key
+	}
+}
+
+// settle demands that just the requests which committed have left, and that each response and message has run once.
+func (t *trade) settle() {
+	t.await(settledWithin, func() string {
+		owed := t.owed(t.books())
+		if owed != "" {
+			t.pass(time.Second)
+		}
+		return owed
+	})
+}
+
+// books gives the values of all traders' keys, and the sums of their counts. Those of a deleted one are its last in the feed.
+func (t *trade) books() (values map[string]string, counts map[string]int64) {
+	doomed := t.dump(doomedTrader)
+	keys := doomed.Keys
+	if doomed.Deleted {
+		keys = t.lastFed(doomedTrader)
+	}
+	for _, g := range t.groupsOf(trader) {
+		keys = append(keys, t.dump(g.Group).Keys...)
+	}
+	values, counts = map[string]string{}, map[string]int64{}
+	for _, k := range keys {
+		if values[string(k.Key)] = ""; k.Count != nil {
+			counts[string(k.Key)] += *k.Count
+		} else {
+			values[string(k.Key)] = string(*k.Value)
+		}
+	}
+	return values, counts
+}
+
+// owed says what has yet to happen. What can't come right any more ends the run.
+func (t *trade) owed(values map[string]string, counts map[string]int64) (owed string) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		kind, p, _ := strings.Cut(key, "/")
+		switch _, sent := values["sent/"+p]; {
+		case kind == "wrong":
+			t.failf("at a trader, %s", p)
+		case (kind == "answered" || kind == "ended") && counts[key] > 1:
+			t.failf("%s was %s %d times", p, kind, counts[key])
+		case kind == "asked" && t.keys[p] == "":
+			owed = fmt.Sprintf("the request %s has committed, and not left", p)
+		case kind == "awaited" && counts["answered/"+p] == 0:
+			owed = fmt.Sprintf("the response to %s has not run", p)
+		case kind == "sent" && counts["ended/"+p] == 0:
+			owed = fmt.Sprintf("the message %s has neither run nor come back", p)
+		case kind == "ended" && !sent:
+			owed = fmt.Sprintf("the message %s has run, and not committed", p)
+		}
+	}
+	for _, p := range slices.Sorted(maps.Keys(t.keys)) {
+		if values["asked/"+p] != t.keys[p] {
+			return fmt.Sprintf("the request %s has left, and not committed", p)
+		}
+	}
+	return owed
+}
