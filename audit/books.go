@@ -14,12 +14,14 @@ import (
 	"github.com/google/uuid"
 )
 
-// Books are ledgers that pay each other by message, amid a run's faults, and while releases and backups come and go.
+// Books are ledgers that pay each other by message and tell a bank, amid a run's faults, and while releases and backups come and go.
 type books struct {
 	*run
-	payers  []*payer
-	writers []*writer
-	backups int
+	payers    []*payer
+	writers   []*writer
+	followers []*follower
+	bank      *bank
+	backups   int
 }
 
 // A payer makes numbered payments by plain HTTP, each until it is saved. So every log of them must read 1, 2, 3 and so on.
@@ -31,15 +33,15 @@ type payer struct {
 	ids           []string
 }
 
-func (r *run) openBooks() (*books, error) {
-	b := &books{run: r}
+func (r *run) openBooks(bank *bank) (*books, error) {
+	b := &books{run: r, bank: bank, followers: r.newFollowers(r.cluster)}
 	for i, function := range ledgers {
 		for j, other := range ledgers {
 			b.payers = append(b.payers, &payer{client: r.newClient(pick(r.random, r.everyone)),
 				who: function + "-" + other, from: fmt.Sprint(function, "/", j%2), to: fmt.Sprint(other, "/", i%2)})
 		}
 	}
-	if err := r.cluster.installLedgers(); err != nil {
+	if err := errors.Join(r.cluster.installLedgers(), bank.nameIn(r.cluster)); err != nil {
 		return nil, err
 	}
 	for _, function := range ledgers {
@@ -61,6 +63,9 @@ func (b *books) start(load *sync.WaitGroup) {
 	}
 	for _, w := range b.writers {
 		load.Go(w.work)
+	}
+	for _, f := range b.followers {
+		load.Go(f.work)
 	}
 	load.Go(b.release)
 	load.Go(b.shuffle)
@@ -93,7 +98,9 @@ func (p *payer) work() {
 		if p.try(answers, saved, "payment %d of %s", n, p.who); !saved {
 			return
 		}
-		p.paid.Store(int64(n))
+		if p.paid.Store(int64(n)); n%8 == 0 {
+			p.cluster.send(time.Second, p.entry, "POST", "/v1/call/"+p.from+"/renege", "{}")
+		}
 		time.Sleep(time.Duration(p.random.IntN(900)) * time.Millisecond)
 		got := p.cluster.send(time.Second, p.entry, "POST", "/v1/call/"+p.from+"/show", `{"now":true}`, "Tagalong-Session", session)
 		if got.status == 200 {
@@ -105,7 +112,7 @@ func (p *payer) work() {
 	}
 }
 
-// release deploys code that moves every key, code that fails, and rollbacks. After the bad code it takes a backup.
+// release deploys code that moves every key, code that fails, and rollbacks. After the bad code it takes a backup, with the bank closed.
 func (b *books) release() {
 	insist := func(what string, do func() error) { b.eventually(answers, time.Minute, what, do) }
 	for !b.over.Load() {
@@ -113,8 +120,10 @@ func (b *books) release() {
 			time.Sleep(2 * time.Second)
 			insist("deploying "+release, func() error { return b.cluster.deploy(release) })
 		}
+		b.bank.closed.Store(true)
 		time.Sleep(4 * time.Second)
 		b.backUp()
+		b.bank.closed.Store(false)
 		for _, function := range ledgers {
 			insist("rolling back", func() error {
 				_, err := b.cluster.command("rollback", function, "1")
@@ -161,6 +170,7 @@ func (b *books) balance(c *cluster, when string, least func(*payer) int) {
 			return errors.Join(badSent, badGot)
 		})
 		b.examine(from, "%s, %s", when, p.from)
+		b.bank.reconcile(c, when, p)
 	})
 	each(ledgers, func(function string) {
 		idle, dormant := c.page(b.everyone[0], function+"/idle"), c.page(b.everyone[0], function+"/dormant")
@@ -173,9 +183,14 @@ func (b *books) balance(c *cluster, when string, least func(*payer) int) {
 			return nil
 		})
 	})
+	followers := b.followers
+	if c != b.cluster {
+		followers = b.newFollowers(c)
+	}
+	each(followers, func(f *follower) { f.compare(when) })
 }
 
-// close checks the books, and then those of the last backup, which holds failed messages: in a fresh cluster, and over the old one.
+// close checks the books, and then those of the last backup, which holds failed messages and requests: in a fresh cluster, and over the old one.
 func (b *books) close() error {
 	b.balance(b.cluster, "at the end", func(p *payer) int { return int(p.paid.Load()) })
 	each(b.writers, (*writer).check)
@@ -186,6 +201,12 @@ func (b *books) close() error {
 	for _, p := range b.payers {
 		b.record.Reached["payments"] += int(p.paid.Load())
 	}
+	for _, f := range b.followers {
+		b.record.Reached["changes fed"] += f.read
+	}
+	before := b.bank.attempts.Load()
+	b.record.Reached["requests"] = int(before)
+	defer func() { b.record.Reached["requests released"] = int(b.bank.attempts.Load() - before) }()
 	fresh, err := newCluster(b.name, filepath.Join(b.cluster.dir, "fresh"))
 	if err != nil {
 		return err
@@ -198,7 +219,11 @@ func (b *books) close() error {
 }
 
 func (b *books) restoreInto(c *cluster, when string, flags ...string) error {
+	before := b.bank.attempts.Load()
 	if _, err := c.command(append([]string{"restore", filepath.Join(b.cluster.dir, "backup")}, flags...)...); err != nil {
+		return err
+	}
+	if err := b.bank.release(c, when, before); err != nil {
 		return err
 	}
 	for _, function := range ledgers {

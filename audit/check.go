@@ -30,6 +30,8 @@ const (
 	fullStrength  promise = "groups are at full strength 40 s after a lost disk"
 	inOrder       promise = "a client's writes, and a group's messages, run in the order sent"
 	delivers      promise = "messages and timers take effect exactly once"
+	requests      promise = "just the committed HTTP requests leave, each under one key, and each response runs once"
+	fed           promise = "a feed has each committed write and no other, in its group's order"
 	expires       promise = "a key lasts until its end, and no longer"
 	migrates      promise = "a call sees only migrated state"
 	watches       promise = "a watch follows its group"

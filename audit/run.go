@@ -92,7 +92,9 @@ func (r *run) play(length time.Duration) error {
 	var b *books
 	if cities[r.name].books {
 		var err error
-		if b, err = r.openBooks(); err != nil {
+		bank := r.openBank()
+		defer bank.Close()
+		if b, err = r.openBooks(bank); err != nil {
 			return err
 		}
 		defer each(b.writers, func(w *writer) { w.driver.stop() })

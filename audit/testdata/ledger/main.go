@@ -3,6 +3,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"strconv"
 	"strings"
 	"time"
@@ -45,11 +46,31 @@ func note(c *guest.Call, o order) {
 func pay(c *guest.Call, o order) {
 	note(c, o)
 	c.Send(o.Function, o.To, "credit", c.Argument())
+	c.Request(guest.Request{Endpoint: "bank", Path: "/paid", Body: c.Argument(), OnResponse: "cleared", Context: c.Argument()})
 	c.After(o.Who+string(decimal(o.N)), lifetime, "ring", c.Argument())
 	end := decimal(c.Now().Add(lifetime).UnixMilli())
 	c.PutFor("lease/"+o.Who, end, lifetime)
 	c.Put("end/"+o.Who, end)
 	c.AddFor("hits", 1, lifetime)
+}
+
+// renege makes a request in a call that fails.
+func renege(c *guest.Call) ([]byte, error) {
+	c.Request(guest.Request{Endpoint: "bank", Path: "/reneged", Body: c.Argument()})
+	return nil, errors.New("it has changed its mind")
+}
+
+func cleared(c *guest.Call) ([]byte, error) {
+	var response struct {
+		Status  int
+		Body    string
+		Context order
+	}
+	var echoed order
+	if json.Unmarshal(c.Argument(), &response) == nil && json.Unmarshal([]byte(response.Body), &echoed) == nil && response.Status == 200 && echoed == response.Context {
+		c.Add(shelf+"cleared/"+echoed.Who, echoed.N)
+	}
+	return []byte("{}"), nil
 }
 
 func fragile(do func(*guest.Call, order)) guest.Handler {
@@ -89,10 +110,12 @@ func migrate(c *guest.Call, _, _ uint64) error {
 }
 
 func define(name string, level guest.Level) *guest.Function {
-	return guest.Define(name, level).Migrate(migrate).
+	return guest.Define(name, level).Migrate(migrate).Feed().
 		Read("show", guest.AnyPlayer, show).
 		Write("note", guest.AnyPlayer, handler(note)).
 		Write("pay", guest.AnyPlayer, handler(pay)).
+		Write("renege", guest.AnyPlayer, renege).
+		Write("cleared", guest.NoPlayers, cleared).
 		Write("credit", guest.NoPlayers, fragile(func(c *guest.Call, o order) { note(c, order{Who: "from-" + o.Who, N: o.N}) })).
 		Write("ring", guest.NoPlayers, fragile(func(c *guest.Call, o order) { c.Add(shelf+"rung/"+o.Who, o.N) })).
 		Write("wind", guest.NoPlayers, handler(func(c *guest.Call, _ order) {
