@@ -69,7 +69,7 @@ seeding is a closed loop, so the slowest regional sets the pace for all. What we
 
 ## 7. A smaller game has its crowds elsewhere (our mistake)
 
-With six minutes left on the machines, we restarted the generators with a tenth of the players and the same 600,000 calls/s. But the machines had been
+For the last six minutes, we restarted the generators with a tenth of the players and the same 600,000 calls/s. But the machines had been
 balanced for the full game's busy cells. Several machines now got about 20,000 calls/s, against a mean of 3,600, and five of their generators, of one
 goroutine a metro, fell 20 s or more behind. Those five hold nearly all of the unanswered calls. The median part was 96.3% on time, and the best quarter over 98.2%.
 
