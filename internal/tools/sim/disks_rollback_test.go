@@ -243,7 +243,7 @@ var _ = disksStories.tell([]story{
 			s.a.campaign(s.g)
 		}
 		loseOwner(s)
-	}, []string{"floor falls below its claimant"}},
+	}, []string{"floor falls below its holder"}},
 
 	{"the root's other voters miss a write and restart, and its owner's disk is lost", strict, func(s *stage) {
 		regionals := []*machine{s.byName["r1"], s.byName["r2"], s.byName["r3"]}
