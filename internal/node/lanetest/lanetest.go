@@ -123,6 +123,9 @@ func (n *Node) Pass(d time.Duration) {
 	}
 }
 
+// Stall lets time go by with no turn.
+func (n *Node) Stall(d time.Duration) { n.world.now += d }
+
 // Take gives the bodies of the messages of one kind that a peer has been sent, each once.
 func (n *Node) Take(to string, kind wire.Kind) (bodies [][]byte) {
 	n.world.sent[to] = slices.DeleteFunc(n.world.sent[to], func(e wire.Envelope) bool {
