@@ -28,7 +28,7 @@ func (s *Server) readFeed(x *exchange) *call.Error {
 	if err != nil {
 		return err
 	}
-	return x.send(decode(), nil)
+	return x.sendBytes("application/json", pageJSON(decode()))
 }
 
 func (s *Server) patchGroup(x *exchange, group call.Group) *call.Error {

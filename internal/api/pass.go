@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -33,15 +34,30 @@ func (s *Server) groupAtRegional(serve func(*exchange) *call.Error) func(*exchan
 	return onGroup(func(x *exchange, _ call.Group) *call.Error { return s.pass(x) })
 }
 
-func (s *Server) pass(x *exchange) (failure *call.Error) {
+func (s *Server) pass(x *exchange) *call.Error {
 	ctx, cancel := context.WithCancel(x.Context())
 	defer cancel()
 	defer context.AfterFunc(s.alive, cancel)()
-	conn, err := s.cfg.DialRegional(ctx)
+	conn, err := s.dial(ctx)
 	if err != nil {
-		return call.Errorf(call.NoQuorum, "%s can pass the request to no regional, so nothing was changed: %v", s.cfg.Self.Name, err)
+		return err
 	}
 	defer func() { _ = conn.Close() }()
+	return s.proxy(ctx, x, &http.Transport{
+		DialContext:       func(context.Context, string, string) (net.Conn, error) { return conn, nil },
+		DisableKeepAlives: true, DisableCompression: true,
+	})
+}
+
+func (s *Server) dial(ctx context.Context) (net.Conn, *call.Error) {
+	conn, err := s.cfg.DialRegional(ctx)
+	if err != nil {
+		return nil, call.Errorf(call.NoQuorum, "%s can pass the request to no regional, so nothing was changed: %v", s.cfg.Self.Name, err)
+	}
+	return conn, nil
+}
+
+func (s *Server) proxy(ctx context.Context, x *exchange, regional http.RoundTripper) (failure *call.Error) {
 	body := &passedBody{ReadCloser: x.Body, x: x}
 	defer body.over.Store(true)
 	x.consumed = true
@@ -58,15 +74,15 @@ func (s *Server) pass(x *exchange) (failure *call.Error) {
 				r.Out.Body = body
 			}
 		},
-		Transport: &http.Transport{
-			DialContext:       func(context.Context, string, string) (net.Conn, error) { return conn, nil },
-			DisableKeepAlives: true, DisableCompression: true,
-		},
+		Transport: regional,
 		ModifyResponse: func(r *http.Response) error {
 			r.Header.Del("X-Content-Type-Options") // it is set already
 			return nil
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
+			if errors.As(err, &failure) {
+				return
+			}
 			failure = call.Errorf(call.Timeout, "%s passed the request to a regional, and got no answer: %v", s.cfg.Self.Name, err)
 			failure.MaybeApplied = x.Method != http.MethodGet && x.Method != http.MethodHead
 		},

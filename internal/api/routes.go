@@ -84,7 +84,7 @@ func (s *Server) endpoints() []route {
 		at("PUT /v1/functions/{function}", adminOnly, s.atRegional(s.deploy)),
 		at("POST /v1/functions/{function}/rollback", adminOnly, s.atRegional(s.rollBack)),
 		always("GET /v1/functions/{function}/logs", s.streamLogs),
-		at("GET /v1/functions/{function}/changes", adminOnly, s.atRegional(s.readFeed)),
+		at("GET /v1/functions/{function}/changes", adminOnly, s.polledAtRegional(s.readFeed)),
 		at("GET /v1/modules/{hash}", adminOnly, s.module),
 
 		always("GET /v1/members", s.listMembers),

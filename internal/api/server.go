@@ -77,7 +77,7 @@ type Config struct {
 	Metrics  prometheus.Collector  // the host's own, if not nil
 	Usage    func() function.Usage // if not nil; it is called within a turn
 	Vault    *endpoint.Vault       // nil at an edge
-	// DialRegional, at an edge, opens a connection on which a regional serves one request. Until the context ends, it is closed if that falls silent.
+	// DialRegional, at an edge, opens a connection on which a regional serves requests. Until the context ends, it is closed if that falls silent.
 	DialRegional func(context.Context) (net.Conn, error)
 }
 
