@@ -18,6 +18,7 @@ type Backlog struct {
 	Bytes       uint32
 	Whole       bool // the feed and the queue have all that is needed to work out the group's values, but for the rest of a copy
 	Copying     bool
+	Refers      bool // the queue has one change, which leaves its large values where the group has them. No value may change until that is dropped or filled in
 }
 
 // Code implements wire.Value.
@@ -25,7 +26,7 @@ func (b *Backlog) Code(c *wire.Coder) {
 	wire.Uint(c, &b.First)
 	wire.Uint(c, &b.Next)
 	wire.Uint(c, &b.Bytes)
-	wire.Flags(c, &b.Whole, &b.Copying)
+	wire.Flags(c, &b.Whole, &b.Copying, &b.Refers)
 }
 
 // Empty reports whether the queue has no change.
@@ -63,7 +64,7 @@ func (d *Draft) Dequeue(through uint64) {
 		return version < through
 	})
 	if b.Empty() {
-		b.First, b.Next = 0, 0
+		b.First, b.Next, b.Refers = 0, 0, false
 	}
 }
 

@@ -83,6 +83,7 @@ func (f *follower) take(function string, page service.ChangePage) {
 			continue
 		}
 		f.latest[change.Name()] = c
+		f.checkPut(c)
 		if kind, _, _ := strings.Cut(c.Caller, ":"); strings.HasPrefix(c.Method, "$") {
 			f.stats["fed "+c.Method]++
 		} else if kind != "" {
@@ -95,6 +96,16 @@ func (f *follower) take(function string, page service.ChangePage) {
 	}
 	if page.Gap {
 		f.failf("the feed of %s has a gap", function)
+	}
+}
+
+// checkPut finds a wrong value that a later write would hide from a dump.
+func (f *follower) checkPut(c service.Change) {
+	if c.Method != "put" || len(c.Keys) != 2 || c.Keys[1].Key != tagKey {
+		return
+	}
+	if got, want := string(*c.Keys[0].Value), f.puts[tagIn([]byte(*c.Keys[1].Value))]; got != want {
+		f.failf("version %d of %s has put %.20q, but the feed says %.20q", c.Version, c.Group, want, got)
 	}
 }
 
@@ -130,7 +141,7 @@ func (f *follower) meddle() {
 					}
 				})
 			default:
-				arg := argument{Key: strconv.Itoa(f.rand.IntN(3)), N: 1, Value: new(strconv.Itoa(draw))}
+				arg := argument{Key: strconv.Itoa(f.rand.IntN(3)), N: 1, Value: new(strconv.Itoa(draw) + strings.Repeat(".", draw%2*600)), Tag: f.unique()}
 				req := call.Request{Group: g, Method: pick(f.rand, "put", "add", "bump", "delete"), Argument: encode(arg)}
 				at.Call(req, func(reply call.Reply) { done(reply.Err) })
 			}

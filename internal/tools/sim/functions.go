@@ -84,7 +84,9 @@ var functions = map[string]native{
 	}},
 	"kv": {call.Strict, "dump", map[string]method{
 		"put": {true, func(c *invocation) object {
-			c.put("v/"+c.arg.Key, *c.arg.Value)
+			if c.put("v/"+c.arg.Key, *c.arg.Value); c.world.fed {
+				c.world.puts[c.arg.Tag] = *c.arg.Value
+			}
 			return object{}
 		}},
 		"delete": {true, func(c *invocation) object {

@@ -157,6 +157,29 @@ var _ = outboxStories.tell(story{
 		f.catchUp()
 	},
 }, story{
+	name: "large values are overwritten before their changes have left", kind: strict, catches: []string{"a change goes on referring to a value that changes"},
+	play: func(s *stage) {
+		f := s.feed()
+		overwrite := func() {
+			r := s.put()
+			r.arg.Key, r.arg.Value = "large", new(strings.Repeat(r.arg.Key, 2<<10))
+			s.do(s.owner, r)
+		}
+		lift := s.cutOffFeed(s.owner)
+		if overwrite(); s.owner.disk.voterOf(s.g.Group).Header.Backlog.Bytes > 1<<10 {
+			s.failf("a quiet group stores its value twice")
+		}
+		overwrite()
+		overwrite()
+		lift()
+		f.catchUp()
+		s.cutOffFeed(s.owner)
+		overwrite()
+		s.owner.crash()
+		f.catchUp()
+		s.owner.start()
+	},
+}, story{
 	name: "a fed group is patched, turned back and deleted", kind: causal,
 	catches: []string{"a patch fits any version", "an import only adds to the feed", "a delete outruns the feed"},
 	play: func(s *stage) {

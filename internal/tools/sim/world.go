@@ -48,6 +48,7 @@ type world struct {
 	clients     []*client
 	untraceable int            // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
 	holders     map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
+	puts        map[int]string // for each put's tag, its value, if there is a feed
 	states      map[positionOf]summary
 	badDisks    uint64 // a bit for each machine that has lost one
 	post        postOffice
@@ -66,7 +67,7 @@ type world struct {
 type failure string
 
 func newWorld(p plan, rng *rand.Rand, trace io.Writer) *world {
-	w := &world{plan: p, rand: rng, trace: trace, byName: map[string]*machine{}, stats: Stats{}, holders: map[int]uint64{}, states: map[positionOf]summary{}}
+	w := &world{plan: p, rand: rng, trace: trace, byName: map[string]*machine{}, stats: Stats{}, holders: map[int]uint64{}, puts: map[int]string{}, states: map[positionOf]summary{}}
 	for _, profile := range p.city.Nodes {
 		if m := w.addMachine(profile); m.Kind == member.Regional && len(w.seeds) < city.MinRegionals {
 			w.seeds = append(w.seeds, member.Profile{Name: m.Name, Address: m.Address})

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"bytes"
+
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/state"
@@ -26,6 +28,16 @@ func (h *head) Code(c *wire.Coder) {
 	wire.Flags(c, &h.Gap, &h.Reset, &h.Partial)
 }
 
+// filledIn gives a change that refers to values, with those.
+func filledIn(to, change []byte, keys state.Keys) []byte {
+	var h head
+	from, whole := wire.Reading(bytes.Clone(change)), wire.Writing(to) // reading the keys may spoil the change
+	h.Code(&from)
+	h.Code(&whole)
+	state.FillIn(&whole, &from, keys)
+	return whole.Written()
+}
+
 // item is one of a batch's changes. Its group is named without the function.
 type item struct {
 	group  string
@@ -38,7 +50,11 @@ func (it *item) Code(c *wire.Coder) {
 }
 
 // appendChanges decodes a batch. A shard takes an edge's batch unread, so it may be malformed.
-func appendChanges(changes []service.Change, batch []byte) (_ []service.Change, sound bool) {
+func (p *packer) appendChanges(changes []service.Change, stored []byte) (_ []service.Change, sound bool) {
+	batch, sound := p.unpack(stored)
+	if !sound {
+		return changes, false
+	}
 	c := wire.Reading(batch)
 	for !c.AtEnd() {
 		var it item

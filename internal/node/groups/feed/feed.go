@@ -28,6 +28,7 @@ type Feeder struct {
 	shipAt, tidyAt time.Duration
 	afterStart     func() // see restart.go
 	scratch        []byte
+	packer         packer
 }
 
 // Owner is the way to change a group.

@@ -89,9 +89,10 @@ func (r *reading) take(shard int, a *route.Answer) {
 func (r *reading) decode() service.ChangePage {
 	page := r.page
 	page.Changes, page.Cursor = []service.Change{}, r.cursor.text(r.function)
+	var p packer
 	for _, batch := range r.batches {
 		var sound bool
-		page.Changes, sound = appendChanges(page.Changes, batch)
+		page.Changes, sound = p.appendChanges(page.Changes, batch)
 		page.Gap = page.Gap || !sound
 	}
 	return page

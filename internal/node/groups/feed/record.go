@@ -34,10 +34,13 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 		d.Dequeue(g.shipped)
 		g.dropped = g.shipped
 	}
+	if b.Refers && !mutant.On("a change goes on referring to a value that changes") {
+		w.fillIn(r)
+	}
 	switch {
 	case feeds && d.Header.Deleted:
 		d.Header.Version++
-		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Reset: true}, nil)
+		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Reset: true}, nil, true)
 	case feeds && hasRoom(b):
 		w.report(r)
 	case raised || d.Cause.Method == state.ImportMethod:
@@ -85,10 +88,10 @@ func (w recording) report(r *core.Replica) {
 		w.copyValues(head{Version: was.Version, FunctionVersion: was.FunctionVersion, Cause: copying, Gap: true, Reset: true}, r.Keys(), "")
 	}
 	for _, step := range w.Steps {
-		w.add(head{Version: step.Version, FunctionVersion: step.FunctionVersion, Cause: step.Cause}, step.Values)
+		w.add(head{Version: step.Version, FunctionVersion: step.FunctionVersion, Cause: step.Cause}, step.Values, false)
 	}
 	if h.Version != was.Version && !w.KeepsSteps {
-		w.add(own, w.Changes())
+		w.add(own, w.Changes(), true)
 	}
 	// Each further part of a copy takes a version, so that a reader can tell repeats by that alone. No call bears its cost.
 	if was.Backlog.Copying && h.Backlog.Bytes < maxBacklog/2 && (w.Cause == copying || w.Cause.Method == state.ExpireMethod) {
@@ -99,17 +102,34 @@ func (w recording) report(r *core.Replica) {
 
 var copying = state.Cause{Method: state.CopyMethod}
 
+// fillIn replaces the backlog's one change, since the draft may overwrite what that refers to.
+func (w recording) fillIn(r *core.Replica) {
+	r.Header.Backlog.Visit(r.Keys(), func(version uint64, change []byte) bool {
+		change = filledIn(nil, change, r.Keys())
+		w.Dequeue(version)
+		w.Enqueue(change)
+		return false
+	})
+}
+
 // add reports the values among some changes.
-func (w recording) add(h head, changes []state.Change) {
-	c := wire.Writing(w.feeder.scratch[:0])
+// If those are the draft's last, and the backlog is empty, the change is likely to leave before the next write, and may refer to them.
+func (w recording) add(h head, changes []state.Change, last bool) {
+	b, c := &w.Header.Backlog, wire.Writing(w.feeder.scratch[:0])
 	h.Time = w.now
 	h.Code(&c)
-	state.FeedChanges(&c, changes)
-	change := c.Written()
-	if len(change) <= copyBytes {
-		w.feeder.scratch, change = change, bytes.Clone(change)
+	if state.FeedChanges(&c, changes, last && b.Empty() && !b.Copying) {
+		b.Refers = true
 	}
-	w.Enqueue(change)
+	w.Enqueue(bytes.Clone(w.feeder.reuse(c.Written())))
+}
+
+// reuse makes a buffer the next scratch, unless it is too large to keep.
+func (f *Feeder) reuse(buffer []byte) []byte {
+	if len(buffer) <= copyBytes {
+		f.scratch = buffer
+	}
+	return buffer
 }
 
 // copyValues reports a part of a state's values, and notes where the next begins.

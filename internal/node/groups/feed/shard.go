@@ -131,7 +131,7 @@ func (e *extent) read(keys function.State, from uint64) *excerpt {
 	scanBatches(keys, x.Next, func(position uint64, batch []byte) bool {
 		if x.More = size >= excerptBytes || size > 0 && position != x.Next; !x.More {
 			x.Batches, x.Gap = append(x.Batches, bytes.Clone(batch)), x.Gap || position != x.Next
-			x.Next, size = position+uint64(len(batch)), size+len(batch)
+			x.Next, size = position+uint64(len(batch)), size+max(len(batch), unpackedBytes(batch))
 		}
 		return !x.More
 	})

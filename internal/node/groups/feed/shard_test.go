@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+
 	"tagalong/internal/function"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -101,6 +103,23 @@ func TestALongLogComesInExcerpts(t *testing.T) {
 	}
 }
 
+func TestPackedBatchesAreSmallAndReadBackWithinTheLimits(t *testing.T) {
+	var p packer
+	one := wire.Encode(&item{"g", wire.Encode(&head{Version: 1})})
+	s, many := newShard(Kept, noon), excerptBytes/len(one)+1
+	for range 2 {
+		s.run(appendMethod, p.pack(bytes.Repeat(one, many)))
+	}
+	x := s.read(0)
+	if changes, sound := p.appendChanges(nil, x.Batches[0]); len(x.Batches) != 1 || !x.More || !sound || len(changes) != many || s.keys.Header.Bytes > excerptBytes/10 {
+		t.Errorf("%d bytes give %d batches, and %d changes of %d", s.keys.Header.Bytes, len(x.Batches), len(changes), many)
+	}
+	bomb := append([]byte{packedMark}, snappy.Encode(nil, bytes.Repeat(one, maxPacked/len(one)+1))...)
+	if changes, sound := p.appendChanges(nil, bomb); sound || len(changes) > 0 {
+		t.Errorf("a batch over the limit gives %d changes", len(changes))
+	}
+}
+
 func FuzzBatch(f *testing.F) {
 	d := state.NewDraft(state.Header{}, noKeys{})
 	d.Apply([]function.Effect{{Op: function.Add, Key: "n", N: 3}}, 1)
@@ -108,8 +127,9 @@ func FuzzBatch(f *testing.F) {
 	change := append(wire.Encode(&head{Version: 1, Cause: copying}), values...)
 	f.Add(wire.Encode(&item{"g", change}))
 	f.Add(wire.Encode(&item{"g", change[:len(change)-1]}))
+	f.Add(new(packer).pack(bytes.Repeat(wire.Encode(&item{"g", change}), 500)))
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		if changes, sound := appendChanges(nil, batch); sound && len(batch) > 0 && len(changes) == 0 {
+		if changes, sound := new(packer).appendChanges(nil, batch); sound && len(batch) > 0 && len(changes) == 0 {
 			t.Errorf("%q is dropped unmarked", batch)
 		}
 	})

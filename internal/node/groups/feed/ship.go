@@ -111,7 +111,7 @@ func (q *queue) ship() {
 	if q.shipping {
 		return
 	}
-	batch, awaiting := wire.Writing(nil), q.awaiting
+	batch, awaiting := wire.Writing(q.feeder.packer.plain), q.awaiting
 	shipments, full := q.load(&batch)
 	q.shipping, q.awaiting = true, nil
 	ended := func(stored bool) {
@@ -133,7 +133,7 @@ func (q *queue) ship() {
 		ended(true)
 		return
 	}
-	c := &route.Call{Group: q.shard, Method: appendMethod, Argument: batch.Written()}
+	c := &route.Call{Group: q.shard, Method: appendMethod, Argument: q.feeder.packer.pack(batch.Written())}
 	q.feeder.Router.Send(c, route.Options{Writes: true}, func(a *route.Answer) { ended(a.Err == nil || mutant.On("a batch counts as stored unanswered")) })
 }
 
@@ -172,7 +172,9 @@ func (g *group) load(r *core.Replica, batch *wire.Coder) shipment {
 		case len(batch.Written()) >= batchBytes:
 			s.more = true
 		default:
-			s.through = version
+			if s.through = version; r.Header.Backlog.Refers {
+				change = g.queue.feeder.reuse(filledIn(g.queue.feeder.scratch[:0], change, r.Keys()))
+			}
 			(&item{name, change}).Code(batch)
 		}
 		return !s.more
