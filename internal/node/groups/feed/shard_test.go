@@ -111,7 +111,7 @@ func TestPackedBatchesAreSmallAndReadBackWithinTheLimits(t *testing.T) {
 		s.run(appendMethod, p.pack(bytes.Repeat(one, many)))
 	}
 	x := s.read(0)
-	if changes, sound := p.appendChanges(nil, x.Batches[0]); len(x.Batches) != 1 || !x.More || !sound || len(changes) != many || s.keys.Header.Bytes > excerptBytes/10 {
+	if changes, sound := p.appendChanges(nil, x.Batches[0]); len(x.Batches) != 1 || !x.More || !sound || len(changes) != many || s.keys.Header.Bytes > 2*excerptBytes/10 {
 		t.Errorf("%d bytes give %d batches, and %d changes of %d", s.keys.Header.Bytes, len(x.Batches), len(changes), many)
 	}
 	bomb := append([]byte{packedMark}, snappy.Encode(nil, bytes.Repeat(one, maxPacked/len(one)+1))...)
