@@ -38,6 +38,9 @@ func (a *appraisal) Code(c *wire.Coder) {
 	}
 }
 
+// slowness is the worse of the sender's two shares: a busy loop counts no stalls, and a quiet one has too few answers to be judged by.
+func (a appraisal) slowness() float64 { return float64(max(a.mine, a.stalled)) / 1000 }
+
 const unappraised = 1001
 
 // appraised is what this node and a peer think of each other.

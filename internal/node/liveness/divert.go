@@ -158,46 +158,32 @@ func (d *Detector) judgeQueue(mean time.Duration) {
 }
 
 // roomNearby reports whether the standby, and most other alternatives, have less than some strain.
+// On a starved host only the busiest nodes have a queue, but the others answer as late. Their clients are better off there only if calls are refused here.
 func (d *Detector) roomNearby(strain time.Duration) bool {
-	near := d.alternatives()
-	calm := slices.DeleteFunc(slices.Clone(near), func(p *peer) bool { return d.links.Strain(p.id) >= strain })
+	near, now := d.alternatives(), d.turns.Now()
+	calm := slices.DeleteFunc(slices.Clone(near), func(p *peer) bool {
+		starved := p.saying(now).slowness() >= max(stallsFrom, d.tardiness)/timesWorse
+		return d.links.Strain(p.id) >= strain || starved && !d.wasFull(now)
+	})
 	return 2*len(calm) > len(near) && calm[0] == near[0]
 }
 
-// refuges are the clients' second and third entries, as far as those are up and near.
-func (d *Detector) refuges() (near []*peer) {
-	if watchers := d.Geography.Watchers(d.self); len(watchers) > 0 { // the first is the nearest in another domain
-		near = slices.Compact([]*peer{d.standby(), d.peer(watchers[0])})
-	}
-	return slices.DeleteFunc(near, func(p *peer) bool { return p == nil || !d.mayStandIn(p.id) })
-}
-
-// atBestRefuge is the least of some share at a refuge that has room. It is 1 if none has.
-func (d *Detector) atBestRefuge(share func(*peer) float64) float64 {
-	least := 1.0
-	for _, p := range d.refuges() {
-		if p.hasSaid(d.turns.Now()) && d.links.Strain(p.id) < queueFrom {
-			least = min(least, share(p))
-		}
-	}
-	return least
+func (d *Detector) wasFull(now time.Duration) bool {
+	return d.fullAt != 0 && now-d.fullAt <= appraisalLasts
 }
 
 func (d *Detector) judgeTardiness(now time.Duration) {
-	refuge := d.atBestRefuge(func(p *peer) float64 { return float64(max(p.said.mine, p.said.stalled)) / 1000 })
+	refuge := d.refuge()
 	// A node whose turns are full is tardy too, but then its queue says how many must go.
-	tardy := worthLeaving(d.tardiness, refuge) && d.servesPlayers() && (d.fullAt == 0 || now-d.fullAt > appraisalLasts)
-	d.tardySeconds = inARow(d.tardySeconds, tardy)
-	d.wellSeconds = inARow(d.wellSeconds, d.announced && d.tardiness < max(stallsUntil, refuge) && d.excessStalls() < 0.5)
+	tardy := refuge.drawsFromTardy(d.tardiness) && d.servesPlayers() && !d.wasFull(now)
+	well := d.tardiness < max(stallsUntil, timesWorse*refuge.tardiness) && refuge.excessStalls(d.stalled) < 0.5
+	d.tardySeconds, d.wellSeconds = inARow(d.tardySeconds, tardy), inARow(d.wellSeconds, d.announced && well)
 	if d.tardySeconds >= stallSeconds {
 		d.divertAll()
 	} else if d.wellSeconds >= d.probation {
 		d.forStalls = max(d.forStalls-stallFall, 0)
 	}
 }
-
-// worthLeaving compares a node's tardiness with its refuge's. The detour makes each of the refuge's stalls count several times.
-func worthLeaving(own, refuge float64) bool { return own >= stallsFrom*(1+refuge/stallsUntil) }
 
 // divertAll lengthens the probation after a relapse: an edge that has lost its work may only have looked well.
 func (d *Detector) divertAll() {

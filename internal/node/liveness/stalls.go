@@ -36,30 +36,19 @@ func (d *Detector) sampleStalls(late time.Duration) {
 	d.sampledAt = now
 }
 
-// compareStalls asks the refuges how they fare, and sends all clients away once one of them is far better off.
+// compareStalls asks the next entries how they fare, and sends all clients away once they would be far better off.
 func (d *Detector) compareStalls() {
 	if d.stalled < comparedFrom && d.tardiness < stallsFrom && d.forStalls == 0 || d.links.Version < version.Second {
 		return
 	}
-	for _, p := range d.refuges() {
+	for _, p := range d.nextEntries() {
 		a := d.appraisalOf(p)
 		a.asks = true
 		d.links.Send(p.id, &a)
 	}
-	if d.excessStalls() >= 1 && d.recentWork >= leastWork && !d.loadedWithin(time.Second) {
+	if d.refuge().excessStalls(d.stalled) >= 1 && d.recentWork >= leastWork && !d.loadedWithin(time.Second) {
 		d.divertAll()
 	}
-}
-
-// excessStalls is this node's share of stalls, as a multiple of that from which its clients had better go.
-func (d *Detector) excessStalls() float64 {
-	return d.stalled / d.atBestRefuge(func(p *peer) float64 {
-		bar := stalledFrom + timesWorse*float64(p.said.stalled)/1000
-		if p.abroad { // the way is longer, and first calls there still need a voter here
-			bar += stalledFrom
-		}
-		return bar
-	})
 }
 
 // ownsUp reports whether a peer's own word explains its late answers.
