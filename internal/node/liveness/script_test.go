@@ -53,3 +53,17 @@ func TestALateAnswerCountsOnceMergedAndThenFades(t *testing.T) {
 		t.Error("b is slow for good")
 	}
 }
+
+func TestAPeerIsOutOnlyOnceItsVerdictHasOutlastedAStall(t *testing.T) {
+	n := lanetest.New(t)
+	health := n.View.Health
+	for health.Probe(b); health.Up(b); n.Pass(turn.Tick) {
+		n.Feed("c")
+	}
+	if out := health.Out(); len(out) > 0 {
+		t.Errorf("%v are out at once", out)
+	}
+	if n.Pass(6 * turn.Tick); len(health.Out()) != 1 || health.Out()[0] != b {
+		t.Errorf("%v are out, and not %v", health.Out(), b)
+	}
+}

@@ -37,3 +37,13 @@ func (d *Detector) Doubtful(id member.ID) bool {
 func (d *Detector) InDoubt() bool {
 	return slices.ContainsFunc(d.troubled, func(p *peer) bool { return d.Doubtful(p.id) })
 }
+
+// Out lists the peers that are down past doubt.
+func (d *Detector) Out() (peers []member.ID) {
+	for _, p := range d.troubled {
+		if p.down && !d.Doubtful(p.id) {
+			peers = append(peers, p.id)
+		}
+	}
+	return peers
+}

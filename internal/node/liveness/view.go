@@ -12,6 +12,7 @@ type opinions interface {
 	Steady(member.ID) bool
 	Doubtful(member.ID) bool
 	InDoubt() bool
+	Out() []member.ID
 	Lost(member.ID) bool
 	Full(member.ID) bool
 	Down() []string

@@ -29,7 +29,8 @@ type Mover struct {
 	reviews       int              // left in this tick. While there are any, a chore is under way
 	unplaced      [2][]state.Group // see putOff
 	reviewed      uint64           // Verdicts, as of the last review
-	troubledUntil time.Duration    // until when any call may show that its group needs other voters
+	partnersOut   []member.ID      // as of the last tick
+	troubledUntil time.Duration    // until when a call may show that its group needs other voters
 }
 
 // Owner is what serves the groups.

@@ -51,7 +51,8 @@ func (mv *Mover) NoteCall(g *Group, c *route.Call) {
 	}
 	mv.followDiverted(g, c)
 	mv.fetchOthers(g, c)
-	news := mv.Links.Pressed() && mv.Planner.Sheds(&g.tally, now) || now < mv.troubledUntil || c.Entry != mv.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
+	troubled := now < mv.troubledUntil && mv.votersDown(g.Replica) > 0
+	news := mv.Links.Pressed() && mv.Planner.Sheds(&g.tally, now) || troubled || c.Entry != mv.Self && (c.Entry != g.lastEntry || g.Header.Level == call.Causal)
 	if g.lastEntry = c.Entry; now >= g.planAt && (news || mv.Planner.HasNews(&g.tally, g.Header.Level, now)) {
 		if g.Header.Level != call.Causal || c.Op != route.Invoke || !g.Owns() {
 			mv.placeFor(g, turnedUp)
@@ -167,7 +168,7 @@ func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 // awaitsVerdict keeps a stall beside a real outage from having voters replaced.
 func (mv *Mover) awaitsVerdict(g *Group) bool {
 	voters := g.Header.Config.Voters
-	return slices.ContainsFunc(voters, func(voter state.VoterID) bool { return mv.Health.Doubtful(voter.Node) }) && mv.countDown(state.Nodes(voters)) > 1
+	return slices.ContainsFunc(voters, func(voter state.VoterID) bool { return mv.Health.Doubtful(voter.Node) }) && mv.votersDown(g.Replica) > 1
 }
 
 func (mv *Mover) countDown(nodes []member.ID) (down int) {
@@ -193,21 +194,32 @@ func (mv *Mover) putOff(g *Group) {
 }
 
 // reviewAfterVerdicts queues the busy groups with two voters down, so that their next calls needn't be late to show it.
+// The search takes milliseconds, so it waits until a verdict has outlasted a stall. No voter would be replaced sooner.
 func (mv *Mover) reviewAfterVerdicts() {
-	if mv.reviewed == mv.Health.Verdicts() {
-		return
+	if mv.reviewed != mv.Health.Verdicts() {
+		mv.reviewed, mv.troubledUntil = mv.Health.Verdicts(), mv.Now()+troubleLasts
 	}
-	mv.reviewed, mv.troubledUntil = mv.Health.Verdicts(), mv.Now()+troubleLasts
-	if len(mv.Health.Down()) < 2 {
+	before := mv.partnersOut
+	mv.partnersOut = slices.DeleteFunc(mv.Health.Out(), func(node member.ID) bool { return !mv.Guard.SharesWith(node) })
+	if len(mv.partnersOut) < 2 || !slices.ContainsFunc(mv.partnersOut, func(node member.ID) bool { return !slices.Contains(before, node) }) {
 		return
 	}
 	mv.Table.Recent(mv.Part(reviewedVoters), func(r *core.Replica) {
-		if g := mv.owner.Moving(r, false); g != nil && r.Owns() && g.tally.Busy(mv.Now()) {
-			if down := slices.DeleteFunc(state.Nodes(r.Header.Config.Voters), mv.Health.Up); len(down) >= 2 {
+		if r.Owns() && mv.votersDown(r) >= 2 {
+			if g := mv.owner.Moving(r, false); g != nil && g.tally.Busy(mv.Now()) {
 				mv.putOff(g)
 			}
 		}
 	})
+}
+
+func (mv *Mover) votersDown(r *core.Replica) (down int) {
+	for _, voter := range r.Header.Config.Voters {
+		if !mv.Health.Up(voter.Node) {
+			down++
+		}
+	}
+	return down
 }
 
 // Tick works through the groups that were put off, first those that are being called.
