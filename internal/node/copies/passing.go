@@ -14,9 +14,18 @@ import (
 // leastMissed is how many writes a caller must have missed, for its group to count as busy with others.
 const leastMissed = 8
 
+// A passerBy is a player, or one of the many sessions of a game server. Those are known by the version in their tokens.
 type passerBy struct {
-	group  state.Group
-	player string
+	group       state.Group
+	player      string
+	nextVersion uint64
+}
+
+func passerByWith(c *route.Call, past *state.Past) passerBy {
+	if player := c.Player(); player != "" {
+		return passerBy{group: c.Group, player: player}
+	}
+	return passerBy{group: c.Group, nextVersion: past.NextVersion}
 }
 
 // passersBy has those who have written here lately, in two generations of keepUnused.
@@ -25,14 +34,13 @@ type passersBy struct {
 	until        time.Duration
 }
 
-// add reports whether the caller is new.
-func (p *passersBy) add(who passerBy, now time.Duration, most int) bool {
+func (p *passersBy) has(who passerBy) bool { return p.newer[who] || p.older[who] }
+
+func (p *passersBy) add(who passerBy, now time.Duration, most int) {
 	if now >= p.until || len(p.newer) >= most {
 		*p = passersBy{map[passerBy]bool{}, p.newer, now + keepUnused}
 	}
-	known := p.newer[who] || p.older[who]
 	p.newer[who] = true
-	return !known
 }
 
 // InPassing reports whether a call that an owner has answered is too little cause for a site. A caller's second never is.
@@ -41,5 +49,7 @@ func (k *Keeper) InPassing(c *route.Call, a *route.Answer) bool {
 	if a.Level != call.Causal || a.Saved == 0 || !lostTouch || k.Has(c.Group) || k.places.Far(c.Group, a.Token.Route) {
 		return false
 	}
-	return k.passersBy.add(passerBy{c.Group, c.Player()}, k.Now(), k.limits.Copies)
+	known := k.passersBy.has(passerByWith(c, &c.Past))
+	k.passersBy.add(passerByWith(c, &a.Token.Past), k.Now(), k.limits.Copies)
+	return !known
 }

@@ -28,6 +28,15 @@ func TestOneWriteInPassingOpensNoSite(t *testing.T) {
 			}
 			write(s, c)
 		}, 1},
+		{"one write for each of a server's sessions", 0, func(s *stage, c *client) {
+			rider := s.newClient(s.c)
+			rider.must(s.put(), s.c, progressWithin)
+			for range 20 {
+				s.do(s.owner, s.put())
+			}
+			write(s, c)
+			write(s, rider)
+		}, 0},
 		{"a write and an approach", 20, func(s *stage, c *client) {
 			write(s, c)
 			s.d.process.post(func() { s.d.process.node.Approach(s.g.Group, c.tokens[s.g], call.Caller{}) })
