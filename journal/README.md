@@ -218,6 +218,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Both lanes, while packets are being lost](decisions/slow-nodes/lost-packets.md)
 - [A spare beside a slow peer](decisions/slow-nodes/slow-peers.md)
 - [A whole domain goes out](decisions/slow-nodes/stranded-domain.md)
+- [The work that a cluster makes when nothing is out](decisions/slow-nodes/work-with-no-fault.md)
 
 ### Storage
 

@@ -113,4 +113,4 @@ So among noisy hosts it gains nothing that these runs can show. We chose the sum
 ## What is left
 
 Real frames still rise, from 3.4 to 4.0 in five minutes. We suspect commuters, who get ever farther from their teams, but the model plays only one moment.
-Real edges took the short cut for 7% of their calls, at four messages or more each, as the district did while its hosts were busy. In its quiet minutes that was 2%. We haven't tried fewer.
+Real edges took the short cut for 7% of their calls, at four messages or more each, as the district did while its hosts were busy. In its quiet minutes that was 2%. [Fewer gained little](work-with-no-fault.md#frames-among-noisy-hosts).

@@ -61,7 +61,7 @@ The search now waits until the verdict is 150 ms old. And for a minute after any
 
 ## Frames among noisy hosts
 
-What rose over time was in part [sites that nobody used](../storage/sites-for-passers-by.md#a-game-servers-sessions). Two thirds of all frames are quorums', and every cut that we tried there cost calls on time.
+We put part of their rise over time down to [sites that nobody used](../storage/sites-for-passers-by.md#a-game-servers-sessions). Two thirds of all frames are quorums', and every cut that we tried there cost calls on time.
 `BenchmarkMetro`'s game on 32 noisy edges, with travellers, for 8 s of one seed. A variant that changed no frames was 0.3 points off, so that is the noise.
 
 | | frames a call | on time, % |

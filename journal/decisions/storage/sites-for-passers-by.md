@@ -32,6 +32,20 @@ Beside ef2ef1d6, in a commute of 110 s on only twelve edges, new sites took 7.8 
 
 **Test.** `TestOneWriteInPassingOpensNoSite`.
 
+## A game server's sessions
+
+[A metro](../measuring/rungs.md) with that rule still opened 58,000 sites in five minutes. We logged why each site of a smaller commute opened. A caller was known by its player ID, so all whose calls came over a server's socket were one caller,
+and the second rider of a tram opened the site. The metro had no other callers.
+
+A server's session is now known by the version in its token, which its second write brings back from its first. One that has called the group elsewhere in between is new again.
+
+| 100 s on 18 edges, side by side | sites for a second `leave` | all new sites | MB | frames a call | on time, % |
+| --- | --- | --- | --- | --- | --- |
+| before | 107, of which 13 were wanted for anything else | 323 | 10.0 | 3.90 | 99.80 |
+| after | 0 | 230 | 7.4 | 3.87 | 99.79 |
+
+Such sites gather for minutes, and grow with their records, so we expect a longer run to gain more.
+
 ## An owner's own site
 
 Most other new sites are a standby's, of the neighbourhoods of a cell that is out. The standby has often just taken those over. Its messages to itself take no time, so it copied a whole group within one turn,
