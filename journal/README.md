@@ -660,6 +660,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [In a heavy overload a refusal said that the outcome is unknown](bugs/serving/refusal-in-doubt-without-fault.md)
 - [The repeat of an applied write said "not applied"](bugs/serving/repeat-of-applied-write-says-no.md)
 - [Short-lived request records refused late calls, and lost local writes](bugs/serving/short-lived-records-refuse-late-calls.md)
+- [Stalls everywhere move groups for nothing](bugs/serving/stalls-everywhere-move-groups.md)
 - [A node whose loop hung with its disk kept its clients waiting](bugs/serving/stuck-loop-answers-nothing.md)
 - [A successor sometimes passed a call on to the owner that was out](bugs/serving/successor-ignores-verdict.md)
 - [One large write that timed out blocked all later writes to its group](bugs/serving/timed-out-large-write-blocks-group.md)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tagalong/internal/knownbug"
 )
 
 // shareProcessor puts all machines on one, and gives the cells uneven calls.
@@ -36,6 +38,25 @@ func (d *district) takeoversByCause() map[string]uint64 {
 		}
 	}
 	return sum
+}
+
+// Chance decides which edge stalls first, so one seed in ten shows it.
+func TestNoGroupIsDivertedWhenAllEdgesBeginToStall(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "stalls-everywhere-move-groups", func() error {
+		for seed := uint64(1); seed <= 100; seed++ {
+			var moved uint64
+			d := newDistrict("far-6-dense-2ms", seed)
+			d.must(t, func() {
+				d.playGame(60, 4*time.Second, func() { stalling(0, 6, 0.3, 5*ms, 100*ms)(d) })
+				moved = d.takeoversByCause()["diverted"]
+			})
+			if moved > 0 {
+				return fmt.Errorf("with seed %d, %d groups have gone to edges that stall as much", seed, moved)
+			}
+		}
+		return nil
+	})
 }
 
 // BenchmarkStalls stops some of twelve edges four times, with no outage. All its times are simulated.

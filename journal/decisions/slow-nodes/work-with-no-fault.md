@@ -23,12 +23,13 @@ Where no node was stopped, nearly all came from [diverting](diverting.md), as tw
 | before, and after | takeovers | on time, % |
 | --- | --- | --- |
 | the first run above, on two other seeds | 150 and 199; 0 and 0 | 28 and 68; 51 and 47 |
-| `BenchmarkSharedHosts` | 387; 239 | 98.06; 98.08 |
+| 1,000 calls/s on three cores, with every edge stopped for 30% of its time, up to 100 ms at once; three seeds, under 1% stolen | 344, 207 and 50; 27, 47 and 63 | 63.2, 63.8 and 63.3; 64.0, 66.7 and 62.6 |
+| `BenchmarkSharedHosts` | 387; 332 | 98.06; 98.06 |
 | `BenchmarkSlowBoxes`, one edge at 30% | 916; 916 | 99.89; 99.89 |
-| five edges | 4,250; 4,155 | 93.98; 93.90 |
+| five edges | 4,250; 4,161 | 93.98; 93.88 |
 
-The real runs shared their cores with other work, so their shares on time say nothing. The simulated ones had a draft of the second rule, which added three times the share.
-That left an edge with 10% of stalls too late, since its own stalls make its twin seem tardy. The four rules were not measured apart. `TestClientsAreSentAwayOnlyIfTheyWouldEndUpBetterOff` and the test after it have a scene for each.
+So the rules save takeovers, and gain no calls on time that we can show. The runs on one core shared it with other work, so their shares say nothing.
+A draft of the second rule added three times the share, and had only 239 takeovers on shared hosts. But it left an edge with 10% of stalls too late, since its own stalls make its twin seem tardy. The four rules were not measured apart. `TestClientsAreSentAwayOnlyIfTheyWouldEndUpBetterOff` and the test after it have a scene for each.
 `BenchmarkOneProcessor` never showed the fault: a simulated node counts its wait for the processor as its queue.
 
 ## False verdicts
@@ -76,3 +77,15 @@ We put part of their rise over time down to [sites that nobody used](../storage/
 
 **Not built: renewals by way of a regional.** On a link with a few frames a second, each brings 0.6 to 0.8 bare acknowledgements, against 0.25 on a busy one. So far copies' renewals are the dearest frames.
 But in the model of 134 edges only 0.09 frames a call were such, and by our estimate the regionals' own frames would be nearly as many.
+
+## What is left
+
+When all edges begin to stall at once, [one may still divert by chance](../../bugs/serving/stalls-everywhere-move-groups.md). It compares its present share of stalls with an answer that is 200 ms old, while both are rising.
+`experiments/slow-peers/equal-ages.patch` compares shares of the same age. We left it out: it saves a few takeovers in a rare case, and makes more calls late in a common one. All figures are simulated.
+
+| | as it is | with the patch |
+| --- | --- | --- |
+| six edges begin to lose 30%: seeds of 40 in which one diverts | 4 | 2 |
+| takeovers in all 40; on time, % | 357; 70.58 | 283; 70.59 |
+| `BenchmarkSharedHosts`: the same | 332; 98.06 | 304; 98.06 |
+| `BenchmarkSlowBoxes`, on time, %: one edge at 30%; at 10%; five at 30% | 99.89; 99.87; 93.88 | 99.87; 99.86; 93.89 |
