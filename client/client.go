@@ -17,6 +17,9 @@ type Options struct {
 	Delay func(entry string) time.Duration
 	// Carry is Delay for those who keep their own timers: it calls arrive once the message has come to the entry, or from it.
 	Carry func(entry string, toEntry bool, arrive func())
+	// Reached goes with Carry, and reports whether a message that left the entry at a time has come by now. It must not use the Client.
+	// Without it, a notice begins its way to an idle Client only with the next call.
+	Reached func(entry string, left time.Time) bool
 	// OnAttempt hears how each attempt ended, even one that ends after its call. It must not block.
 	OnAttempt func(Attempt)
 }
@@ -27,6 +30,7 @@ type Client struct {
 	index     int // in the Pool, under its lock
 	ownsPool  bool
 	carry     func(entry string, toEntry bool, arrive func())
+	reached   func(entry string, left time.Time) bool
 	onAttempt func(Attempt)
 
 	mu        sync.Mutex
@@ -50,9 +54,12 @@ type Client struct {
 
 // NewClient starts to connect, and doesn't wait.
 func (p *Pool) NewClient(options Options) *Client {
-	c := &Client{pool: p, carry: options.Carry, onAttempt: options.OnAttempt, roundTrip: 50 * time.Millisecond}
+	c := &Client{pool: p, carry: options.Carry, reached: options.Reached, onAttempt: options.OnAttempt, roundTrip: 50 * time.Millisecond}
 	if delay := options.Delay; delay != nil {
 		c.carry = func(entry string, _ bool, arrive func()) { time.AfterFunc(delay(entry), arrive) }
+		c.reached = func(entry string, left time.Time) bool { return time.Since(left) >= delay(entry) }
+	} else if c.reached == nil {
+		c.reached = func(string, time.Time) bool { return c.carry == nil }
 	}
 	p.add(c)
 	c.SetEntries(options.Entries...)

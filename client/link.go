@@ -3,9 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tagalong/internal/api/record"
@@ -20,8 +20,6 @@ const (
 	maxPosts = 128
 )
 
-const toldAtOnce = 384
-
 type address struct{ name, url string }
 
 // A link is a Pool's line to one entry, across reconnections.
@@ -31,6 +29,8 @@ type link struct {
 	alive context.Context
 	stop  context.CancelFunc
 	posts chan struct{} // holds one for each plain call under way
+
+	recent atomic.Pointer[[]*news] // the latest last, for Clients that were idle
 
 	mu       sync.Mutex
 	news     *news
@@ -54,6 +54,7 @@ type link struct {
 // With neither a connection nor a failure, the first dial is under way.
 type news struct {
 	serial     uint64
+	at         time.Time
 	node       string
 	connection *connection
 	failure    *Error
@@ -86,61 +87,6 @@ func (l *link) detach(c *Client) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.clients, c)
-}
-
-// publish changes the news, and tells the Clients that care about the node; all of them, if none is named.
-func (l *link) publish(about string, change func(*news)) {
-	l.mu.Lock()
-	next := *l.news
-	next.serial++
-	change(&next)
-	l.news = &next
-	clients := slices.Collect(maps.Keys(l.clients))
-	l.mu.Unlock()
-	if about == "" || len(clients) <= 1 {
-		for _, c := range clients {
-			c.offer(l, &next, about)
-		}
-		return
-	}
-	// Answers mustn't wait while thousands of Clients hear a notice.
-	go l.spread(&next, about, clients)
-}
-
-// spread lets the Clients that are waiting for the node pass the others, also if they call it meanwhile.
-func (l *link) spread(n *news, about string, clients []*Client) {
-	passed := map[*Client]bool{}
-	for some := range slices.Chunk(clients, toldAtOnce) {
-		for _, c := range l.pool.waitingFor(about) {
-			if !passed[c] {
-				passed[c] = true
-				c.offer(l, n, about)
-			}
-		}
-		for _, c := range some {
-			if !passed[c] {
-				c.offer(l, n, about)
-			}
-		}
-		time.Sleep(time.Millisecond)
-	}
-}
-
-// waitingFor lists the Client of each call that a node has yet to answer.
-func (p *Pool) waitingFor(node string) (clients []*Client) {
-	for _, l := range p.allLinks() {
-		if l.node() != node {
-			continue
-		}
-		l.mu.Lock()
-		for _, a := range l.pending {
-			if !a.watching {
-				clients = append(clients, a.op.client)
-			}
-		}
-		l.mu.Unlock()
-	}
-	return clients
 }
 
 // observe asks the entry for notices about other nodes, and gives the news so far.

@@ -3,34 +3,45 @@ package client_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tagalong/client"
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/call"
 )
 
-func TestAPoolTellsItsWaitingClientsOfAnOutageFirst(t *testing.T) {
+// join gives a Client that is connected to both a and b.
+func (r *rig) join(options client.Options) *client.Client {
+	options.Entries = entries(r.b)
+	p := r.pool.NewClient(options)
+	r.call(p, put(""))
+	p.SetEntries(entries(r.a, r.b)...)
+	apitest.Await(r, "calls go to the entry", func() bool { return r.call(p, put("")).Entry == "a" })
+	return p
+}
+
+func TestAPoolTellsOnlyItsWaitingClientsOfAnOutage(t *testing.T) {
 	const idle, waiting = 200, 8
 	r := start(t, client.Config{})
-	var counting atomic.Bool
-	var heard, passedOver atomic.Int64
-	join := func(waits bool) *client.Client {
-		p := r.pool.NewClient(client.Options{Entries: entries(r.b), Carry: func(entry string, toEntry bool, arrive func()) {
-			if counting.Load() && entry == "b" && !toEntry && heard.Add(1) > waiting && waits {
-				passedOver.Add(1)
-			}
-			arrive()
-		}})
-		r.call(p, put(""))
-		p.SetEntries(entries(r.a, r.b)...)
-		apitest.Await(t, "calls go to the entry", func() bool { return r.call(p, put("")).Entry == "a" })
-		return p
-	}
+	var counting, reached atomic.Bool
+	var heard, woken atomic.Int64
 	var callers []*client.Client
 	for i := range idle + waiting {
-		callers = append(callers, join(i >= idle))
+		callers = append(callers, r.join(client.Options{
+			Reached: func(string, time.Time) bool { return reached.Load() },
+			Carry: func(entry string, toEntry bool, arrive func()) {
+				switch {
+				case !counting.Load() || entry != "b" || toEntry:
+				case i < idle:
+					woken.Add(1)
+				default:
+					heard.Add(1)
+				}
+				arrive()
+			},
+		}))
 	}
-	r.a.Script(func(call.Request, func(call.Reply)) {})
+	r.a.Script(hang)
 	stuck := put("")
 	stuck.Once, stuck.Timeout = true, call.MaxTimeout
 	for _, p := range callers[idle:] {
@@ -39,7 +50,39 @@ func TestAPoolTellsItsWaitingClientsOfAnOutageFirst(t *testing.T) {
 	r.call(r.player(r.b), put("")) // behind the answer to any hedge
 	counting.Store(true)
 	r.b.API.Health("a", false)
-	if apitest.Await(t, "all hear", func() bool { return heard.Load() >= idle+waiting }); passedOver.Load() > 0 {
-		t.Errorf("%d clients with a call in flight heard after an idle one", passedOver.Load())
+	apitest.Await(t, "the waiting hear", func() bool { return heard.Load() >= waiting })
+	for _, want := range []string{"a", "b"} {
+		for _, p := range callers[:idle] {
+			if got := p.Entry(); got != want {
+				t.Fatalf("an idle client calls %s, and the notice would have reached it: %v", got, reached.Load())
+			}
+		}
+		reached.Store(true)
 	}
+	if woken.Load() > 0 {
+		t.Errorf("%d idle clients were told", woken.Load())
+	}
+}
+
+func TestACallThatPassesANoticeOnTheWayHearsIt(t *testing.T) {
+	r := start(t, client.Config{})
+	var holding atomic.Bool
+	held := make(chan func(), 1)
+	other, p := r.join(client.Options{}), r.join(client.Options{Carry: func(entry string, toEntry bool, arrive func()) {
+		if toEntry && entry == "a" && holding.Swap(false) {
+			held <- arrive
+		} else {
+			arrive()
+		}
+	}})
+	r.a.Script(hang)
+	stuck := put("")
+	stuck.Once = true
+	holding.Store(true)
+	p.Go(stuck, func(client.Reply, error) {})
+	r.b.API.Health("a", false)
+	r.awaitEntry(other, r.b)
+	r.call(other, put(""))
+	(<-held)()
+	r.awaitEntry(p, r.b)
 }

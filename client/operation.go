@@ -175,9 +175,16 @@ func (op *operation) send(r *route, session string) {
 	op.open, op.clearedAt = append(op.open, a), nil
 	op.attempts++
 	if c.carry != nil {
-		c.transmit(a.link, func() { a.refuse(a.link.send(a)) })
+		c.transmit(a.link, func() {
+			a.refuse(a.link.send(a))
+			c.mu.Lock()
+			defer c.unlock()
+			c.awaitNews()
+		})
 	} else if refusal := a.link.send(a); refusal != nil { // under the lock, so that calls leave in their order
 		c.later(func() { a.refuse(refusal) })
+	} else {
+		c.awaitNews()
 	}
 	if a.watching {
 		op.setTimer(firstResultWithin)

@@ -159,6 +159,7 @@ func (c *Client) detach(r *route) {
 
 // steer follows any change in what the Client knows: it settles which entries to hold and which is home, and moves calls off those that are out.
 func (c *Client) steer() {
+	c.catchUp()
 	c.unheeded = false
 	c.attachEnough()
 	before := c.home
@@ -228,39 +229,6 @@ func (c *Client) observe() {
 		if l := r.link; l != nil && !c.pool.plain {
 			c.transmit(l, func() { c.offer(l, l.observe(nodes), "") })
 		}
-	}
-}
-
-// offer sends news on its way to the Client, unless it is about a node that is nothing to it.
-func (c *Client) offer(l *link, n *news, about string) {
-	c.mu.Lock()
-	defer c.unlock()
-	if about == "" || about == n.node || slices.ContainsFunc(c.routes, func(r *route) bool { return r.link != nil && r.node() == about }) {
-		c.later(func() { c.travel(l, false, func() { c.learn(l, n) }) })
-	}
-}
-
-func (c *Client) learn(l *link, n *news) {
-	c.mu.Lock()
-	defer c.unlock()
-	r := c.routeTo(l)
-	if r == nil || r.news != nil && r.news.serial >= n.serial {
-		return
-	}
-	renamed, notice := r.node() != n.node, r.connection() != nil && r.connection() == n.connection
-	if r.news = n; renamed {
-		c.observe()
-	}
-	if c.unheeded = true; !notice || len(c.calls) > 0 {
-		c.steer()
-	}
-}
-
-// heed acts on the notices that came while the Client was idle. Most players make no call during an outage,
-// and all of a cell's would otherwise connect to a third entry at once, and announce their groups at once when it ends.
-func (c *Client) heed() {
-	if c.unheeded {
-		c.steer()
 	}
 }
 

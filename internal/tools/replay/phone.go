@@ -101,6 +101,7 @@ func (p *phone) newClient(pool *client.Pool, d *dialer) *client.Client {
 	return pool.NewClient(client.Options{
 		Entries:   r.net.entries[p.cell.Load()],
 		Carry:     func(entry string, toEntry bool, arrive func()) { p.carry(d, way{r.net.index[entry], toEntry}, arrive) },
+		Reached:   p.reached,
 		OnAttempt: func(a client.Attempt) { r.recorder.attempt(session, a) },
 	})
 }
@@ -159,6 +160,16 @@ func (p *phone) carry(d *dialer, w way, arrive func()) {
 		m.due += now.Sub(air.start) - d.waited(w.entry, now)
 	}
 	air.carry(m, w.toEntry)
+}
+
+// reached reports whether carry would have brought a message by the phone's time, whatever jitter it drew.
+func (p *phone) reached(entry string, left time.Time) bool {
+	r, air := p.run, p.lane.air.Load()
+	if air == nil {
+		return true
+	}
+	trip := cmp.Or(time.Duration(p.radio.Load()), r.Radio) + r.net.roundTrips[p.cell.Load()][r.net.index[entry]] + r.city.Jitter()
+	return left.Sub(air.start)+trip/2 <= p.now(air)
 }
 
 func (p *phone) attach(cell int) {
