@@ -37,6 +37,7 @@ type Result struct {
 // What a healed cluster is allowed.
 const (
 	failOverWithin = 6 * time.Second // with one node still failing
+	callsEndWithin = 4 * time.Second
 	progressWithin = 20 * time.Second
 	convergeWithin = 30 * time.Second
 	repairWithin   = 40 * time.Second
@@ -291,6 +292,10 @@ func (w *world) conclude() {
 		if entry := pick(w.rand, w.machines...); g.level == call.Causal && w.policy != placement.Regional && entry != w.nemesis.drained {
 			w.mustServeLocally(g, entry)
 		}
+	}
+
+	if w.fed { // the run goes on, so a write that is still under way would be answered after the final reads
+		w.pass(max(w.nemesis.until+callsEndWithin-w.now, 0))
 	}
 
 	// Most runs have converged long before they must, so the wait is spent only on those that seem not to have.
