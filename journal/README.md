@@ -138,6 +138,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A backup is a list of exports](decisions/messages-and-backups/backup.md)
 - [Backups in bulk](decisions/messages-and-backups/bulk-backups.md)
 - [A change feed: a backlog in each group, and logs on the regionals](decisions/messages-and-backups/change-feed.md)
+- [What a feed costs, and what was taken off it](decisions/messages-and-backups/cost-of-a-feed.md)
 - [A failed message stays with its sender](decisions/messages-and-backups/failed-messages.md)
 - [What can't be known of a migration, and what was hidden](decisions/messages-and-backups/first-backups.md)
 - [Groups that ended early, late or never](decisions/messages-and-backups/life-spans-meet-other-features.md)
@@ -145,6 +146,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Forgetting a sender safely](decisions/messages-and-backups/message-counts.md)
 - [Messages in batches](decisions/messages-and-backups/messages-in-batches.md)
 - [HTTP requests are letters](decisions/messages-and-backups/outbound-requests.md)
+- [Requests and batches in the simulator's seeds](decisions/messages-and-backups/seeds-with-requests.md)
 - [What a restore must turn back, and what it must not](decisions/messages-and-backups/turning-back.md)
 - [A list waits for the nodes that may hide a newborn](decisions/messages-and-backups/waiting-lists.md)
 
