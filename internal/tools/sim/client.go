@@ -124,7 +124,10 @@ func (c *client) play() {
 		c.last = r
 		c.shareID(r)
 		if r.id != "" && c.chance(c.twice/2) {
-			c.after(between(c.rand, time.Microsecond, time.Second), func() { c.attempt(r, pick(c.rand, c.machines...), c.timeout(), func(call.Reply) {}) })
+			c.openWrites++
+			c.after(between(c.rand, time.Microsecond, time.Second), func() {
+				c.attempt(r, pick(c.rand, c.machines...), c.timeout(), func(call.Reply) { c.openWrites-- })
+			})
 		}
 	}
 	if r.watch || c.chance(c.overlap) {
@@ -255,7 +258,14 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 	// Until its answer comes, and for good if none does, the attempt stands in the record as unanswered.
 	op.End, op.Code = op.Start, history.NoAnswer
 	c.records = append(c.records, history.Record{Op: op})
+	writes := r.writes()
+	if writes {
+		c.openWrites++
+	}
 	c.send(entry, req, func(reply call.Reply) {
+		if writes {
+			c.openWrites--
+		}
 		op.End, op.Code = history.Time(c.now), ""
 		op.SetReply(reply)
 		if reply.Err != nil {

@@ -37,7 +37,6 @@ type Result struct {
 // What a healed cluster is allowed.
 const (
 	failOverWithin = 6 * time.Second // with one node still failing
-	callsEndWithin = 4 * time.Second
 	progressWithin = 20 * time.Second
 	convergeWithin = 30 * time.Second
 	repairWithin   = 40 * time.Second
@@ -294,24 +293,24 @@ func (w *world) conclude() {
 		}
 	}
 
-	if w.fed { // the run goes on, so a write that is still under way would be answered after the final reads
-		w.pass(max(w.nemesis.until+callsEndWithin-w.now, 0))
-	}
-
 	// Most runs have converged long before they must, so the wait is spent only on those that seem not to have.
 	lastWrite := w.now
 	for _, wait := range []time.Duration{100 * time.Millisecond, 3 * time.Second, convergeWithin} {
 		w.pass(max(lastWrite+wait-w.now, 0))
+		// A run with feeds goes on and is judged again, so no read is final while a write may yet be answered.
+		early := w.fed && w.openWrites > 0 && wait < convergeWithin
 		finals := w.finalReads()
 		report := w.judge()
-		if report.Passed() {
+		if report.Passed() && !early {
 			w.tally(report)
 			return
 		}
 		for _, op := range finals {
 			op.Final = false
 		}
-		if rule := report.Findings[0].Rule; wait == convergeWithin || rule == check.CausalOrder || rule == check.Linearizable {
+		if report.Passed() {
+			w.stats["final reads beside a write"]++
+		} else if rule := report.Findings[0].Rule; wait == convergeWithin || rule == check.CausalOrder || rule == check.Linearizable {
 			w.failf("%s", report.Findings[0])
 		}
 	}

@@ -44,6 +44,7 @@ type world struct {
 	seeds       []member.Profile
 	net         network
 	records     []history.Record
+	openWrites  int // above zero while a client awaits the answer to a write, or is about to repeat one
 	groups      []*group
 	clients     []*client
 	untraceable int            // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
