@@ -683,6 +683,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [In a flood of reads with large results some time out](bugs/time/large-reads-time-out.md)
 - [A late delete of a key with a lifetime was lost](bugs/time/late-delete-of-expiring-key-is-lost.md)
 - [A node that booted alone with a wrong clock refused good tokens](bugs/time/lone-node-refuses-good-tokens.md)
+- [After a long cut, a node's time stayed seconds ahead of the others'](bugs/time/node-stays-ahead-after-a-cut.md)
 - [A restart beside an absent regional put a node's time an hour ahead](bugs/time/old-clock-correction-expires-keys.md)
 - [A strict read went back in time under a reused request ID](bugs/time/read-with-reused-id-sees-expired-key.md)
 - [A timer whose method a deploy had renamed never began the migration that mends it](bugs/time/renamed-timer-method-never-migrates.md)

@@ -12,6 +12,7 @@ import (
 // Every answer to a probe tells the time. A node that hears another than its own, or isn't sure, polls its neighbours, and goes by those answers alone.
 const (
 	pollEvery   = 2 * time.Second
+	pollAhead   = pollEvery / 4          // the same, while its time is beyond most regionals'
 	pollUrgent  = 100 * time.Millisecond // the same, while calls wait
 	pollTimeout = time.Second
 	// timeAwaited is how long a node that isn't sure waits for neighbours that may know better.
@@ -42,6 +43,7 @@ type reading struct {
 
 type polls struct {
 	open, wanted, urgent bool
+	ahead                bool
 	beganAt, endedAt     time.Duration
 	asked                []member.ID
 	readings             []reading
@@ -107,11 +109,18 @@ func (p *polls) hasHeard(id member.ID) bool {
 	return slices.ContainsFunc(p.readings, func(r reading) bool { return r.node == id })
 }
 
+func (p *polls) period() time.Duration {
+	if p.ahead {
+		return pollAhead
+	}
+	return pollEvery
+}
+
 func (d *Detector) tickPoll() {
 	p, now := &d.polls, d.turns.Now()
 	if !p.open {
 		since, urgent := now-p.endedAt, p.urgent || !d.TimeKnown()
-		if p.open = p.endedAt == 0 && !d.sure || urgent && since >= pollUrgent || (p.wanted || !d.sure) && since >= pollEvery; !p.open {
+		if p.open = p.endedAt == 0 && !d.sure || urgent && since >= pollUrgent || (p.wanted || !d.sure) && since >= p.period(); !p.open {
 			return
 		}
 		p.wanted, p.beganAt, p.asked, p.readings = false, now, d.whomToAsk(), nil

@@ -184,6 +184,25 @@ var _ = timeStories.tell(
 		s.keepTrueTime(s.machines, 20*time.Second)
 	}, []string{"the clocks in hearing outvote the rest"}},
 
+	story{"a node is cut off while the time follows the clocks back", strict, func(s *stage) {
+		s.pass(15 * time.Second)
+		away := pick(s.rand, s.machines...)
+		end := s.isolate(away)
+		for _, m := range s.machines {
+			s.setClock(m, -9*time.Second)
+		}
+		s.pass(40 * time.Second)
+		end()
+		last := away.timeAhead()
+		for range 40 {
+			s.pass(100 * time.Millisecond)
+			if step := last - away.timeAhead(); step > 300*time.Millisecond {
+				s.failf("the time of %s steps back by %v", away.Name, step)
+			}
+			last = away.timeAhead()
+		}
+		s.awaitOneTime(s.machines)
+	}, []string{"a node that is ahead slows no more than the others"}},
 	story{"a node's monotonic clock leaps", strict, func(s *stage) {
 		m := pick(s.rand, s.b, s.b, s.c)
 		s.pass(pick(s.rand, 0, 10*time.Second))

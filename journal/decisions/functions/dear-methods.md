@@ -63,3 +63,9 @@ The excess of a dear method is refused only once calls have waited half a second
 On twelve cores of a shared machine, one run each:
 - `far-12-dense-2ms` at 6,000 calls/s had the others 98.97% on time beside Go's unbounded read. The samples had 99.38% with no dear method. Nearly half of the misses of both were in a cell that was out.
 - `overload --capacity 6000` on `far-6-dense-2ms` had the quiet players at 100, 98.8 and 99.3% beside a noisy group, function and player, and at 99.4 to 99.8% in between. That city can take five times as much. The turn's limit was still 0.6 ms.
+
+Neither figure was repeated by a later run of each on twelve cores:
+- Beside the unbounded read, over 40 s, the others were 62% on time. The nodes and the generator took 10.7 of the cores, and four misses in five were from queueing.
+- In an `overload` of 90 s, the quiet players were at 96.6, 92.3 and 99.9%, and at 99.8% or more in between. That city now took only three times the stated capacity.
+
+All nodes shared those cores, so these runs can't tell a node's own sharing from the machine's.

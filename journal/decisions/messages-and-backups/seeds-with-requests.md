@@ -21,4 +21,6 @@ About 8,100 of these seeds and 4,500 of those with imports and patches found no 
 | --- | --- | --- |
 | 2 | An endpoint's removal, whose entry had crashed, took effect after the command that named it again | That command waits for 5 s |
 | 1 | An endpoint was gone for 87 s. Its request was retried at once, failed as planned, and rightly waited for two minutes | Endpoints are named again before the long outages |
-| 2 | A write that had been under way for a second was answered after the "final" reads, which the feed's check then judged again | Those reads wait for such writes |
+| 2 | A write that had been under way for a second was answered after the "final" reads, which the feed's check then judged again | They are made and judged at the same time as before, and again later if a write was open. A plain wait of 4 s was tried first, but gave copies that much longer to converge |
+
+About 9,600 further runs of both kinds found [one fault in a node](../../bugs/time/node-stays-ahead-after-a-cut.md), which has nothing to do with requests or feeds.
