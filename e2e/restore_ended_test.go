@@ -34,6 +34,9 @@ func TestARestoreDropsNoEndedGroupUnasked(t *testing.T) {
 	refused := c.Run("restore", file, "--overwrite")
 	wantFailure(t, refused, "--skip-ended")
 	wantFailure(t, refused, "trade/closed")
+	if out := c.Run("restore", file, "--overwrite", "--json").Stdout; !strings.Contains(out, `"ended_groups"`) || !strings.Contains(out, "closed") || strings.Contains(out, `"ended"`) {
+		t.Errorf(`the groups belong in "ended_groups", since "ended" is a time in the report of a restore: %s`, out)
+	}
 	stake("trade/open", "3")
 
 	if out := c.Must("restore", file, "--overwrite", "--skip-ended"); !strings.Contains(out, "trade/closed") {

@@ -20,7 +20,7 @@ var errEnded = beyondMending{errors.New("it has ended, which the restore's first
 
 // EndedError names the backup's groups that have a life span, and are gone. No name is used twice, so they can't come back.
 type EndedError struct {
-	Ended []call.Group `json:"ended"`
+	Ended []call.Group `json:"ended_groups"`
 }
 
 func (e *EndedError) Error() string {
