@@ -30,6 +30,8 @@ type group struct {
 	detour      detour
 	watches     []*operation
 	losses      uint32 // times that the session has gone on without a lost write
+	failed      uint32 // of those, the ones that a call has failed for
+	told        uint32 // of those, the ones that a call or a watch has told
 	level       Level  // zero until an answer has told it
 	causal      bool
 	tied        bool // other entries may be unable to meet the token

@@ -41,7 +41,7 @@ type operation struct {
 	clearedAt *link // where its group's unsaved writes were just confirmed
 	lastError *Error
 	mintedAt  int64  // the clock's setting when the ID was made; zero for the caller's own ID
-	losses    uint32 // of its group's, those that a watch has told or that came before it
+	losses    uint32 // of its group's, those that a watch has told or that were told before it began
 	maybe     bool   // an attempt that has ended may have changed state
 	reused    bool   // so may an earlier call under the caller's own ID, here or through another Client
 	repaired  bool   // the group's unsaved writes have been sent again for it, since its session was lost
@@ -96,7 +96,7 @@ func (c *Client) start(op *operation) {
 			return
 		}
 	} else {
-		op.group.watches, op.losses = append(op.group.watches, op), op.group.losses
+		op.group.watches, op.losses = append(op.group.watches, op), op.group.told
 	}
 	op.try()
 }
@@ -149,7 +149,7 @@ func (op *operation) try() {
 func (op *operation) tryAt(r *route) {
 	if op.awaitsTurn() || op.client.holdBack(op, r) {
 		op.wakeIn(time.Until(op.deadline))
-	} else {
+	} else if !op.failsForLoss() {
 		op.send(r, op.group.session)
 	}
 }
@@ -249,6 +249,14 @@ func (op *operation) wake() {
 }
 
 func (op *operation) whyLate() *Error {
+	cause := op.lastObstacle()
+	if cause.Code == Unauthenticated && op.doubtful() { // a refused token says nothing of the attempts that had another
+		return call.Errorf(Timeout, "no answer came in time, and one attempt was told: %s", cause.Detail)
+	}
+	return cause
+}
+
+func (op *operation) lastObstacle() *Error {
 	if op.lastError != nil {
 		return op.lastError
 	}

@@ -213,6 +213,7 @@ func clusterIsRestored(c *city) {
 	token.Store(fresh.Token)
 	door.leadTo(fresh.Node("e1").URL)
 	await(3, 3, 3, 0)
+	c.refused(p, to("kv/restored-causal", "add", addOne), client.SessionLost)
 	addTo(p, groups, 2)
 	await(5, 5, 5, 2)
 }

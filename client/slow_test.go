@@ -172,3 +172,24 @@ func TestARequestBesideCallsOutlastsItsToken(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAWriteInDoubtOverHTTPDoesNotEndAsUnauthenticated(t *testing.T) {
+	r, _ := loggingIn(t, time.Hour)
+	r.a.Script(func(req call.Request, done func(call.Reply)) {
+		if len(r.a.Calls) == 1 {
+			refuse(call.Unauthenticated, false)(req, done)
+		}
+	})
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	ended := make(chan client.Reply, 1)
+	go func() {
+		reply, _ := r.player(r.a).Call(ctx, put("1"))
+		ended <- reply
+	}()
+	apitest.Await(t, "the write is sent again", func() bool { return len(r.a.Received()) > 1 })
+	giveUp()
+	if err := (<-ended).Err; err == nil || err.Code != call.Timeout || !err.MaybeApplied {
+		t.Errorf("it ended with %+v", err)
+	}
+}

@@ -252,6 +252,24 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 	}
 	g.session = merge(g.session, a.session, remains)
 	g.mendings++
-	g.losses++
+	if g.losses++; op.push == nil {
+		g.noteFailed()
+	}
 	return op.push != nil
+}
+
+// noteFailed notes that a call fails for the losses so far.
+func (g *group) noteFailed() { g.failed, g.told = g.losses, g.losses }
+
+// failsForLoss ends a call if a watch has taken a loss out of the session, so that no entry would tell it.
+func (op *operation) failsForLoss() bool {
+	g := op.group
+	if g.failed == g.losses || op.push != nil || op.callOff {
+		return false
+	}
+	if !op.givenUp { // whose successor will be told
+		g.noteFailed()
+	}
+	op.fail(call.Errorf(SessionLost, "a write that this session made or saw is gone"))
+	return true
 }

@@ -177,4 +177,6 @@ func lostSession(c *city) {
 	}
 	equal(c, "calls that failed", lost, 1)
 	equal(c, "the mark", watch.shows(count(0)).sessionLost, true)
+	watcher.start(g, "count", key).fails("session_lost")
+	equal(c, "the watcher's count", watcher.call(g, "count", key).text, count(0))
 }

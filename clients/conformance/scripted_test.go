@@ -20,6 +20,7 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell := func(name string, story func(*stage)) { t.Run(name, func(t *testing.T) { story(newStage(t, a)) }) }
 		tell("retries keep their ID, which has the cluster's date", retriesKeepTheirID)
 		tell("only an answered call with an ID of its own is said not to be applied", appliedIsTrue)
+		tell("a write in doubt ends as a timeout, though a token of its was refused", doubtOutweighsToken)
 		tell("refused calls are retried within a budget, and hold back their group", overload)
 		tell("a call goes past two silent entries", hedging)
 		tell("it leaves an entry that is reported or diverts, and comes back", notices)
@@ -31,6 +32,9 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a causal watch is held to what the client has seen elsewhere", watchFollowsSession)
 		tell("a watch is answered though sessions are added faster than that", watchOutrun)
 		tell("a watch is marked though a call heard of the loss first", watchIsMarked)
+		tell("one read fails though a watch heard of the loss first", func(s *stage) { callIsTold(s, "get") })
+		tell("one write fails though a watch heard of the loss first", func(s *stage) { callIsTold(s, "put") })
+		tell("a given-up write is called off though a watch heard of the loss first", givenUpAfterLoss)
 		tell("a local write is not sent ahead of an earlier one", localKeepsItsTurn)
 		tell("a kept write follows one that was saved beside it", keptFollowsSaved)
 		tell("kept writes go again in order, with their receipts", receipts)
@@ -84,6 +88,25 @@ func appliedIsTrue(s *stage) {
 		}
 	})
 	equal(s, "applied, after an attempt in doubt", p.start(g, "put", "").fails("function_error").applied, "unknown")
+}
+
+func doubtOutweighsToken(s *stage) {
+	p, refused := s.attach(s.a), refuse(call.Unauthenticated)
+	inDoubt := func(a *attempt) { a.reply(call.Reply{Err: &call.Error{Code: call.Timeout, MaybeApplied: true}}) }
+	for name, scripts := range map[string][2]func(*attempt){"before": {refused, ignore}, "after": {inDoubt, refused}} {
+		asked, n := map[string]int{}, 0
+		s.a.plays(func(a *attempt) {
+			scripts[min(asked[a.ID], 1)](a)
+			asked[a.ID]++
+		})
+		var end outcome
+		await(s, "a write is sent twice", func() bool { // on a busy machine its time may be up before
+			n++
+			end = p.startWith(group{"f", fmt.Sprint(name, n)}, "put", "", 2*time.Second, "").wait()
+			return len(s.a.got(func(a *attempt) bool { return a.ID == end.id })) > 1
+		})
+		equal(s, "with a refusal "+name+" the doubt", end.code+" "+end.applied, "timeout unknown")
+	}
 }
 
 func overload(s *stage) {
@@ -256,22 +279,56 @@ func watchOutrun(s *stage) {
 	}
 }
 
+func seenIsGone(a *attempt) {
+	if a.carries("aseen") {
+		a.reply(call.Reply{Err: call.Errorf(call.SessionLost, "gone"), Level: call.Causal, Session: "rest"})
+	} else {
+		a.reply(call.Reply{Level: call.Causal, Result: []byte("without"), Session: "rest"})
+	}
+}
+
 func watchIsMarked(s *stage) {
 	s.a.plays(save)
 	p := s.attach(s.a)
 	watch := p.watch(g, "get", "seen")
 	watch.shows("a")
-	gone := func(a *attempt) {
-		if a.carries("aseen") {
-			a.reply(call.Reply{Err: call.Errorf(call.SessionLost, "gone"), Level: call.Causal, Session: "rest"})
-		} else {
-			a.reply(call.Reply{Level: call.Causal, Result: []byte("without"), Session: "rest"})
-		}
-	}
-	s.a.plays(gone)
+	s.a.plays(seenIsGone)
 	p.start(g, "get", "").fails("session_lost")
 	s.a.hangUp()
 	equal(s, "the mark", watch.shows("without").sessionLost, true)
+}
+
+func watchHearsOfLoss(s *stage, p *phone) {
+	s.a.plays(save)
+	watch := p.watch(g, "get", "seen")
+	watch.shows("a")
+	s.a.plays(seenIsGone)
+	s.a.hangUp()
+	equal(s, "the mark", watch.shows("without").sessionLost, true)
+}
+
+func callIsTold(s *stage, method string) {
+	p := s.attach(s.a)
+	watchHearsOfLoss(s, p)
+	equal(s, "a later watch's mark", p.watch(g, "get", "").shows("without").sessionLost, false)
+	first, second := p.start(g, method, "1"), p.start(g, method, "2")
+	equal(s, "applied", first.fails("session_lost").applied, "no")
+	equal(s, "the next call", second.reply().text, "without")
+	equal(s, "attempts that could have run", len(s.a.got(func(a *attempt) bool { return a.is("1") && !a.carries("aseen") })), 0)
+}
+
+func givenUpAfterLoss(s *stage) {
+	s.a.plays(save)
+	p := s.attach(s.a)
+	p.call(g, "put", "seen")
+	s.a.plays(func(a *attempt) {
+		a.reply(call.Reply{Err: &call.Error{Code: call.FunctionError, MaybeApplied: true}})
+	})
+	equal(s, "applied", p.start(g, "put", "old").fails("function_error").applied, "unknown")
+	watchHearsOfLoss(s, p)
+	p.start(g, "put", "new").fails("session_lost")
+	p.call(g, "put", "newer")
+	equal(s, "repeats without what the write had seen", len(s.a.got(func(a *attempt) bool { return a.is("old") && !a.carries("aseen") })), 0)
 }
 
 // inTurn answers a write only after those that it names.

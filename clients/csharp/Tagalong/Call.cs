@@ -102,7 +102,7 @@ namespace Tagalong
             if (now >= end)
             {
                 var mute = open.Keys.ToList();
-                Fail(LastError ?? place?.Obstacle ?? Routes.Failure ?? new(ErrorCode.Timeout, "no answer came in time"));
+                Fail(WhyLate());
                 mute.ForEach(Blame);
                 return;
             }
@@ -221,6 +221,8 @@ namespace Tagalong
         /// <summary>Gives no answer if another attempt is due, with no pause.</summary>
         private async Task<Answer?> Send(Link link, Connection connection)
         {
+            // A watch has taken the loss out of the session, so no entry would tell this call.
+            if (Past.LossesFailed < Past.Losses && place?.CallOff != true) return FailForLoss(new(ErrorCode.SessionLost, "a write that this session made or saw is gone"));
             var (sending, order) = place?.Send() ?? default;
             var mendings = Past.Mendings;
             // A call-off changes nothing, so no past need hold it up.
@@ -253,10 +255,26 @@ namespace Tagalong
             if (answer.SessionLost)
             {
                 if (MayRepair(request.Session, mendings)) return null;
-                // The call behind one that was given up will be told.
                 if (!GivenUp) Past.Rewind(request.Session, answer);
+                return FailForLoss(error);
             }
             return await DropMisdatedId(error, connection) ? null : answer;
+        }
+
+        private Answer FailForLoss(TagalongException error)
+        {
+            // The call behind one that was given up will be told.
+            if (!GivenUp) Past.NoteFailed();
+            Fail(error);
+            return Answer.Of(error);
+        }
+
+        private TagalongException WhyLate()
+        {
+            var cause = LastError ?? place?.Obstacle ?? Routes.Failure ?? new(ErrorCode.Timeout, "no answer came in time");
+            // A refused token says nothing of the attempts that had another.
+            if (cause.Code != ErrorCode.Unauthenticated || doubtful == 0) return cause;
+            return new(ErrorCode.Timeout, $"no answer came in time, and one attempt was told: {cause.Detail}");
         }
 
         private void Succeed(Link link, Answer result, double askedAt)

@@ -46,6 +46,12 @@ namespace Tagalong
         /// <summary>Times that the session has gone on without a lost write.</summary>
         public int Losses { get; private set; }
 
+        /// <summary>Of those, the ones that a call has failed for.</summary>
+        public int LossesFailed { get; private set; }
+
+        /// <summary>Of those, the ones that a call or a watch has told.</summary>
+        public int LossesTold { get; set; }
+
         /// <summary>The entry to prefer, when others may be unable to meet the session.</summary>
         public Link? TiedTo => tied ? site : null;
 
@@ -109,6 +115,9 @@ namespace Tagalong
             Mendings++;
             Losses++;
         }
+
+        /// <summary>Notes that a call fails for the losses so far.</summary>
+        public void NoteFailed() => LossesFailed = LossesTold = Losses;
 
         /// <summary>An entry holds a watch only to the session that it began with, and to what that entry has shown since.</summary>
         private void RenewWatches(Link? shownBy)

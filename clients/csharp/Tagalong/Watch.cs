@@ -18,7 +18,7 @@ namespace Tagalong
         private byte[]? last;
         private Delivery? unread;
         private TagalongException? error;
-        /// <summary>Of its group's losses, those that it has told or that came before it.</summary>
+        /// <summary>Of its group's losses, those that it has told or that were told before it began.</summary>
         private int losses;
         /// <summary>The session has outrun its last result.</summary>
         private bool chasing;
@@ -26,7 +26,7 @@ namespace Tagalong
 
         public Watch(Context context, Past past, string method, byte[] argument, CancellationToken token) : base(context, past)
         {
-            (this.method, this.argument, losses) = (method, argument, past.Losses);
+            (this.method, this.argument, losses) = (method, argument, past.LossesTold);
             past.Watches.Add(this);
             Start(token);
         }
@@ -141,6 +141,7 @@ namespace Tagalong
         {
             var (rewound, same) = (lossesThen > losses, last != null && last.AsSpan().SequenceEqual(result.Bytes));
             (Failures, FailedAt, Repaired, last, losses) = (0, null, false, result.Bytes.ToArray(), lossesThen);
+            Past.LossesTold = Math.Max(Past.LossesTold, losses);
             if (same && !rewound) return;
             unread = new Delivery(result, "", link.Label, attempts, rewound || unread?.SessionLost == true);
             news?.TrySetResult(true);

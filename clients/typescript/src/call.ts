@@ -143,9 +143,8 @@ export class Call<T> extends Operation implements Holder {
     const now = performance.now();
     const end = this.deadline + (this.#open.size > 0 ? graceMs : 0);
     if (!(now < end)) {
-      const cause = this.lastError ?? this.#place?.obstacle ?? routes.failure;
       const mute = [...this.#open.keys()];
-      this.fail(cause ?? new TagalongError("timeout", "no answer came in time"));
+      this.fail(this.#whyLate());
       for (const link of mute) this.blame(link);
       return;
     }
@@ -163,6 +162,14 @@ export class Call<T> extends Operation implements Holder {
       else if (!next && this.#open.size > 1 && this.#needsHedge(now)) routes.suspect(...this.#open.keys());
     }
     this.stepAt(Math.min(end, now < this.retryAt ? this.retryAt : now + routes.patienceMs));
+  }
+
+  #whyLate(): TagalongError {
+    const cause = this.lastError ?? this.#place?.obstacle ?? this.context.routes.failure;
+    if (!cause) return new TagalongError("timeout", "no answer came in time");
+    // A refused token says nothing of the attempts that had another.
+    if (cause.code !== "unauthenticated" || this.#doubtful === 0) return cause;
+    return new TagalongError("timeout", `no answer came in time, and one attempt was told: ${cause.detail}`);
   }
 
   /** Another entry is tried if all that have the call are out or unusually silent, or it is overdue. */
@@ -252,6 +259,10 @@ export class Call<T> extends Operation implements Holder {
   }
 
   async #send(link: Link, connection: Connection): Promise<Answer | typeof again> {
+    // A watch has taken the loss out of the session, so no entry would tell this call.
+    if (this.past.lossesFailed < this.past.losses && !this.#place?.callOff) {
+      return this.#failForLoss(new TagalongError("session_lost", "a write that this session made or saw is gone"));
+    }
     const [sending, mendings] = [this.#place?.send(), this.past.mendings];
     const request = {
       ...this.past.name,
@@ -285,10 +296,17 @@ export class Call<T> extends Operation implements Holder {
     }
     if (isSessionLost(answer)) {
       if (this.mayRepair(request.session, mendings)) return again;
-      // The call behind one that was given up will be told.
       if (!this.#place?.givenUp) this.past.rewind(request.session, answer);
+      return this.#failForLoss(answer);
     }
     return (await this.#dropMisdatedId(answer, connection)) ? again : answer;
+  }
+
+  #failForLoss(error: TagalongError): TagalongError {
+    // The call behind one that was given up will be told.
+    if (!this.#place?.givenUp) this.past.noteFailed();
+    this.fail(error);
+    return error;
   }
 
   /** An expired ID may have been used, unless it is so new that the group would remember. */

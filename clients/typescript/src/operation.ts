@@ -75,6 +75,7 @@ export abstract class Operation {
 
   protected stepAt(time: number): void {
     clearTimeout(this.#timer);
+    if (this.finished) return;
     // A longer delay overflows, and fires at once.
     this.#timer = setTimeout(() => this.step(), Math.min(Math.ceil(time - performance.now()), 2 ** 30));
   }

@@ -82,6 +82,10 @@ export class Past {
   mendings = 0;
   /** Times that the session has gone on without a lost write. */
   losses = 0;
+  /** Of those, the ones that a call has failed for. */
+  lossesFailed = 0;
+  /** Of those, the ones that a call or a watch has told. */
+  lossesTold = 0;
   readonly detour = new Detour();
   /** Of the writes that were refused when sent again, until `flush` has reported them. */
   readonly refusals: TagalongError[] = [];
@@ -183,6 +187,11 @@ export class Past {
     this.session = advance(this.session, carried, session);
     this.mendings++;
     this.losses++;
+  }
+
+  /** Notes that a call fails for the losses so far. */
+  noteFailed(): void {
+    this.lossesFailed = this.lossesTold = this.losses;
   }
 
   /** Has the unsaved writes sent again before the next call, wherever that goes. */

@@ -32,7 +32,7 @@ export class Watch<T> extends Operation {
   #last: Result | undefined;
   #unread: Reply<T> | undefined;
   #error: TagalongError | undefined;
-  /** Of its group's losses, those that it has told or that came before it. */
+  /** Of its group's losses, those that it has told or that were told before it began. */
   #losses = 0;
   /** The session has outrun its last result. */
   #chasing = false;
@@ -51,7 +51,7 @@ export class Watch<T> extends Operation {
   /** A slow reader skips to the newest. */
   async *replies(): AsyncGenerator<Reply<T>, void> {
     this.past.watches.add(this);
-    this.#losses = this.past.losses;
+    this.#losses = this.past.lossesTold;
     this.start();
     try {
       while (!this.#error) {
@@ -157,6 +157,7 @@ export class Watch<T> extends Operation {
     const [last, rewound] = [this.#last?.bytes, losses > this.#losses];
     [this.failures, this.failedAt, this.repaired] = [0, undefined, false];
     [this.#last, this.#losses] = [result, losses];
+    this.past.lossesTold = Math.max(this.past.lossesTold, losses);
     if (!rewound && last?.length === result.bytes.length && last.every((byte, i) => byte === result.bytes[i])) return;
     const sessionLost = rewound || (this.#unread?.sessionLost ?? false);
     this.#unread = Object.assign(replyOf<T>(result, "", link.label, this.#attempts), { sessionLost });

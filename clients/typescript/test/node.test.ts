@@ -485,6 +485,9 @@ describe("a restore", () => {
     token = fresh.token;
     door.leadTo(fresh.node(here).url);
     await shown().toEqual([3, 3, 3, 0]);
+    for (const causal of groups.slice(2, 3)) {
+      await expect(add(causal)).rejects.toMatchObject({ code: "session_lost", applied: "no" });
+    }
     await addToAll(2);
     await shown().toEqual([5, 5, 5, 2]);
   });
