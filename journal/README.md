@@ -291,6 +291,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An archive forgot that its group's migration was postponed](bugs/backups/restore-drops-postponed-migration.md)
 - [A restore erased the messages that its own deploy had set free](bugs/backups/restore-erases-delivered-message.md)
 - [A second restore failed over an unrelated function](bugs/backups/restore-freezes-unrelated-function.md)
+- [`restore --json` used `ended` for a time and for a list](bugs/backups/restore-json-has-two-endeds.md)
 - [A restore took a busy group for unlinked](bugs/backups/restore-keeps-busy-market.md)
 - [A restore missed a link through a deleted group](bugs/backups/restore-keeps-linked-group.md)
 - [A restore lost a message whose receiver had only refused it](bugs/backups/restore-loses-failed-message.md)
@@ -386,8 +387,10 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A TypeScript watch froze when its link slowed](bugs/clients/typescript-watch-freezes-when-link-slows.md)
 - [Writes that close reported came without their session](bugs/clients/unsaved-writes-lose-their-session.md)
 - [A slow upload never ended behind a proxy that holds messages](bugs/clients/upload-never-ends-behind-proxy.md)
+- [A watch kept the news of a lost write from the client's calls](bugs/clients/watch-keeps-a-loss-to-itself.md)
 - [After an app woke, moves and minted names failed as unauthenticated](bugs/clients/woken-app-fails-unauthenticated.md)
 - [A node never used a seed that it hadn't met](bugs/clients/working-seed-is-never-used.md)
+- [A write that may have run ended as `unauthenticated`](bugs/clients/write-in-doubt-ends-unauthenticated.md)
 
 ### Connections
 

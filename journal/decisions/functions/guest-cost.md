@@ -43,3 +43,15 @@ I expected the jumps to halve the guest's time, and they gave a tenth. I then bl
 goroutine may resume, so blocks meet with all their locals live. `experiments/guest-clones` gives each function a second copy with no such
 places. In three alternating runs `list` went from 14.0-14.5 µs to 10.3-13.4, and a cold call from 80-117 to 94-100. Building the samples
 took 1.9 s of CPU, not 1.1, which would also have pushed large modules past the limit. I left it out.
+
+## A slowdown that was the machine's
+The manual's figure for a scan of 5,000 positions in TypeScript rose from 13.5 to 32 ms, and that for Go's list of 2,000 items from 4.1 to 7.3.
+Three builds were then timed in turn, on two cores of a busy machine, with `BenchmarkScript` and `BenchmarkGoStudio`. These are the means of three rounds, in ms.
+
+| build | TypeScript's scan | Go's list | the list's fuel |
+| --- | --- | --- | --- |
+| 303564ee | 45.0, 23.5, 40.2 | 9.3, 4.8, 9.9 | 19.6 million |
+| ef2ef1d6 | 29.7, 30.3, 41.3 | 5.4, 6.1, 8.2 | 19.6 million |
+| 5683a311 | 23.3, 27.5, 40.4 | 3.7, 4.4, 7.6 | 17.1 million |
+
+The build that once gave 13.5 ms is now no faster than the newest, and each build differs from itself by up to two times. So nothing was changed. A loss of a fifth would be hidden in this noise.
