@@ -180,6 +180,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Takeover by promises alone, and the way back](decisions/outages/takeover.md)
 - [Telling thousands of clients about one node](decisions/outages/telling-clients.md)
 - [A box that dies in a wide power cut](decisions/outages/trusted-disks.md)
+- [A voter at the standby](decisions/outages/voter-at-the-standby.md)
 - [Three voters, one out and one killed](decisions/outages/watermark.md)
 
 ### Overload

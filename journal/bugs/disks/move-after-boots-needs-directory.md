@@ -11,6 +11,10 @@ Its refusal named two destroyed nodes that the config doesn't have, which misled
 
 **What was tried.** Confirming the seat under the config that it holds, before it looks at the update, cures the story. It is probably unsafe: an old disk could confirm itself under a stale config of three, and skip the survey.
 
+Letting a voter that the move leaves behind skip the survey cures the story too (`experiments/survey/left-behind.patch`), since its vote counts only among the three. But the voter is then stored as confirmed, for any later config.
+Suppose that the move is called off, a second one keeps that voter among five, and its disk goes back to the first. It could confirm itself while idle, and vote among five with no survey. That is an argument, with no story yet, and we left the patch out.
+It also doesn't help voters that stay. The patch has a story for those, with a boot amid the move.
+
 **Fix to try.** The owner has each voter acknowledge one update under the old config before it writes the joint one. For a boot amid the move, a seat that waits for the directory should stand aside, as one that waits for an absent voter does.
 
 **Test.** `TestAMoveAfterTwoBootsNeedsNoDirectory` is expected to fail. A boot amid the move has no story yet.

@@ -57,6 +57,24 @@ The least for these cells is about 55 late calls. The earlier hedge gained no mo
 
 One pair of runs with seven random outages was worse: 81 ms and 91.2% before, 115 and 88.0% now. In one of its outages commits stood for about 70 ms at several nodes, while a build shared the disk. The other six made 52 calls late before, and 44 now.
 
+## Only a pool's waiting clients
+
+A Go pool still went through all its clients for each notice. Those not yet told went on calling the edge that was out, and the work delayed the pool's calls to every other cell.
+It now tells only clients with a call or a watch under way. The others read the link's news when they next act.
+Under a played radio, `Options.Reached` keeps a client from reading a notice before it could have come, with the greatest jitter.
+
+These are [the runs for the standby's voter](voter-at-the-standby.md#measured), old build and then new. In seeds 713 and 714 few calls lacked that voter, so they show this change nearly by itself. The new build met more stolen time in every pair.
+
+| seed | calls sent over 2 ms late, 20 to 100 ms into an outage, of about 5,000 | late in the first 150 ms: the cell, of about 500 | other cells, of about 9,000 | p99 of calls whose owner was out, ms |
+| --- | --- | --- | --- | --- |
+| 711 | 395; 87 | 167; 147 | 194; 191 | 65; 62 |
+| 712 | 241; 48 | 172; 96 | 372; 102 | 59; 48 |
+| 713 | 244; 69 | 127; 92 | 176; 160 | 48; 46 |
+| 714 | 233; 52 | 187; 175 | 214; 155 | 58; 54 |
+| 715 | 128; 73 | 178; 215 | 87; 314 | 57; 61 |
+
+About 170 of that 372 came from one stall of several nodes. **The gain is for pools**, as on a game's server or in the replay. A phone with its own socket is told as before.
+
 ## What is left
 
 An edge that is too quiet for a pulse is still missed only after 80 to 95 ms. A standby that has had no report for 5 s, as during an upgrade from the last release, takes up to 200 ms to tell its players.
