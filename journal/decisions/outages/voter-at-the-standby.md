@@ -32,6 +32,10 @@ Each cell gives the old build and then the new. The new one also [tells only a p
 The hop is gone, but **these runs don't show fewer late calls**. The new build met more stolen time in every pair, and was worse over all calls in three.
 Within the old build's first three runs, where both kinds met the same host, 158 of 1,504 forwarded first calls were late, and 54 of 3,691 at the standby. Most of those 158 had the cause below; without seed 711 it is 4.6% against 1.6%.
 
+To share the host's noise, we also ran both builds at once, on six cores each, with 20,000 players and 2,500 calls/s. Few calls lacked the voter in those runs, so they show only costs.
+**The new build was worse in both:** 98.95% on time against 99.05% on seed 712, and 99.46% against 99.59% on seed 716. Calm cells had 397 late calls against 253, and 130 against 47.
+We found no cause, and two pairs can't tell it from noise. So a cost of either change to calm cells is not ruled out.
+
 ## What is left: an edge that goes out as its standby returns
 
 Clients keep away from a node for 1.5 s after it returns, and hear of the end over another second. If its twin goes out meanwhile, both cells use third entries, in other domains.
