@@ -26,14 +26,18 @@ func statusCommand() *cobra.Command {
 	t, asJSON := targetFlags(cmd), jsonFlag(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait this long for nothing to be wrong, and exit 1 if something still is")
 	restarted := cmd.Flags().String("restarted", "", "the `DOMAIN` that has just restarted: bear with a few edges that are out in others")
+	wereOut := cmd.Flags().StringSlice("was-out", nil, "with --restarted: the `EDGES` that were out before, and so are not awaited")
 	everyMethod := cmd.Flags().Bool("functions", false, "show what every method has cost, not only the ten with the most CPU")
 	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, _ []string) error {
+		if len(*wereOut) > 0 && *restarted == "" {
+			return usageError(cmd, errors.New("--was-out needs --restarted"))
+		}
 		var health operate.Health
 		var err error
 		if *restarted == "" {
 			health, err = cluster.AwaitHealth(cmd.Context(), t.remedy(), *wait)
 		} else {
-			health, err = cluster.AwaitRestart(cmd.Context(), t.remedy(), *restarted, *wait)
+			health, err = cluster.AwaitRestart(cmd.Context(), t.remedy(), *restarted, *wait, *wereOut...)
 		}
 		if err != nil {
 			return err

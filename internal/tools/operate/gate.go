@@ -14,33 +14,43 @@ import (
 const usualOutage = 0.05
 
 // AwaitRestart waits until a domain is back from a restart, and the next may follow. A large cluster is never wholly healthy,
-// so a few edges of other domains may be out: the Health lists them as a Problem, and is still Healthy.
-func (c *Cluster) AwaitRestart(ctx context.Context, remedy Remedy, domain string, timeout time.Duration) (Health, error) {
+// so a few edges of other domains may be out, besides those that were out before: the Health lists them as a Problem, and is still Healthy.
+func (c *Cluster) AwaitRestart(ctx context.Context, remedy Remedy, domain string, timeout time.Duration, wereOut ...string) (Health, error) {
 	return awaitHealthy(ctx, timeout, func() (Health, error) {
 		health, err := c.Health(ctx, remedy)
 		if err != nil {
 			return health, err
 		}
-		return DiagnoseRestart(health.ClusterStatus, remedy, domain)
+		return DiagnoseRestart(health.ClusterStatus, remedy, domain, wereOut...)
 	})
 }
 
 // DiagnoseRestart is Diagnose without the usual few edges that are out.
-func DiagnoseRestart(status client.ClusterStatus, remedy Remedy, domain string) (Health, error) {
+func DiagnoseRestart(status client.ClusterStatus, remedy Remedy, domain string, wereOut ...string) (Health, error) {
 	if !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Domain == domain }) {
 		return Health{}, fmt.Errorf("no node is in a domain named %q: `tagalong status` lists the domains", domain)
 	}
+	for _, name := range wereOut {
+		if !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == name && n.Kind == member.Edge }) {
+			return Health{}, fmt.Errorf("no edge is named %q: `tagalong status` lists the edges", name)
+		}
+	}
 	var out []string
-	edges := 0
+	edges, unexpected := 0, 0
 	for _, n := range status.Nodes {
 		if n.Kind != member.Edge || n.Standing == member.Removed {
 			continue
 		}
-		if edges++; n.Domain != domain && (n.Status == nil || n.Status.Isolated) {
+		switch edges++; {
+		case n.Status != nil && !n.Status.Isolated:
+		case slices.Contains(wereOut, n.Name):
 			out = append(out, n.Name)
+		case n.Domain != domain:
+			out = append(out, n.Name)
+			unexpected++
 		}
 	}
-	if len(out) == 0 || len(out) > max(1, int(usualOutage*float64(edges))) {
+	if len(out) == 0 || unexpected > max(1, int(usualOutage*float64(edges))) {
 		return Diagnose(status, remedy), nil
 	}
 	h := Diagnose(without(status, out), remedy)

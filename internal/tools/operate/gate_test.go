@@ -39,6 +39,14 @@ func TestTheGateBearsOnlyWithAFewEdgesOfOtherDomains(t *testing.T) {
 			t.Errorf("%s: %v, %+v", c.name, err, h)
 		}
 	}
+	for passes, silent := range map[bool][]string{true: {"e1", "e2"}, false: {"e1", "e2", "e3"}} {
+		if h, err := DiagnoseRestart(cluster("e1", silent...), nil, "d-e1", "e1"); err != nil || h.Healthy != passes {
+			t.Errorf("e1 was out before, and %v are now: %v, %+v", silent, err, h)
+		}
+	}
+	if _, err := DiagnoseRestart(cluster("r1", "r1"), nil, "d-e1", "r1"); err == nil {
+		t.Error("a regional may be left out")
+	}
 	if _, err := DiagnoseRestart(cluster(""), nil, "e1"); err == nil {
 		t.Error("a domain that doesn't exist passes")
 	}
