@@ -2,10 +2,8 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"strings"
-	"syscall"
 	"testing"
 
 	"tagalong/internal/tools/localtest"
@@ -21,20 +19,7 @@ func TestRestartsBesideAnOutage(t *testing.T) {
 // restartCleanly stops a node as a service manager would.
 func restartCleanly(t *testing.T, c *localtest.Cluster, name string) {
 	t.Helper()
-	process, err := os.FindProcess(c.Node(name).PID)
-	if err == nil {
-		err = process.Signal(syscall.SIGTERM)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	localtest.Eventually(t, func() error {
-		if process.Signal(syscall.Signal(0)) == nil {
-			return fmt.Errorf("%s is still running", name)
-		}
-		return nil
-	})
-	c.Fault("start", name)
+	c.Restart(name)
 	c.AwaitReady(name)
 }
 

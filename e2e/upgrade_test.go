@@ -20,18 +20,21 @@ import (
 // installed is the path from which a local cluster starts its nodes.
 type installed string
 
+// become takes a program from among the temporary files.
 func (path installed) become(t *testing.T, binary string) {
 	t.Helper()
-	program, err := os.ReadFile(binary)
-	if err == nil {
-		err = os.WriteFile(string(path)+".new", program, 0o700)
-	}
-	if err == nil {
-		err = os.Rename(string(path)+".new", string(path))
-	}
-	if err != nil {
+	if err := errors.Join(os.RemoveAll(string(path)), os.Link(binary, string(path))); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// upWith has a release found a city.
+func upWith(t *testing.T, release, city string) (*localtest.Cluster, installed) {
+	t.Helper()
+	program, dir := installed(filepath.Join(t.TempDir(), "tagalong")), filepath.Join(t.TempDir(), "cluster")
+	program.become(t, release)
+	up := exec.Command(string(program), "up", "--dir", dir, "--city", city)
+	return localtest.Await(t, localtest.StartCommand(t, up), dir), program
 }
 
 func buildNextRelease(t *testing.T) string {
@@ -47,11 +50,8 @@ func buildNextRelease(t *testing.T) string {
 
 func TestAClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	t.Parallel()
-	old, next, program := localtest.Binary(t), buildNextRelease(t), installed(filepath.Join(t.TempDir(), "tagalong"))
-	program.become(t, old)
-	dir := filepath.Join(t.TempDir(), "cluster")
-	up := exec.Command(string(program), "up", "--dir", dir, "--city", localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
-	c := localtest.Await(t, localtest.StartCommand(t, up), dir)
+	old, next := localtest.Binary(t), buildNextRelease(t)
+	c, program := upWith(t, old, localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
 
 	written := int64(0)
 	write := func(node string) {
@@ -122,7 +122,7 @@ func TestAClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	c.Fault("kill", "e1")
 	c.Run("fault", "start", "e1") // the node may listen before it ends
 	localtest.Eventually(t, func() error {
-		if log, _ := os.ReadFile(filepath.Join(dir, "_logs", "e1.log")); !strings.Contains(string(log), "the data has format") || !strings.Contains(c.Output(), "a node has ended") {
+		if log, _ := os.ReadFile(filepath.Join(c.Dir, "_logs", "e1.log")); !strings.Contains(string(log), "the data has format") || !strings.Contains(c.Output(), "a node has ended") {
 			return errors.New("the old release has not refused an upgraded folder")
 		}
 		return nil

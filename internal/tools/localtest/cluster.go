@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -28,6 +30,7 @@ type Cluster struct {
 	Dir      string `json:"-"`
 	Token    string `json:"token"`
 	Nodes    []Node `json:"nodes"` // as of its start; see Node
+	Command  string `json:"-"`     // the program that Start and Run use, if not Binary
 	t        testing.TB
 }
 
@@ -141,10 +144,20 @@ func (c *Cluster) Names(except ...string) (names []string) {
 	return names
 }
 
+// Start runs a command against the cluster, in the background.
+func (c *Cluster) Start(args ...string) *Process {
+	c.t.Helper()
+	program := c.Command
+	if program == "" {
+		program = Binary(c.t)
+	}
+	return StartCommand(c.t, exec.Command(program, append(args, "--dir", c.Dir)...))
+}
+
 // Run runs a command against the cluster.
 func (c *Cluster) Run(args ...string) Result {
 	c.t.Helper()
-	return Run(c.t, append(args, "--dir", c.Dir)...)
+	return c.Start(args...).Wait()
 }
 
 // Must runs a command that must succeed, and gives its output.
@@ -161,6 +174,34 @@ func (c *Cluster) Must(args ...string) string {
 func (c *Cluster) Fault(action string, operands ...string) {
 	c.t.Helper()
 	c.Must(append([]string{"fault", action}, operands...)...)
+}
+
+// Restart stops nodes as a service manager would, and starts each again once it has ended.
+func (c *Cluster) Restart(nodes ...string) {
+	c.t.Helper()
+	stopping := map[string]int{}
+	for _, node := range nodes {
+		stopping[node] = c.Node(node).PID
+		if err := syscall.Kill(stopping[node], syscall.SIGTERM); err != nil {
+			c.t.Fatalf("stop %s: %v", node, err)
+		}
+	}
+	Eventually(c.t, func() error {
+		var ended []string
+		for node, pid := range stopping {
+			if syscall.Kill(pid, 0) != nil {
+				ended = append(ended, node)
+				delete(stopping, node)
+			}
+		}
+		if len(ended) > 0 {
+			c.Fault("start", ended...)
+		}
+		if len(stopping) > 0 {
+			return fmt.Errorf("these processes still run: %v", stopping)
+		}
+		return nil
+	})
 }
 
 // AwaitReady waits until the nodes' /healthz says that they take calls.
