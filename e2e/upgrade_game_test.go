@@ -15,8 +15,12 @@ import (
 )
 
 var (
-	upgradeFrom = flag.String("upgrade-from", "", "the `commit or program` that TestUpgradeProof upgrades to this tree; with \".\" the tree is upgraded to itself")
-	upgradeSeed = flag.Int("upgrade-seed", 1, "the seed of its players and outages")
+	upgradeFrom   = flag.String("upgrade-from", "", "the `commit or program` that TestUpgradeProof upgrades to this tree; with \".\" the tree is upgraded to itself")
+	upgradeSeed   = flag.Int("upgrade-seed", 1, "the seed of its players and outages")
+	upgradeTo     = flag.String("upgrade-to", "", "a `commit or program` in place of this tree")
+	upgradeRate   = flag.Int("upgrade-rate", 1000, "its `calls` a second, by four times as many players")
+	upgradeLasts  = flag.Duration("upgrade-lasts", 2*time.Minute, "the length of its game")
+	upgradeInTurn = flag.Bool("upgrade-in-turn", false, "signal each node of a domain only once the last is back")
 )
 
 // TestUpgradeProof plays one game twice, and upgrades the city during the second. It needs cores of its own: see docs/upgrades.md.
@@ -24,11 +28,14 @@ func TestUpgradeProof(t *testing.T) {
 	if *upgradeFrom == "" {
 		t.Skip("needs -upgrade-from")
 	}
-	g := upgradedGame{city: "far-15-dense-2ms", scenario: "flaky", players: 4000, rate: 1000, lasts: 2 * time.Minute}
-	if *upgradeFrom == "." {
+	g := upgradedGame{city: "far-15-dense-2ms", scenario: "flaky", players: 4 * *upgradeRate, rate: *upgradeRate, lasts: *upgradeLasts, inTurn: *upgradeInTurn}
+	switch {
+	case *upgradeFrom == ".":
 		g.old, g.next = localtest.Binary(t), buildNextRelease(t)
-	} else {
-		g.old, g.next = earlierRelease(t, *upgradeFrom), localtest.Binary(t)
+	case *upgradeTo == "":
+		g.old, g.next = otherRelease(t, *upgradeFrom), localtest.Binary(t)
+	default:
+		g.old, g.next = otherRelease(t, *upgradeFrom), otherRelease(t, *upgradeTo)
 	}
 
 	var without, with gameReport
@@ -63,11 +70,11 @@ func TestAClusterIsUpgradedDuringAGame(t *testing.T) {
 	run.bringBack()
 }
 
-// earlierRelease copies a program, or else builds a commit.
-func earlierRelease(t *testing.T, from string) string {
+// otherRelease copies a program, or else builds a commit.
+func otherRelease(t *testing.T, from string) string {
 	t.Helper()
 	dir := t.TempDir()
-	path, source := filepath.Join(dir, "old"), filepath.Join(dir, "source")
+	path, source := filepath.Join(dir, "release"), filepath.Join(dir, "source")
 	steps := [][]string{{"cp", from, path}}
 	if !filepath.IsAbs(from) {
 		steps = [][]string{
@@ -78,7 +85,7 @@ func earlierRelease(t *testing.T, from string) string {
 	}
 	for _, step := range steps {
 		if out, err := exec.Command(step[0], step[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("-upgrade-from needs a commit of this repository, or a program's full path. %v: %v\n%s", step, err, out)
+			t.Fatalf("want a commit of this repository, or a program's full path. %v: %v\n%s", step, err, out)
 		}
 	}
 	return path
@@ -90,6 +97,7 @@ type upgradedGame struct {
 	city, scenario string
 	players, rate  int
 	lasts          time.Duration
+	inTurn         bool
 }
 
 type gameRun struct {
@@ -142,13 +150,21 @@ func (r *gameRun) upgrade() {
 func (r *gameRun) restart(release string, nodes ...string) {
 	r.t.Logf("%5.1f s: restarting %v", time.Since(r.began).Seconds(), nodes)
 	r.program.become(r.t, release)
-	r.c.Restart(nodes...)
+	if r.inTurn {
+		for _, node := range nodes {
+			restartCleanly(r.t, r.c, node)
+			time.Sleep(time.Second) // as the docs say, for its clients to return
+		}
+	} else {
+		r.c.Restart(nodes...)
+	}
 	r.c.Must("status", "--wait", localtest.Timeout.String(), "--restarted", r.c.Node(nodes[0]).Domain, "--was-out", r.out)
 }
 
 // gameReport is the part of a report that every release writes alike.
 type gameReport struct {
 	All        report.Row
+	Seconds    []report.Row
 	Refusals   map[string]int64
 	Generators []report.Generator
 }
@@ -159,6 +175,11 @@ func (r *gameRun) end() gameReport {
 	wantPass(r.t, result)
 	got := decode[gameReport](r.t, result.Stdout)
 	r.t.Logf("%d calls, %.2f%% on time; misses: %v; %v", got.All.Calls, 100*got.All.OnTime, got.All.Misses, got.Generators[0])
+	for i, second := range got.Seconds {
+		if second.Calls > 0 && second.OnTime < 0.98 {
+			r.t.Logf("second %d: %v", i, second.Misses)
+		}
+	}
 	return got
 }
 
