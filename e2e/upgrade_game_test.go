@@ -153,7 +153,7 @@ func (r *gameRun) restart(release string, nodes ...string) {
 	if r.inTurn {
 		for _, node := range nodes {
 			restartCleanly(r.t, r.c, node)
-			time.Sleep(time.Second) // as the docs say, for its clients to return
+			time.Sleep(time.Second) // for its clients to return
 		}
 	} else {
 		r.c.Restart(nodes...)

@@ -40,4 +40,22 @@ A malformed message still ends its frame, though the rest could now be read: a l
 ## Tests
 
 The simulator's fault "upgrade" installs a stand-in for the next release on most machines, takes some back, and finishes without those that are behind. An invariant demands that no node takes a message of a version above its disk's format. Two stories catch the two mutants.
-`TestAClusterIsUpgradedOneNodeAtATime` does the same with real processes, and a build that is linked to claim one more version. No release has a second version yet, so nothing has been written under one.
+`TestAClusterIsUpgradedOneNodeAtATime` does the same with real processes, and a build that is linked to claim one more version.
+
+## The proof, which is not met
+
+The aim: upgrade the commit that added the version, a domain at a time under `flaky`, with no failed call and under 0.2 points fewer on time. `TestUpgradeProof` plays that on `far-15-dense-2ms`. One edge goes back and forth, and one is out throughout.
+
+**The version landed in 47a1f99a, and that commit can't be upgraded.** The first restarted node and its peers take each other's pongs for malformed (two runs of two). Version 5's messages went on changing until their bytes were recorded in 4acac7ea, and that record changed once more in 8d4f6b3d.
+The bytes should have been recorded with the version. No release lies between those commits. The runs below start from 000ae3dd, a later commit that has only version 5.
+
+| cores | calls/s | game | on time, % | failed calls | check | stolen, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | 1,000 | 100 s | 98.61 | 0 | passed | 0.2 |
+| 3 | 250 | 100 s | 91.87 | 0 | passed | 3.6 |
+| 3, with two trial changes to stops and starts | 1,000 | 120 s | 82.72 | 265, `overloaded` | passed | 0.0 |
+
+Each row is one run, and none has a run without the upgrade beside it, so the fall is not known from these. An earlier measurement gave 1.3 points.
+In the first two the upgrade outlasted the game, so its last steps had no load. In the first, one domain's restart and gate took 74 s, for a cause that is not known. Three cores are too few for these 18 nodes.
+
+The gate awaited every edge of the restarted domain, so the documented steps stopped for good at a domain with a dead box. `status --was-out` mends that.
