@@ -85,3 +85,8 @@ No, and no. The share no longer fell, but one run on other hosts can't show that
 | **The old part lets its calls end, and posts its tokens and ledger in a group that the new part polls** | Built. 16,609 were handed over and as many taken in, and the run made as many calls as without (9,906,021 and 9,906,000) |
 
 Each part draws the calls of all its metro's travellers, and drops those of the ones who are elsewhere. Those that fall due on the way are made on arrival.
+
+## The metro, calmer and with more room
+
+**The question.** Since those runs, [a cluster makes less work for itself](../slow-nodes/work-with-no-fault.md) on slow hosts. That was measured in the simulator, where the last such rule had gained too. Does it hold among 400 edges?
+And the most machines that the full size can have would each take 2,500 calls/s. Are they then under half busy, so that it is worth playing? A district has a third fewer frames a call, so only a metro can say.
