@@ -58,3 +58,11 @@ The hosts differed too much to compare the rows' shares. But in the first row th
 
 With a quarter of the machine's time stolen, one run had replies to only 8% of its calls, although the nodes went on committing writes. The likely cause, from reading: the metronome wrote until nothing was due, and only then had the sockets read.
 Once it was behind, phones heard nothing and repeated their calls, which kept it behind. Now it writes for half a beat at most, and each lane's backlog gets a goroutine. That run could not be repeated, but `TestABacklogDoesNotHoldUpTheBeat` shows the mechanism.
+
+## Collections by the runtime's timer: left out
+
+In two traced runs of the district, of two minutes each, 738 of 4,710 late calls and 10,909 of 28,428 met one of the generator's collections (0.2 and 2.0% stolen).
+A collection that the program asks for takes every idle core, and one that the runtime's two-minute timer starts takes none. So we let garbage fill an eighth of the machine, and left the rest to that timer (`experiments/generator-collections/timer.patch`).
+
+Alone, on twelve edges and a quiet host, it changed nothing. In three pairs of 80 s on the district, together with paced huge pages, the generator made 2,910, 562 and 211 calls late without it, and 1,194, 249 and 232 with it.
+But such a run ends before the timer's first collection, so that flatters it, and it costs gigabytes.

@@ -90,3 +90,25 @@ Each part draws the calls of all its metro's travellers, and drops those of the 
 
 **The question.** Since those runs, [a cluster makes less work for itself](../slow-nodes/work-with-no-fault.md) on slow hosts. That was measured in the simulator, where the last such rule had gained too. Does it hold among 400 edges?
 And the most machines that the full size can have would each take 2,500 calls/s. Are they then under half busy, so that it is worth playing? A district has a third fewer frames a call, so only a metro can say.
+
+The same game at `bcdff9c1`, on the new seed 46201, with 80 machines of 8 cores for the edges and 13 of 3 for the regionals. That build still had [a voter at each standby](../outages/voter-at-the-standby.md). It passed the check.
+Only one machine lost over 5% in the probe, and we replaced none. Under load 44 did: 9.0% on average, and 50% from the worst. The processors were of an older kind than the district's.
+
+| | at `31515bca` | now |
+| --- | --- | --- |
+| on time, % | 90.7 | 87.5 |
+| by minute | 89.7, 91.6, 89.8, 92.0, 90.3 | 86.2, 87.2, 88.3, 88.3, 87.7 |
+| on machines that lost under 5%; 5 to 15%; more | 96.6; 92.3; 78.0 | 96.1; 87.5; 57.3 |
+| answered, % | 99.98 | 99.88 |
+| frames a call, first and last minute | 3.37, 3.97 | 3.30, 3.78 |
+| nodes' CPU a call, first and last minute, µs | 600, 637 | 750, 757 |
+| copied, GB | 6.1 | 5.2 |
+| verdicts; takeovers | | 37,600; 1,021,000 |
+| the median machine from outside, % busy | 59 | 64, and 67 later |
+
+- **It is no better.** Frames and copied bytes fell a little, and takeovers are as many as in the first two runs. With other hosts and another seed, one run can't say whether the lower share is the build's.
+- **The worst machines' players did worse.** One machine lost over half of its time for two minutes, and its players met 57,000 of the run's 75,000 refusals.
+  Neighbouring edges share a machine here, so a slow edge's standby is as slow, and it no longer diverts to one that is no better off. That may be the cost of the new rule. We didn't trace it.
+- **The full size is not played.** It would leave its machines about two thirds busy, and would only repeat this miss.
+
+Next: play a metro with each domain's edges on different machines, as real boxes are. That would tell slow boxes from slow districts, at the price of more packets.
