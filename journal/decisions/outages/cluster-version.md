@@ -53,9 +53,16 @@ The bytes should have been recorded with the version. No release lies between th
 | --- | --- | --- | --- | --- | --- | --- |
 | 12 | 1,000 | 100 s | 98.61 | 0 | passed | 0.2 |
 | 3 | 250 | 100 s | 91.87 | 0 | passed | 3.6 |
-| 3, with two trial changes to stops and starts | 1,000 | 120 s | 82.72 | 265, `overloaded` | passed | 0.0 |
+| 3, with both patches below | 1,000 | 120 s | 82.72 | 265, `overloaded` | passed | 0.0 |
 
 Each row is one run, and none has a run without the upgrade beside it, so the fall is not known from these. An earlier measurement gave 1.3 points.
 In the first two the upgrade outlasted the game, so its last steps had no load. In the first, one domain's restart and gate took 74 s, for a cause that is not known. Three cores are too few for these 18 nodes.
 
 The gate awaited every edge of the restarted domain, so the documented steps stopped for good at a domain with a dead box. `status --was-out` mends that.
+
+Two changes are patches in `experiments/restarts/`, against 5683a311, since their gains have not been measured:
+
+| patch | idea | limit |
+| --- | --- | --- |
+| `stop-in-turn.patch` | Edges of a domain that are told to stop together go one at a time, so that players [keep their standby](handing-over.md) | It needs a new message, and the old release does the stopping, so it can't help an upgrade from version 5. A stop may take 14 s |
+| `shorter-coldness.patch` | A started node doesn't stay cold for half a second for a peer that is down, and tells its peers when it is ready | Peers of version 5 get a pong that they didn't ask for |
