@@ -39,8 +39,6 @@ const (
 	quietLooks = 3
 	// That marks the whole heap, a fifth of a second for 100,000 resident groups, so it must give back this much and an eighth of the heap.
 	leastSpare = 1 << 20
-	// A heap under minHugeBytes fits the TLB well enough, and would grow by a large share if rounded up to huge pages.
-	minHugeBytes = 32 << 20
 )
 
 // keepToBudget sets the process's cores, and steers the garbage collector once a second.
@@ -67,10 +65,10 @@ func threadsFor(budget, cores, usual int) int {
 type governor struct {
 	total, store   int64
 	allocated      int64 // since the start, at the last look
-	inHugePages    int64 // no more than this is known to be
 	limit, percent int64 // as the collector was last told
 	quietFor       int   // looks since the node was last busy
 
+	huge      hugePages
 	limits    limits
 	admitting chan struct{} // holds the compiler that is next to start
 	// The bytes that are set aside for the running compilers, and those that they hold.
@@ -109,12 +107,9 @@ func (g *governor) steer() {
 		debug.SetGCPercent(int(percent))
 	}
 
-	// Huge pages take back what has been released, so that must be little. Making them copies the heap, so it must have grown.
-	g.inHugePages = min(g.inHugePages, inGo)
-	if released := value(3); inGo > max(minHugeBytes, g.inHugePages+g.inHugePages/8) && released < inGo/8 && inGo+outside < g.total*5/8 && allocated > quietBytes {
-		g.inHugePages = inGo
-		useHugePages()
-	}
+	// Huge pages take back what has been released, so that must be little.
+	released := value(3)
+	g.huge.follow(inGo, released < inGo/8 && inGo+outside < g.total*5/8 && allocated > quietBytes)
 
 	if g.quietFor++; allocated > quietBytes {
 		g.quietFor = 0

@@ -2,4 +2,6 @@
 
 package server
 
-func useHugePages() {}
+import "time"
+
+func useHugePages(func(took time.Duration) bool) {}
