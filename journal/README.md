@@ -193,6 +193,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One rule for overload](decisions/overload/overload.md)
 - [A crowd that reconnects at once](decisions/overload/reconnect-storm.md)
 - [When a node refuses calls](decisions/overload/refusing-calls.md)
+- [Slack in a crowd, and paced huge pages](decisions/overload/slack-in-a-crowd.md)
 
 ### Placement
 
