@@ -108,7 +108,7 @@ Only one machine lost over 5% in the probe, and we replaced none. Under load 44 
 
 - **It is no better.** Frames and copied bytes fell a little, and takeovers are as many as in the first two runs. With other hosts and another seed, one run can't say whether the lower share is the build's.
 - **The worst machines' players did worse.** One machine lost over half of its time for two minutes, and its players met 57,000 of the run's 75,000 refusals.
-  Neighbouring edges share a machine here, so a slow edge's standby is as slow, and it no longer diverts to one that is no better off. That may be the cost of the new rule. We didn't trace it.
+  Neighbouring edges share a machine here, so a slow edge's standby is as slow, and it no longer diverts to one that is no better off. We suspected that rule, but [on one machine](../slow-nodes/work-with-no-fault.md#five-slow-neighbours) it costs about half a point.
 - **The full size is not played.** It would leave its machines about two thirds busy, and would only repeat this miss.
 
 Next: play a metro with each domain's edges on different machines, as real boxes are. That would tell slow boxes from slow districts, at the price of more packets.

@@ -32,6 +32,21 @@ So the rules save takeovers, and gain no calls on time that we can show. The run
 A draft of the second rule added three times the share, and had only 239 takeovers on shared hosts. But it left an edge with 10% of stalls too late, since its own stalls make its twin seem tardy. The four rules were not measured apart. `TestClientsAreSentAwayOnlyIfTheyWouldEndUpBetterOff` and the test after it have a scene for each.
 `BenchmarkOneProcessor` never showed the fault: a simulated node counts its wait for the processor as its queue.
 
+### Five slow neighbours
+
+A metro's worst machines did worse with these rules, so we looked for their cost on real processes. Five neighbours of `far-18-dense-2ms` were stopped for 45% of their time, up to 100 ms at once, in 30 s of `steady` with 18,000 players and 3,600 calls/s.
+The machine had other work. Each cell is the share on time, with the stolen time in brackets.
+
+| seed | none of the rules; all four | only the first; all four |
+| --- | --- | --- |
+| 47001 | 96.0 (0.9); 95.8 (1.6) | |
+| 47002 | 91.4 (2.3); 89.3 (5.1) | 88.8 (6.0); 91.0 (2.8) |
+| 47003 | 87.0 (1.3); 86.5 (0.7) | 87.1 (0.7); 86.7 (1.1) |
+| 47004 | | 94.0 (0.7); 92.8 (11.5) |
+
+The large differences follow the stolen time. The last three rules may cost up to half a point here.
+With a whole city on one core, at 2,500 calls/s and 0.6% stolen, they gained: 69% on time with no rule, 77% with the first and 88% with all, in one run each, side by side. With 6 to 9% stolen, all three were under 13%. We kept all four.
+
 ## False verdicts
 
 From the logs of [two runs on real machines](../measuring/rungs.md). A verdict is false here if the peer was back within 600 ms.
