@@ -121,9 +121,11 @@ An entry describes the code as it was when it was written, in the words of that 
 - [What the fixes since the second release cost](decisions/measuring/cost-of-the-fixes.md)
 - [The same district, on hosts of every temper](decisions/measuring/district-runs.md)
 - [The first release's figures](decisions/measuring/first-figures.md)
+- [The fourth release's figures](decisions/measuring/fourth-release.md)
 - [Lanternfield's full size, again](decisions/measuring/full-size.md)
 - [Waking the generator once a beat](decisions/measuring/generator-on-a-beat.md)
 - [Phones took the file with which a fault is ordered](decisions/measuring/generator-open-files.md)
+- [Figures that left the manual](decisions/measuring/older-figures.md)
 - [A park, and how a test city serves TLS](decisions/measuring/park.md)
 - [Keeping the generator's timers out of the latency](decisions/measuring/replay-timing.md)
 - [Up the rungs, on many machines](decisions/measuring/rungs.md)
