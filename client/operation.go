@@ -240,7 +240,9 @@ func (op *operation) wake() {
 	case op.parked:
 		op.wakeIn(time.Until(op.deadline))
 	case op.retryDue:
+		c.catchUp() // with no attempt open, it was told nothing
 		op.try()
+		c.heed()
 	case op.push == nil:
 		op.hedge()
 	default:

@@ -130,7 +130,11 @@ func (c *Client) holdBack(op *operation, r *route) bool {
 func (c *Client) resendUnasked(g *group) {
 	c.mu.Lock()
 	defer c.unlock()
-	if u := g.unsaved; u != nil && !u.passing && !c.closed {
+	if c.closed {
+		return
+	}
+	c.heed()
+	if u := g.unsaved; u != nil && !u.passing {
 		if r := c.pickForPass(g); r != nil {
 			c.beginPass(g, r)
 		} else {
