@@ -380,6 +380,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A move or a minted name failed if its token ended just after a login](bugs/clients/request-fails-just-after-login.md)
 - [A request ID could arrive as another](bugs/clients/request-id-changes-on-the-way.md)
 - [After a reconnection, sending 300 local writes again never ended](bugs/clients/resending-local-writes-never-ends.md)
+- [A Go client retried at an entry that its pool knew to be out](bugs/clients/retry-ignores-a-pools-notice.md)
 - [TypeScript's watches froze on a second dead socket](bugs/clients/second-dead-socket-is-excused.md)
 - [Added sessions piled up until the TypeScript client could not call the group](bugs/clients/typescript-added-sessions-wedge-group.md)
 - [The TypeScript client went back in time after a refusal](bugs/clients/typescript-goes-back-after-refusal.md)
@@ -665,6 +666,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The pace outlasted a short overload by a few seconds](bugs/serving/pace-outlasts-overload.md)
 - [A paused edge dropped its idle groups](bugs/serving/pause-drops-idle-groups.md)
 - [A pipelined call refilled its player's allowance](bugs/serving/pipelined-calls-refill-players-allowance.md)
+- [A question to a peer raced with its own timeout](bugs/serving/question-overwritten-by-its-timeout.md)
 - [Request records travel whole with each move](bugs/serving/records-travel-with-each-move.md)
 - [In a heavy overload a refusal said that the outcome is unknown](bugs/serving/refusal-in-doubt-without-fault.md)
 - [The repeat of an applied write said "not applied"](bugs/serving/repeat-of-applied-write-says-no.md)

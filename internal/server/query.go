@@ -69,14 +69,14 @@ func (l *life) Answer(from string, asked []byte) []byte {
 
 func (l *life) ask(ctx context.Context, node string, q question) ([]byte, *call.Error) {
 	text, _ := json.Marshal(q)
-	text, failure := api.Ask(ctx, l.api, func(n service.Node, done func([]byte, *call.Error)) {
+	reply, failure := api.Ask(ctx, l.api, func(n service.Node, done func([]byte, *call.Error)) {
 		n.Query(node, slices.Concat(questionPrefix, text), done)
 	})
 	if failure != nil {
 		return nil, failure
 	}
 	var a answer
-	if err := json.Unmarshal(text, &a); err != nil {
+	if err := json.Unmarshal(reply, &a); err != nil {
 		return nil, call.Errorf(call.Conflict, "the answer of %s is unreadable: %v", node, err)
 	}
 	return a.Data, a.Err
