@@ -10,6 +10,7 @@ type Cluster uint64
 const (
 	First  Cluster = 5
 	Second Cluster = 6
+	Third  Cluster = 7
 )
 
 // Range is the versions at which a release can work.
@@ -30,7 +31,7 @@ var rehearsal string
 
 // Supported is this release's range.
 func Supported() Range {
-	r := Range{Oldest: First, Latest: Second}
+	r := Range{Oldest: First, Latest: Third}
 	if rehearsal != "" {
 		r.Latest++
 	}

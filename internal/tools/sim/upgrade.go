@@ -13,12 +13,17 @@ import (
 	"tagalong/internal/wire"
 )
 
-// releases are the one that founds the cluster, and the next. Unless the plan has upgrades, the first is this one. So it is for traders, whom no earlier one can serve.
+// releases are the one that founds the cluster, and the next. A plan with upgrades ends at this release, and any other begins with it.
 func (p *plan) releases() (old, next version.Range) {
-	if old = version.Supported(); slices.Contains(p.faults, "upgrade") && !p.trades {
+	switch old, next = version.Supported(), version.Supported(); {
+	case !slices.Contains(p.faults, "upgrade"):
+		next.Latest++
+	case p.trades: // whom no earlier version can serve
+		old.Latest = version.Second
+	default:
 		old.Latest = old.Oldest
 	}
-	return old, version.Range{Oldest: old.Oldest, Latest: old.Latest + 1}
+	return old, next
 }
 
 // format is zero for an empty disk.
