@@ -36,7 +36,7 @@ func (s *Server) sendArchive(get func(service.Node, call.Group, func([]byte, *ca
 		}
 		part, err := after(first)
 		if err == nil {
-			err = s.confirmToken(x)
+			err = s.readRoot(x)
 		}
 		if err != nil {
 			return err

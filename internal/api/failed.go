@@ -56,7 +56,7 @@ func (s *Server) review(action service.Action) func(*exchange) *call.Error {
 		review := service.Review{Action: action, Cursor: x.URL.Query().Get("cursor"), IDs: body.IDs}
 		reviewed, err := Ask(x.Context(), s, func(n service.Node, done func(service.Reviewed, *call.Error)) { n.Review(group, review, done) })
 		if err == nil && action == service.ListFailed {
-			err = s.confirmToken(x)
+			err = s.readRoot(x)
 		}
 		return x.send(reviewed, err)
 	})

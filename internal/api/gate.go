@@ -38,12 +38,6 @@ func (s *Server) readRoot(x *exchange) *call.Error {
 	return s.checkBarrier(x)
 }
 
-// confirmToken comes before a group's data leaves. That must work without the root, so the root gets only one try.
-func (s *Server) confirmToken(x *exchange) *call.Error {
-	_ = s.cfg.Host.CatchUp(x.Context())
-	return s.lapsed(&x.who.grant)
-}
-
 // unlessNews gives a check's refusal only if it still stands after a read of the root. It may block.
 func (s *Server) unlessNews(check func() *call.Error) *call.Error {
 	if check() == nil {
