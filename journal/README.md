@@ -361,6 +361,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Clients
 
+- [A call-off under a method that had become a read fenced nothing](bugs/clients/call-off-under-a-read-fences-nothing.md)
 - [One strict call took a client from the only site that could serve its session](bugs/clients/client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](bugs/clients/client-stays-with-cut-off-entry-that-said-back.md)
 - [A burst of calls locked the first release's Go client out of a causal group](bugs/clients/first-go-client-locked-out.md)
@@ -629,6 +630,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A reset by root left credentials that the node couldn't read](bugs/security/reset-by-root-locks-node-out.md)
 - [A node that had missed a rotation of certificates was locked out](bugs/security/returned-node-is-locked-out-after-rotation.md)
 - [A revoked edge was offered to players](bugs/security/revoked-edge-offered-to-players.md)
+- [A rotated admin token exported groups at a regional that was cut off](bugs/security/rotated-admin-token-exports-groups.md)
 - [A node that missed a rotation while it ran stayed out](bugs/security/running-node-stays-out-after-rotation.md)
 - [A second box takes the name of one that is only cut off](bugs/security/second-box-takes-a-cut-off-name.md)
 - [A second box took a name from one that answered](bugs/security/second-box-with-same-address-wins.md)

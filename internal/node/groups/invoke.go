@@ -38,7 +38,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		// A site may have run it under the earlier code, and have yet to bring it.
 		refusal.Err.MaybeApplied = job.Write && g.Header.Level == call.Causal && !c.ID.Minted() && len(state.Streams(g.Keys())) > 0
 	}
-	reads := !job.Write && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Appends(c.Group, c.Method)
+	reads := !job.Write && !s.wantsFence(c) && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Appends(c.Group, c.Method)
 	switch {
 	case !reads && (!s.mayWrite(g, c) || by.answerIfSpent(g, c, job)):
 	case refusal != nil:

@@ -6,8 +6,17 @@ import (
 	"tagalong/internal/node/route"
 )
 
-// answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did.
-func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
+// wantsFence reports whether a call has come to settle a write, whatever its method is now. A read's answer would pass for a fence.
+func (s *Server) wantsFence(c *route.Call) bool {
+	return c.Order.GivenUp && c.MayWrite && (c.Order.CallOff || s.wasWrite(c))
+}
+
+func (s *Server) wasWrite(c *route.Call) bool {
+	return s.Invoker.WasWrite(c.Group.Public(), c.Method, c.Caller)
+}
+
+// answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did. Writes says whether its method still does.
+func (s *Server) answerUnlessInTurn(g *group, c *route.Call, writes bool) bool {
 	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, c.Player(), &c.Order); {
 	case err != nil && err.Code == call.OutOfTurn:
 		s.Router.Answer(c, &route.Answer{Err: err})
@@ -16,8 +25,10 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call) bool {
 		a := s.answer(g)
 		a.Err = refusalOf(c, err)
 		s.replyAfterRead(g, c, core.Committed, a)
+	case c.Order.GivenUp && !writes && !s.wasWrite(c): // a mere reader may store nothing
+		s.Router.Answer(c, route.Refusal(call.NoQuorum, "no version that the owner knows lets this caller write with %q", c.Method))
 	// A causal site may have run it and shown it to others, so it runs now, and that site's run becomes a repeat. A call-off waits for the sites instead.
-	case c.Order.GivenUp && (g.Header.Level != call.Causal || c.Order.CallOff):
+	case c.Order.GivenUp && (g.Header.Level != call.Causal || c.Order.CallOff || !writes):
 		s.fence(g, c, call.Errorf(call.Timeout, "the write was given up before it ran"), 0)
 	default:
 		return false
@@ -33,7 +44,7 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64)
 	d.Fence(c.ID, c.Player(), &c.Order, err)
 	if c.Order.GivenUp && g.Header.Level == call.Causal {
 		s.write(g, d, nil)
-		s.answerUnlessInTurn(g, c)
+		s.answerUnlessInTurn(g, c, true)
 		return
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Err = refusalOf(c, err) })

@@ -54,7 +54,7 @@ func (s requestTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 }
 
 func (s requestTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
-	return s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c)
+	return s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c, job.Write)
 }
 
 func (requestTrigger) spend(*state.Draft, *route.Call, *invoke.Job) {}

@@ -66,7 +66,8 @@ func (l *Lane) resolve(req *call.Request, done func(*call.Error)) {
 
 func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.Resend, began time.Duration, done func(call.Reply)) {
 	d := l.catalog.Current(req.Group.Function)
-	writes := d.Manifest.Methods[req.Method].Write
+	readOnly := req.Watch || req.ReadOnly
+	writes := d.Manifest.Methods[req.Method].Write || req.Order.GivenUp && !readOnly
 	c := route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument,
 		Caller: req.Caller, FunctionVersion: d.Version, Past: token.Past, MayWrite: writes, Order: state.ParseOrder(&req.Order),
@@ -85,7 +86,6 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 		// All of this node's clocks may have stood still, and only the caller's would show that.
 		c.Latest = c.Latest || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock")
 	}
-	readOnly := req.Watch || req.ReadOnly
 	if req.Watch {
 		c.Watch, c.After, c.Shown = min(call.WatchWindow, req.Timeout*3/4), req.After, req.Shown
 	}

@@ -43,7 +43,33 @@ func callOffElsewhere(s *stage, ranAtSite bool) {
 	}
 }
 
+// settleUnderARead has a write given up under a method that a deploy has made a read, and then lets its first attempt arrive.
+func settleUnderARead(callOff bool) func(*stage) {
+	return func(s *stage) {
+		s.demand("deploy", deployment("kv", frozenRelease))
+		if s.pass(time.Second); s.g.level != call.Strict {
+			s.mustServeLocally(s.g, s.c)
+		}
+		id := s.newID()
+		if code := s.unrecorded(s.c, s.g.Group, "add", argument{}, id, call.Order{Nonce: 1, Firm: true, GivenUp: true, CallOff: callOff}); code != "" {
+			s.failf("the call that was given up gets %q", code)
+		}
+		if s.unrecorded(s.c, s.g.Group, "put", argument{Key: "late", Value: new("write")}, id, call.Order{Nonce: 1}) == "" {
+			s.failf("the write has run after it was settled")
+		}
+	}
+}
+
 var _ = movesStories.tell(
+	story{"a strict write is called off under a method that has become a read", strict, settleUnderARead(true), nil},
+	story{"a bounded write is called off under a method that has become a read", bounded, settleUnderARead(true), nil},
+	story{"a causal write is called off under a method that has become a read", causal, settleUnderARead(true), nil},
+	story{"a causal write is given up when its method has become a read", causal, settleUnderARead(false), nil},
+	story{"a call-off under a method that has always been a read settles nothing", strict, func(s *stage) {
+		if code := s.unrecorded(s.c, s.g.Group, "dump", argument{}, s.newID(), call.Order{Nonce: 1, Firm: true, GivenUp: true, CallOff: true}); code != call.NoQuorum {
+			s.failf("the call-off gets %q", code)
+		}
+	}, nil},
 	story{"a causal write is called off while a cut-off site holds it", inventory, func(s *stage) { callOffElsewhere(s, true) }, nil},
 	story{"a causal write is called off before it arrives", inventory, func(s *stage) { callOffElsewhere(s, false) }, nil},
 )
