@@ -90,6 +90,10 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A fork is patched](decisions/consensus/patches.md)
 - [etcd's raft, one instance a group, against the core](decisions/consensus/raft-per-group.md)
 
+### Deploys
+
+- [Which life span holds for a group](decisions/deploys/which-life-span-holds.md)
+
 ### Functions
 
 - [A Go guest's first allocations are bumped](decisions/functions/bump-allocator.md)
@@ -429,19 +433,24 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deposed owner refused calls for a migration that had since succeeded](bugs/deploys/deposed-owner-gives-migration-error.md)
 - [After a deploy, a repeat replaced an early answer](bugs/deploys/early-answer-across-deploy.md)
 - [After a failed migration, a client's old write landed last](bugs/deploys/failed-migration-lets-old-write-land-last.md)
+- [A feed kept an overdue group alive for as long as it was written](bugs/deploys/feed-puts-off-life-span.md)
 - [A node that couldn't load a function kept its groups](bugs/deploys/full-disk-strands-groups-after-deploy.md)
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
 - [A change of level is refused while one first seat is out (open)](bugs/deploys/level-change-waits-for-every-first-seat.md)
 - [A migration committed twice](bugs/deploys/migration-commits-twice.md)
 - [No node could join after many deploys](bugs/deploys/no-node-can-join-after-many-deploys.md)
 - [Every node compiled and kept every version that had ever been deployed](bugs/deploys/nodes-load-every-old-version.md)
+- [The date of an earlier life span deleted a group just after a write](bugs/deploys/old-life-span-date-deletes-restored-group.md)
 - [While a migration is postponed, a renamed method has no name that works](bugs/deploys/postponed-migration-stops-renamed-method.md)
+- [After a deploy shortened a life span, a read had the group deleted](bugs/deploys/reads-apply-shorter-life-span.md)
 - [A refused deploy left its lower bound in force](bugs/deploys/refused-deploy-lowers-bound.md)
 - [`remove` threw away the writes that `failed` listed as kept](bugs/deploys/remove-loses-writes-kept-for-migration.md)
 - [The repeat of an applied write was refused after a deploy](bugs/deploys/repeat-refused-after-deploy.md)
 - [A rollback shipped the wrong code](bugs/deploys/rollback-at-lagging-node-ships-wrong-code.md)
+- [After a deploy shortened a life span, a move or an expiry had the group deleted](bugs/deploys/shorter-life-span-ends-unwritten-group.md)
 - [`--unsure keep` skipped a migration that can't have run](bugs/deploys/unsure-keep-skips-later-migration.md)
 - [Clean stops far apart, or by the second release, stop a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)
+- [A minted group that was only watched never ended](bugs/deploys/watched-minted-group-never-ends.md)
 
 ### Disks
 

@@ -2,13 +2,16 @@ package groups
 
 import (
 	"cmp"
+	"slices"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // A group whose function gives it a life span deletes itself once that is over, and it has no work left.
@@ -18,62 +21,112 @@ const leastReprieve, mostReprieve = 1000, 10 * 60_000
 // unusedFor is how many milliseconds a minted name waits for its first write, beyond its life span.
 const unusedFor = 2 * 3_600_000
 
-// lifespan is in milliseconds. It is zero for a group that has none, and unknown if the last writer had later code than this node.
-func (s *Server) lifespan(g *group) (span int64, known bool) {
-	d := s.Catalog.Current(g.Group.Public().Function)
-	if d == nil || d.Version < g.Header.FunctionVersion {
-		return 0, g.Group.System()
+// spans gives the versions of a group's function, unless the current one has no life span. They aren't known if a state's writer had later code than this node.
+func (s *Server) spans(g *group, h *state.Header) (versions []function.Deployment, known bool) {
+	versions = s.Catalog.Versions(g.Group.Public().Function)
+	if uint64(len(versions)) < max(h.FunctionVersion, 1) {
+		return nil, g.Group.System()
 	}
-	return d.Manifest.Lifespan.Milliseconds(), true
+	if versions[len(versions)-1].Manifest.Lifespan == 0 {
+		return nil, true
+	}
+	return versions, true
 }
 
 // planEnd has a write wake its group at the end of its life span.
 func (s *Server) planEnd(g *group, d *state.Draft) {
-	span, known := s.lifespan(g)
-	if span == 0 && known || d.Header.Deleted {
+	versions, known := s.spans(g, &d.Header)
+	if d.Cause.Method == state.ImportMethod {
+		d.ForgetLife()
+	}
+	if versions == nil && known || d.Header.Deleted {
 		return
 	}
+	if known {
+		s.noteLife(g, d, versions)
+	}
 	now := s.Health.Time().UnixMilli()
-	began, begun := state.LifeBegan(d)
-	begins := d.BeginsLife() && known && !begun || begun && d.Cause.Method == state.ImportMethod
-	undated := begun && began == 0 && !g.running // a slow write would have to run again if a key changed beside it
+	end, mortal := endOf(g.Group, &d.Header, d, versions)
 	switch {
-	case (begins || undated) && s.Health.TimeKnown():
-		d.BeginLife(now)
-	case begins:
-		d.BeginLife(0) // it is dated at a wake, soon
-	}
-	if begins || undated || !begun {
-		if began, begun = lifeBegan(g.Group, &d.Header, d); !begun {
-			return
-		}
-	}
-	if end := cmp.Or(began, now-span) + span; end > now {
+	case !mortal:
+	case end > now:
 		d.Header.WakeBy(end)
-	} else {
-		d.Header.WakeBy(now + min(max((now-end)/4, leastReprieve), mostReprieve))
+	default:
+		d.Header.WakeBy(now + min(max((now-cmp.Or(end, now))/4, leastReprieve), mostReprieve))
+		if g.Header.Wake > now { // a reprieve that has begun, and that the feeder may have put off
+			d.Header.WakeBy(g.Header.Wake)
+		}
 	}
 }
 
-// lifeBegan also gives a time for a group that has never been written, if its name was minted under a life span. It would otherwise stay for good.
-func lifeBegan(name state.Group, h *state.Header, keys state.Keys) (at int64, begun bool) {
-	if at, begun = state.LifeBegan(keys); begun || h.Version != 0 && !h.Unwritten {
-		return at, begun
+// noteLife stores when a group's life began, and under which version it was last written.
+func (s *Server) noteLife(g *group, d *state.Draft, versions []function.Deployment) {
+	was, found := state.LifeOf(d)
+	life, current := was, uint64(len(versions))
+	if d.CountsAsWrite() {
+		if life.Written <= current && function.LifespanSince(versions, lastWritten(life, &g.Header, versions)) == 0 {
+			life.Began = 0
+		}
+		written := d.Header.FunctionVersion
+		if d.ByOperator() {
+			written = current
+		}
+		if s.Catalog.Version() >= version.Third {
+			life.Written = max(life.Written, written)
+		}
+	} else if !found || g.running { // a slow write would have to run again if a key changed beside it
+		return
 	}
-	if birth, shaped := minted.Parse(name); shaped && birth.Ends != 0 {
-		return birth.At*1000 + unusedFor, true
+	if life.Began == 0 && s.Health.TimeKnown() { // or else it is dated at a wake, soon
+		life.Began = s.Health.Time().UnixMilli()
 	}
-	return 0, false
+	if life != was || !found {
+		d.SetLife(life)
+	}
+}
+
+// lastWritten is a life's Written. If none was stored it is the header's writer, unless a migration may have set that:
+// then every version counts, from the first with a life span.
+func lastWritten(life state.Life, h *state.Header, versions []function.Deployment) uint64 {
+	if life.Written != 0 {
+		return life.Written
+	}
+	first := uint64(slices.IndexFunc(versions, func(d function.Deployment) bool { return d.Manifest.Lifespan != 0 }) + 1)
+	if v := h.FunctionVersion; v > first && v <= uint64(len(versions)) && !versions[v-1].Migrates() {
+		return v
+	}
+	return first
+}
+
+// endOf gives the time at which a group's life span is over, or zero if that can't be told yet.
+// A group that has never been written ends too if its name was minted under a life span. It would otherwise stay for good.
+func endOf(name state.Group, h *state.Header, keys state.Keys, versions []function.Deployment) (end int64, mortal bool) {
+	life, found := state.LifeOf(keys)
+	if !found {
+		if !h.NeverWritten() {
+			return 0, false
+		}
+		birth, shaped := minted.Parse(name)
+		if !shaped || birth.Ends == 0 {
+			return 0, false
+		}
+		life = state.Life{Began: birth.At*1000 + unusedFor, Written: uint64(len(versions))}
+	}
+	if uint64(len(versions)) < max(life.Written, 1) || life.Began == 0 {
+		return 0, true
+	}
+	span := function.LifespanSince(versions, lastWritten(life, h, versions))
+	return life.Began + span.Milliseconds(), span != 0
 }
 
 func (s *Server) mayEnd(g *group) bool {
-	span, _ := s.lifespan(g)
-	if span == 0 || !s.Health.TimeKnown() {
+	versions, _ := s.spans(g, &g.Header)
+	if versions == nil || !s.Health.TimeKnown() {
 		return false
 	}
 	now := s.Health.Time().UnixMilli()
-	began, _ := lifeBegan(g.Group, &g.Header, g.Keys())
-	return began != 0 && began+span <= now && (!state.HasWork(&g.Header, g.Keys(), now) || mutant.On("a group ends with work left"))
+	end, mortal := endOf(g.Group, &g.Header, g.Keys(), versions)
+	return mortal && end != 0 && end <= now && (!state.HasWork(&g.Header, g.Keys(), now) || mutant.On("a group ends with work left"))
 }
 
 // endIfDue makes a call of it, since it may have to wait for a slow write or for causal sites.

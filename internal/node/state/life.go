@@ -8,23 +8,53 @@ import (
 	"tagalong/internal/wire"
 )
 
-// lifeKey holds the time from which a group's life span counts. No archive has it.
+// lifeKey holds a Life. No archive has it.
 const lifeKey = holdKey + "l"
 
-// LifeBegan gives that time, if the group has been written under a life span.
-func LifeBegan(keys Keys) (at int64, known bool) {
-	value, known := keys.Get(lifeKey)
-	at, _ = binary.Varint(value)
-	return at, known
+// Life is what a group's end is worked out from.
+type Life struct {
+	Began   int64  // zero until the owner knows the time
+	Written uint64 // the function's version at the last draft that CountsAsWrite. It is zero if that was before version.Third
 }
 
-// BeginsLife reports whether a life span may count from this draft. The platform's own writes don't show that a group is in use.
-func (d *Draft) BeginsLife() bool {
-	return d.applied && d.Cause.Method != function.MigrateMethod || d.Cause.Method == ImportMethod || d.Cause.Method == PatchMethod
+// LifeOf gives a group's, if it has been written under a life span.
+func LifeOf(keys Keys) (life Life, found bool) {
+	value, found := keys.Get(lifeKey)
+	began, size := binary.Varint(value)
+	written, _ := binary.Uvarint(value[max(size, 0):])
+	return Life{began, written}, found
 }
 
-// BeginLife has the group's life span count from now, which is zero if the time is not known.
-func (d *Draft) BeginLife(now int64) { d.set(lifeKey, binary.AppendVarint(nil, now)) }
+// SetLife stores it.
+func (d *Draft) SetLife(life Life) {
+	value := binary.AppendVarint(nil, life.Began)
+	if life.Written != 0 {
+		value = binary.AppendUvarint(value, life.Written)
+	}
+	d.set(lifeKey, value)
+}
+
+// ForgetLife lets a life begin afresh.
+func (d *Draft) ForgetLife() {
+	if _, found := d.Get(lifeKey); found {
+		d.delete(lifeKey)
+	}
+}
+
+// NeverWritten holds although a deploy has raised the version of a group that is watched.
+func (h *Header) NeverWritten() bool {
+	return h.Version == 0 || h.Unwritten || h.FunctionVersion == 0 && h.Bytes == 0 && h.Epoch < importedEpoch
+}
+
+// CountsAsWrite reports whether a life span begins, or a shorter one applies, with this draft. The platform's own writes don't show that a group is in use.
+func (d *Draft) CountsAsWrite() bool {
+	return d.applied && d.Cause.Method != function.MigrateMethod || d.ByOperator()
+}
+
+// ByOperator reports whether the draft is an import or a patch, which no version of the function has run.
+func (d *Draft) ByOperator() bool {
+	return d.Cause.Method == ImportMethod || d.Cause.Method == PatchMethod
+}
 
 // HasWork reports whether anything would be lost with a group besides its keys and its repeating timers, or whether a backup, a restore or an import is at it.
 func HasWork(h *Header, keys Keys, now int64) bool {
