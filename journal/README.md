@@ -249,6 +249,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Backups
 
 - [A backup after a restore that had failed for some groups passed for a whole one](bugs/backups/backup-after-failed-restore-doubles-items.md)
+- [A backup amid a batch lost the messages that had failed](bugs/backups/backup-amid-batch-loses-messages.md)
 - [An incomplete backup replaced any file named `FILE.partial`](bugs/backups/backup-clobbers-partial-file.md)
 - [A backup beside a restore passed for a whole one](bugs/backups/backup-during-restore-loses-items.md)
 - [A backup got small calls refused](bugs/backups/backup-gets-small-calls-refused.md)
@@ -274,6 +275,8 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A large group of a first-release backup was refused](bugs/backups/first-backup-of-large-group-is-refused.md)
 - [An export of the first release made a causal group of a strict function](bugs/backups/first-release-import-makes-causal-group.md)
 - [A refused import advised the flag that it had been given](bugs/backups/import-advises-a-flag-that-was-given.md)
+- [After a restore, importing a later export swallowed a waiting message](bugs/backups/import-after-restore-swallows-waiting-message.md)
+- [An import dropped a message that had never run](bugs/backups/import-drops-unsent-message.md)
 - [An import made a causal group of a function that had become strict](bugs/backups/import-makes-causal-group-of-strict-function.md)
 - [An import under another name swallowed a message](bugs/backups/import-swallows-waiting-message.md)
 - [A restore that was interrupted and run again at once made later restores hang](bugs/backups/interrupted-restore-blocks-all-restores.md)
@@ -308,6 +311,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore without --overwrite replaced live groups](bugs/backups/restore-overwrites-unasked.md)
 - [One edge that was out stopped a restore at a lowered bound](bugs/backups/restore-stops-at-lowered-bound.md)
 - [After a restore, a causal group that had only been read was migrated](bugs/backups/restored-empty-causal-group-migrates.md)
+- [A message that came back made a restore empty its sender](bugs/backups/returned-message-empties-unlinked-group.md)
 - [A running backup cut a restore's holds short](bugs/backups/running-backup-spoils-restore.md)
 - [A second restore emptied a group that the first had kept](bugs/backups/second-restore-empties-partly-kept-function.md)
 - [A second restore left the first one's code running](bugs/backups/second-restore-keeps-first-ones-code.md)
@@ -575,6 +579,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An earlier release's sender was emptied for a message that was discarded](bugs/messages/old-discarded-message-gets-sender-emptied.md)
 - [An earlier release's count of a failed message got its group emptied](bugs/messages/old-failed-count-gets-group-emptied.md)
 - [A function that an old regional had deployed never got its feed](bugs/messages/old-regional-drops-feed.md)
+- [A message both ran and came back](bugs/messages/sendor-runs-and-comes-back.md)
 - [A message that passed the time limit was never counted as failed](bugs/messages/slow-message-blocks-its-pair-unlisted.md)
 - [Messages to a group that was out starved a node's others](bugs/messages/stuck-messages-starve-the-others.md)
 - [Messages that waited for a migration starved other senders](bugs/messages/waiting-messages-starve-a-sound-receiver.md)

@@ -37,12 +37,18 @@ func (a *Archive) Needs() version.Cluster {
 	return version.First
 }
 
-// SortOutMail readies a part's mail for a group, unless it is a restore's or the group's own.
+// SortOutMail readies a part's mail for a group, unless it is a restore's.
 //
 // A receipt counts one sender's messages to one receiver, so another's would have messages that are yet to run taken for repeats.
 // Under the same name in another cluster, or no name, a group that has had no mail takes them, for the messages that its senders import.
+// The group's own earlier receipts add nothing, and later ones are from a history that a restore has undone.
 func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
-	if a.Exact || a.Source == group && a.Born == header.Born {
+	isReceipt := func(ch Change) bool { return strings.HasPrefix(ch.Key, inboxKeys) }
+	if a.Exact {
+		return
+	}
+	if a.Source == group && a.Born == header.Born {
+		a.Keys = slices.DeleteFunc(a.Keys, isReceipt)
 		return
 	}
 	for i, ch := range a.Keys {
@@ -56,7 +62,7 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	if (a.Source == group || a.Source == "") && countCounts(keys) == 0 && ledgerOf(keys).Horizon == 0 {
 		return
 	}
-	a.Keys = slices.DeleteFunc(a.Keys, func(ch Change) bool { return strings.HasPrefix(ch.Key, inboxKeys) })
+	a.Keys = slices.DeleteFunc(a.Keys, isReceipt)
 	for i, ch := range a.Keys {
 		if ch.Key == ledgerKey {
 			a.Keys[i].Value = edited(ch.Value, func(l *ledger) { l.Horizon = 0 })
@@ -74,24 +80,34 @@ func edited[T any, P interface {
 	return wire.Encode(value)
 }
 
+// importMessage leaves an archive's message out only if the group has it still, or knows that it has left. Unless it is new here, it may have run.
+func (d *Draft) importMessage(from *Archive, ch Change, now int64) {
+	var message OutboxMessage
+	wire.MustDecode(ch.Value, &message)
+	own, exists := channelTo(d, message.To)
+	if !exists {
+		own.Own = ledgerOf(d).Floor
+	} else if ch.Key[:1] == failedKeys { // they come before the archive's channels
+		own.Own = own.Sent
+	}
+	sameGroup := from.Born == d.Header.Born
+	// A restore raises the epoch, and begins each channel anew.
+	sameHistory := sameGroup && (!d.Header.Restored || own.Era != 0 && own.Era <= from.Epoch+1)
+	switch _, held := sameMessage(d, &message); {
+	case from.Exact, !sameGroup && !message.Unsure && message.Number > own.Own:
+		d.store(ch.Key, ch.Value)
+		d.Header.recheck(now)
+	case !sameHistory && (held == nil || held.Imported != message.Imported):
+		d.keepUnsure(&message, now)
+	}
+}
+
 // importMail adds an archive's message or count to the group's own, which never go back. Keys come in order.
-// A message that the group has sent before is left out: it has it still, or the message has run.
-func (d *Draft) importMail(ch Change, now int64) {
+func (d *Draft) importMail(from *Archive, ch Change, now int64) {
 	l := ledgerOf(d)
 	switch kind, peer := ch.Key[:1], Group(ch.Key[1:]); kind {
 	case failedKeys, outboxKeys:
-		var message OutboxMessage
-		wire.MustDecode(ch.Value, &message)
-		own, exists := channelTo(d, message.To)
-		if !exists {
-			own.Own = l.Floor
-		} else if kind == failedKeys { // they come before the archive's channels
-			own.Own = own.Sent
-		}
-		if message.Number > own.Own {
-			d.store(ch.Key, ch.Value)
-			d.Header.recheck(now)
-		}
+		d.importMessage(from, ch, now)
 	case inboxKeys:
 		var theirs receipt
 		wire.MustDecode(ch.Value, &theirs)
@@ -210,16 +226,19 @@ func (a *Archive) Info() ArchiveInfo {
 }
 
 // Took is how many of a batch's attempts had run at a group of which only its Remains are left.
-func (a *Archive) Took(from Group, batch []Attempt) int {
-	for _, ch := range a.Keys {
-		var last receipt
-		if ch.Key == inboxKeys+string(from) && wire.Decode(ch.Value, &last) == nil {
-			at := slices.IndexFunc(batch, func(a Attempt) bool { return last.Number == a.Number && (!last.Foreign || a.OutboxMessage.Imported) })
-			if last.Bounced {
-				return max(at, 0)
-			}
-			return at + 1
-		}
+// That isn't known if the group has heard a later attempt, from a history that the sender has lost.
+func (a *Archive) Took(from Group, batch []Attempt) (took int, known bool) {
+	var last receipt
+	if !load(archived(a.Keys), inboxKeys+string(from), &last) {
+		return 0, true
 	}
-	return 0
+	speaksOf := func(a Attempt) bool { return !last.Foreign || a.OutboxMessage.Imported }
+	switch at := slices.IndexFunc(batch, func(a Attempt) bool { return last.Number == a.Number && speaksOf(a) }); {
+	case at < 0:
+		return 0, last.Number < batch[0].Number || last.Untaken || !speaksOf(batch[0])
+	case last.Bounced:
+		return at, true
+	default:
+		return at + 1, true
+	}
 }

@@ -146,7 +146,7 @@ func (d *Draft) clear(from string, exact bool) (next string) {
 func (d *Draft) installPart(now int64) (more bool) {
 	for _, part := range loadAll[Archive](d, stagedKeys, 1) {
 		for _, ch := range part.Keys {
-			d.importKey(ch, now)
+			d.importKey(&part, ch, now)
 		}
 		d.delete(stagedKeys + part.From)
 		more = part.Next != ""
@@ -154,7 +154,7 @@ func (d *Draft) installPart(now int64) (more bool) {
 	return more
 }
 
-func (d *Draft) importKey(ch Change, now int64) {
+func (d *Draft) importKey(from *Archive, ch Change, now int64) {
 	switch ch.Key[:1] {
 	case valueKeys:
 		d.importValue(ch.Key, ch.Value)
@@ -167,7 +167,7 @@ func (d *Draft) importKey(ch Change, now int64) {
 	case namedKeys, timedKeys:
 		d.adopt(RequestID(ch.Key), ch.Value)
 	default:
-		d.importMail(ch, now)
+		d.importMail(from, ch, now)
 	}
 }
 

@@ -27,7 +27,7 @@ type OutboxMessage struct {
 	Argument []byte
 	Failure  *Failure
 	Imported bool // it came in an archive, so it may have run where that was made
-	Unsure   bool // a restore has brought it back, and it may have run. See unsure.go
+	Unsure   bool // it may have run. See unsure.go
 	// Reply, unless empty, is the sender's method that takes an endpoint's response, or the message if its receiver is gone.
 	Reply string
 }
@@ -198,13 +198,14 @@ func NextAttempt(keys Keys, to Group) *Attempt {
 	return &Attempt{first, ch.numberOf(first), ch.FailedBytes > 0 && passesFailed(keys, first), ch.Version}
 }
 
-// Bounce says that an attempt has not run, and never will.
+// Bounce says that an attempt has not run, and never will. If it is Unsure, its message may have run in another history.
 type Bounce struct {
 	Cause   string // of its failure. With none, the message only needs another attempt
 	Version uint64 // of the receiver's function
 	Horizon uint64 // the receiver takes no number up to this
 	Overran bool   // the run met the limit on its time
 	Missing bool   // the receiver, its function or the method is, so the message's argument and the receiver's keys had no part in it
+	Unsure  bool   // from version 7
 	Wait    int64  // milliseconds for which an endpoint has asked to be left alone. It doesn't travel
 }
 
@@ -213,7 +214,7 @@ func (b *Bounce) Code(c *wire.Coder) {
 	wire.String(c, &b.Cause)
 	wire.Uint(c, &b.Version)
 	wire.Uint(c, &b.Horizon)
-	wire.Flags(c, &b.Overran, &b.Missing)
+	wire.Flags(c, &b.Overran, &b.Missing, &b.Unsure)
 }
 
 // Conclude takes in the outcome of an attempt: a bounce, or nil if it ran. It gives the message's Failure, if that is new.
@@ -225,6 +226,11 @@ func (d *Draft) Conclude(a *Attempt, bounce *Bounce, now int64) (failure *Failur
 	case bounce == nil:
 		ch.Untaken, ch.Taken = false, true
 		d.removeMessage(&ch, outboxKeys, &message)
+	case bounce.Unsure: // it leaves the queue as if it had run
+		d.removeMessage(&ch, outboxKeys, &message)
+		d.keepUnsure(&message, now)
+		d.countFailed(1)
+		bounce = nil
 	case bounce.Cause == "":
 		ch.Used = max(ch.Used, bounce.Horizon)
 	default:
@@ -288,6 +294,9 @@ func Outcome(keys Keys, from Group, number uint64, imported bool) (bounce *Bounc
 	}
 	if number < last.Number && last.Untaken { // its sender may have been turned back by a restore
 		return &Bounce{Horizon: last.Number}, true
+	}
+	if number < last.Number && last.Foreign { // it may have failed there, and been passed
+		return &Bounce{Unsure: true}, true
 	}
 	return nil, number <= mutant.Zero("message is taken twice", last.Number)
 }

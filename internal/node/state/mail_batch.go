@@ -77,6 +77,8 @@ func NextBatch(keys Keys, to Group) []Attempt {
 type Progress struct {
 	Last   uint64
 	Bounce *Bounce
+	// Returned says that the messages have gone back to their sender, and not run. It doesn't travel.
+	Returned bool
 }
 
 // Code implements wire.Value.
@@ -87,15 +89,22 @@ func (p *Progress) Code(c *wire.Coder) {
 
 // ConcludeBatch is Conclude for each attempt that has an outcome.
 func (d *Draft) ConcludeBatch(batch []Attempt, p Progress, now int64) *Failure {
-	if to := batch[0].OutboxMessage.To; p.Last > 0 {
-		ch, _ := channelTo(d, to)
+	to := batch[0].OutboxMessage.To
+	before, _ := channelTo(d, to)
+	if ch := before; p.Last > 0 {
 		for _, a := range batch[:p.Last] {
 			d.removeMessage(&ch, outboxKeys, a.OutboxMessage)
 		}
 		ch.Untaken, ch.Taken = false, true
 		d.setChannel(to, &ch)
 	}
-	return d.Conclude(&batch[p.Last], p.Bounce, now)
+	failure := d.Conclude(&batch[p.Last], p.Bounce, now)
+	if p.Returned {
+		ch, _ := channelTo(d, to)
+		ch.Untaken, ch.Taken = before.Untaken, before.Taken
+		d.setChannel(to, &ch)
+	}
+	return failure
 }
 
 // batchGoesOn follows an outcome. It ends the open batch, unless the next message may have run as part of it.
@@ -104,8 +113,8 @@ func (ch *channel) batchGoesOn(keys Keys, a *Attempt, ran bool) bool {
 		if next := firstMessage(keys, outboxKeys, a.OutboxMessage.To, a.OutboxMessage.Number+1); next != nil && ch.numberOf(next) <= ch.Through {
 			return true
 		}
-		ch.Used = ch.Through // a restore has taken the others back, but not their numbers
 	}
-	ch.Through = 0
+	// A backup may hold the open batch, so its numbers go to no other attempts.
+	ch.Used, ch.Through = max(ch.Used, mutant.Zero("a retry takes a number from a batch", ch.Through)), 0
 	return false
 }

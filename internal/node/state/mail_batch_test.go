@@ -25,9 +25,9 @@ type pair struct {
 }
 
 func (p *pair) arrive(batch []Attempt) (progress Progress) {
-	_, repeat := Outcome(p.receiver.keys, batchSender, batch[0].Number, false)
+	_, repeat := Outcome(p.receiver.keys, batchSender, batch[0].Number, batch[0].OutboxMessage.Imported)
 	for i, a := range batch {
-		bounce, fixed := Outcome(p.receiver.keys, batchSender, a.Number, false)
+		bounce, fixed := Outcome(p.receiver.keys, batchSender, a.Number, a.OutboxMessage.Imported)
 		if !fixed && (repeat || i > 0 && !p.calm && p.IntN(6) == 0) {
 			break
 		}
@@ -35,7 +35,7 @@ func (p *pair) arrive(batch []Attempt) (progress Progress) {
 			bounce = p.run(string(a.OutboxMessage.Argument))
 			p.receiver.change(0, func(d *Draft) { d.FixOutcome(batchSender, a.Number, bounce != nil, p.now) })
 		}
-		if progress = (Progress{uint64(i), bounce}); bounce != nil {
+		if progress = (Progress{Last: uint64(i), Bounce: bounce}); bounce != nil {
 			break
 		}
 	}
@@ -127,12 +127,26 @@ func TestEachMessageOfABatchRunsOnceAndInItsTurn(t *testing.T) {
 
 func TestTheRemainsOfAReceiverSayHowMuchOfABatchItTook(t *testing.T) {
 	batch := []Attempt{{OutboxMessage: new(OutboxMessage), Number: 10}, {OutboxMessage: new(OutboxMessage), Number: 11}, {OutboxMessage: new(OutboxMessage), Number: 20}}
-	for last, want := range map[receipt]int{{Number: 9}: 0, {Number: 10, Bounced: true}: 0, {Number: 11}: 2, {Number: 11, Bounced: true}: 1, {Number: 20}: 3} {
+	for last, want := range map[receipt]int{{Number: 9}: 0, {Number: 10, Bounced: true}: 0, {Number: 11}: 2, {Number: 11, Bounced: true}: 1, {Number: 20}: 3, {Number: 21}: 0} {
 		receiver := newReplica()
 		receiver.header.Level = call.Strict
 		receiver.change(0, func(d *Draft) { d.FixOutcome(batchSender, last.Number, last.Bounced, year2030) })
-		if took := receiver.archive().Took(batchSender, batch); took != want {
-			t.Errorf("after %+v it took %d, not %d", last, took, want)
+		if took, known := receiver.archive().Took(batchSender, batch); took != want || known != (last.Number <= 20) {
+			t.Errorf("after %+v it took %d, not %d, and known is %v", last, took, want, known)
+		}
+	}
+}
+
+func TestMessagesThatCameBackProveNoLink(t *testing.T) {
+	for last := range uint64(2) {
+		p := calmPair(t, 1)
+		p.send("1", "2")
+		p.sender.change(0, func(d *Draft) {
+			d.Gather(batchReceiver)
+			d.ConcludeBatch(NextBatch(d, batchReceiver), Progress{Last: last, Returned: true}, p.now)
+		})
+		if counts := p.sender.archive().Info().Mail[batchReceiver.Public()]; !counts.Untaken {
+			t.Errorf("%d messages came back, and left %+v", last+1, counts)
 		}
 	}
 }

@@ -4,18 +4,29 @@ import (
 	"slices"
 
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/wire"
 )
 
 // A message that may have run is kept among the failed ones, but in no receiver's queue, so no round of retries meets it.
 const (
 	unsureKeys  = failedKeys + "u" // receiver, number. A queue's key has a zero byte there
-	unsureCause = "it may have run: a restore has turned back its sender and kept its receiver. Retry it by its ID, or discard it"
+	unsureCause = "it may have run: a restore or an import has brought it back, and the counts don't tell. Retry it by its ID, or discard it"
 )
 
 // doubted gives the message as one that may have run.
 func (l OutboxMessage) doubted(now int64) *OutboxMessage {
 	l.Unsure, l.Failure = true, &Failure{Cause: unsureCause, Since: now}
 	return &l
+}
+
+// keepUnsure stores a message as one that may have run. One from another history may have its number.
+func (d *Draft) keepUnsure(l *OutboxMessage, now int64) {
+	for l = l.doubted(now); ; l.Number++ {
+		if _, taken := d.Get(l.key(failedKeys)); !taken {
+			d.store(l.key(failedKeys), wire.Encode(l))
+			return
+		}
+	}
 }
 
 func (f Failed) unsure() bool { return f.OutboxMessage != nil && f.OutboxMessage.Unsure }

@@ -99,7 +99,7 @@ func (p *posting) giveBack(bounce state.Bounce) {
 	if len(p.replies) == 0 {
 		p.bounce(bounce)
 	} else {
-		p.finish(&state.Progress{Last: uint64(len(p.replies) - 1)})
+		p.finish(&state.Progress{Last: uint64(len(p.replies) - 1), Returned: true})
 	}
 }
 
@@ -212,16 +212,23 @@ func (o *Outbox) post(p *posting) {
 // askRemains bounces an attempt whose receiver has been deleted, unless it had run by then.
 func (o *Outbox) askRemains(p *posting, bounce state.Bounce) {
 	o.Router.Remains(p.to, func(data []byte, err *call.Error) {
-		took := 0
-		if remains, unreadable := state.ParseArchive(data); unreadable == nil && remains != nil {
-			took = remains.Took(p.from, p.batch)
-		}
-		switch {
-		case err != nil && err.Code == call.RequestExpired: // so it must not come back
+		if err != nil && err.Code == call.RequestExpired { // so it must not come back
 			bounce.Cause = "it may have run: " + err.Detail
 			p.bounce(bounce)
-		case err != nil && err.Code != call.NotFound:
+			return
+		}
+		if err != nil && mutant.On("a miss in the directory means that nothing ran") {
+			p.giveBack(bounce)
+			return
+		}
+		remains, unreadable := state.ParseArchive(data)
+		if err != nil || unreadable != nil { // a miss too: the directory has yet to hear of the group's birth
 			p.finish(nil)
+			return
+		}
+		switch took, known := remains.Took(p.from, p.batch); {
+		case !known:
+			p.bounce(state.Bounce{Unsure: true})
 		case took > 0 && !mutant.On("a deleted receiver forgets what it took"):
 			p.finish(&state.Progress{Last: uint64(took - 1)})
 		default:
