@@ -13,6 +13,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Bounded and causal
 
+- [Which answers need no quorum](decisions/bounded-and-causal/answers-without-a-quorum.md)
 - [Which bounded groups get a copy, and which reads it may answer](decisions/bounded-and-causal/bounded-copies.md)
 - [A causal delete takes only the adds that it had seen](decisions/bounded-and-causal/causal-deletes.md)
 - [A causal write runs at the owner](decisions/bounded-and-causal/causal-writes-at-the-owner.md)
@@ -334,9 +335,12 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A cut-off node kept a longer bound after a deploy had lowered it](bugs/causal/cut-off-copy-keeps-longer-bound.md)
 - [A cut-off node threw away its copy after two idle minutes](bugs/causal/cut-off-node-drops-idle-causal-group.md)
 - [A cut-off owner closed its own site](bugs/causal/cut-off-owner-closes-its-own-site.md)
+- [A cut-off site said that a saved write was not applied](bugs/causal/cut-off-site-refuses-repeat-of-saved-write.md)
 - [A damaged voter stopped at a causal call](bugs/causal/damaged-voter-stops-at-causal-call.md)
 - [A delete beside more than 64 repeated adds left some that it had seen](bugs/causal/delete-leaves-adds-that-ran-twice.md)
 - [A deleted causal group went on taking writes](bugs/causal/deleted-causal-group-still-takes-writes.md)
+- [A deposed owner refused the repeat of a saved causal write](bugs/causal/deposed-owner-refuses-applied-causal-write.md)
+- [A deposed owner showed old causal state long after healing](bugs/causal/deposed-owner-shows-old-causal-state.md)
 - [A drained buddy never looked empty](bugs/causal/drained-buddy-never-looks-empty.md)
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
 - [Held reads kept no causal site](bugs/causal/held-reads-keep-no-causal-site.md)
@@ -359,9 +363,11 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Writes waited out their timeouts at a site that had restarted while cut off](bugs/causal/restarted-site-in-cut-off-domain-hangs-calls.md)
 - [A retried add survived its own client's delete](bugs/causal/retried-add-survives-own-delete.md)
 - [After a hedged delete, the site's next delete destroyed adds that it never counted](bugs/causal/retried-take-loses-saved-adds.md)
+- [An entry said that a group was deleted, and then answered from its copy](bugs/causal/site-answers-after-its-404.md)
 - [A node behind a cut link refuses a causal group once it is cut off altogether](bugs/causal/site-behind-cut-link-refuses-when-cut-off.md)
 - [One function's stalled writes made a node refuse every causal write](bugs/causal/stalled-writes-block-all-causal-writes.md)
 - [Writes that the second release left late could be merged wrongly](bugs/causal/stored-late-writes-merge-wrongly.md)
+- [An entry served a strict group from a causal copy](bugs/causal/strict-group-is-served-as-causal.md)
 - [Two disks of five took a saved causal write with them](bugs/causal/two-of-five-disks-lose-saved-causal-write.md)
 - [Removing two drained edges lost saved causal writes](bugs/causal/two-removes-lose-saved-causal-writes.md)
 - [A write that could not be settled could land behind later ones](bugs/causal/unsettled-write-lands-last.md)
@@ -747,6 +753,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Cancelled watches filled their player's share](bugs/watches/cancelled-watches-fill-players-share.md)
 - [A watch at a cut-off site showed a key for 10 s after its end](bugs/watches/cut-off-watch-shows-ended-key.md)
 - [A forged session ended other players' watches](bugs/watches/forged-session-ends-others-watches.md)
+- [A deposed owner held a read whose version had passed](bugs/watches/held-read-waits-at-deposed-owner.md)
 - [Idle watches stopped all calls](bugs/watches/idle-watches-block-all-calls.md)
 - [A lost answer froze a watch for 10 s](bugs/watches/lost-watch-answer-waits-for-window.md)
 - [A node that had only refused or watched kept no site](bugs/watches/no-site-after-refusal-or-watch.md)

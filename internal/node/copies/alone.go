@@ -93,6 +93,9 @@ func (r *replica) takesLocalWrites() bool { return r.site.takesWrites() && r.sav
 func (r *replica) admit(q *Request) bool {
 	record, err := r.check(q)
 	switch {
+	case record != nil && !r.site.open() && !mutant.On("a site with no stream answers a repeat"):
+		q.Call.Tainted = true
+		r.refuse(q) // only an open stream keeps the group from being deleted or restored meanwhile
 	case record != nil:
 		r.repeat(q, record)
 	case err != nil && err.Code == call.RequestExpired && q.Call.ID.Minted():
@@ -163,6 +166,10 @@ func (r *replica) finishAlone(q *Request, run *run) {
 	}
 	if q.answer.Err = run.outcome.Err; q.answer.Err == nil {
 		q.answer.Err = r.pendingLog(q, run)
+	}
+	// The copy's lack of a record proves nothing: an earlier attempt may have run on the other side of the cut.
+	if err := q.answer.Err; err != nil && err.Code == call.FunctionError && q.UsedID && !mutant.On("a site denies a write that it may have missed") {
+		q.Call.Tainted = true
 	}
 	switch {
 	case q.answer.Err != nil:

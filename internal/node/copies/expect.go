@@ -2,6 +2,7 @@ package copies
 
 import (
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
@@ -40,4 +41,9 @@ func (r *replica) checkGuess(a *route.Answer) {
 		r.drop()
 	}
 	r.guessed = nil
+}
+
+// misjudged is true of a copy whose state belies the guess that it was made on. A snapshot may come before any answer, and outlast the run.
+func (r *replica) misjudged() bool {
+	return r.Header.Level != r.level && !mutant.On("a copy keeps the level that was guessed")
 }

@@ -37,6 +37,15 @@ func (open gatherings) expire(now time.Duration) {
 	maps.DeleteFunc(open, func(_ uint64, ga *gathering) bool { return now-ga.began > 2*gatherWithin })
 }
 
+func (s *Server) gatheringFor(g *group, c *route.Call) *gathering {
+	ga := s.gatherings[c.Number]
+	if ga == nil || ga.group != g.Group || ga.entry != c.Entry {
+		ga = &gathering{group: g.Group, entry: c.Entry, seq: g.Header.Position.Seq, began: s.Now(), heard: map[holderOf]copies.Holding{}}
+		s.gatherings[c.Number] = ga
+	}
+	return ga
+}
+
 func (s *Server) onHolding(from frames.Sender, h *copies.Holding) {
 	if ga := s.gatherings[h.Round]; ga != nil && ga.group == h.Group {
 		if _, known := ga.heard[holderOf{h.Stream, from.ID}]; !known { // a later answer would only ask for more
@@ -51,11 +60,7 @@ func (s *Server) gather(g *group, c *route.Call) (unheard member.ID, over bool) 
 	if len(streams) == 0 || mutant.On("export overlooks the sites' writes") {
 		return 0, true
 	}
-	ga, now := s.gatherings[c.Number], s.Now()
-	if ga == nil || ga.group != g.Group || ga.entry != c.Entry {
-		ga = &gathering{group: g.Group, entry: c.Entry, seq: g.Header.Position.Seq, began: now, heard: map[holderOf]copies.Holding{}}
-		s.gatherings[c.Number] = ga
-	}
+	ga, now := s.gatheringFor(g, c), s.Now()
 	var awaited member.ID
 	asks, waited := now >= ga.askAt, now-ga.began
 	for i := range streams {

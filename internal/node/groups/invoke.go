@@ -69,7 +69,7 @@ func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
 func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	if outcome.Err.Code == call.Overloaded && c.Op != route.Migrate { // which is the node's own trouble, and says nothing of the group
 		s.Router.Answer(c, &route.Answer{Err: outcome.Err})
-	} else {
+	} else if outcome.Err = s.checkRefusal(g, c, job, outcome.Err); outcome.Err != nil {
 		s.triggerOf(c).fail(g, c, job, outcome)
 	}
 }
@@ -83,12 +83,12 @@ func (s *Server) answerRepeat(g *group, c *route.Call, method string, argument [
 	if record == nil && err == nil {
 		return false
 	}
-	a := s.answer(g)
-	if record != nil {
-		invoke.Repeat(a, record)
+	if a := s.answer(g); record != nil {
+		s.replyAfterRead(g, c, core.Committed, invoke.Repeat(a, record))
+	} else { // a later owner may have the record
+		a.Err = err
+		s.replyAfterRead(g, c, core.Linearizable, a)
 	}
-	a.Err = err
-	s.replyAfterRead(g, c, core.Committed, a)
 	return true
 }
 
@@ -104,17 +104,6 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 	if outcome.Err == nil {
 		s.Moves.NoteCall(&g.moves, c)
 	}
-}
-
-func (s *Server) freshnessFor(g *group, c *route.Call, job *invoke.Job) core.Freshness {
-	boundedRead := g.Header.Level == call.Bounded && !job.Write
-	switch {
-	case g.Header.Level == call.Causal || g.ConfirmedBy(&c.ReadAck) || boundedRead && mutant.On("bounded owner reads unconfirmed"):
-		return core.Committed
-	case boundedRead && !job.MeetsEnds && (!c.Latest || mutant.On("a deposed owner refuses a repeat")):
-		return core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))
-	}
-	return core.Linearizable
 }
 
 // conclude commits a run's effects, or answers without.

@@ -47,8 +47,8 @@ func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
 		read = g.ReadLazily
 	}
 	read(core.Freshness(max(sub.Freshness, 1)), func(ok bool) {
-		// An owner that has handed off can feed no copy, so it passes the call on.
-		if ok = ok && g.Owns(); ok {
+		// An owner that has handed off can feed no copy, so it passes the call on. Only a wrong guess asks for a strict group's.
+		if ok = ok && g.Owns(); ok && (g.Header.Level != call.Strict || mutant.On("a copy keeps the level that was guessed")) {
 			g.Subscribe(c.Entry, sub.Position, sub.Base, g.Header.Level == call.Bounded)
 		}
 		s.settle(g, c, ok, a)

@@ -186,6 +186,8 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 	if period := now / checkingPace; period != g.checked && g.watched() && g.Owns() {
 		if g.checked = period; s.probeVoters(g) {
 			s.soon(g, s.checkOwnership)
+		} else if !mutant.On("an owner holds reads unconfirmed") { // a voter that has deposed it may be back, and have forgotten to say so
+			g.ReadLazily(ownerTrust, func(bool) {})
 		}
 	}
 	if expired := func(c *route.Call) bool { return now-c.Arrived >= c.Watch }; slices.ContainsFunc(g.watching, expired) {
@@ -228,7 +230,7 @@ func (s *Server) probeVoters(g *group) (doubtful bool) {
 	return doubtful
 }
 
-// checkOwnership keeps reads from waiting at an owner that has been deposed unawares. Only a voter that it can't reach may have done that.
+// checkOwnership keeps reads from waiting at an owner that has been deposed unawares. A voter that it can't reach may do that at any time.
 func (s *Server) checkOwnership(g *group) {
 	switch {
 	case !g.Owns():

@@ -299,6 +299,9 @@ func (e *pendingCall) finish(a *Answer) {
 		a.Err = new(*a.Err) // others may hold the same error
 		a.Err.MaybeApplied = a.Err.MaybeApplied || e.tainted || e.options.Writes && mutant.Zero("unanswered attempt says not applied", e.unanswered) > 0
 	}
+	if r, group := e.router, e.call.Group; a.Deleted && r.OnDeleted != nil {
+		r.Later(func() { r.OnDeleted(group) })
+	}
 	e.router.Later(e.deliver)
 }
 

@@ -57,6 +57,8 @@ type Router struct {
 	OnOffered func(update []byte)
 	// OnTold hears that an owner has sent a group's route unasked.
 	OnTold func(group state.Group)
+	// OnDeleted hears that a group is gone, before the sender of the call that has shown it.
+	OnDeleted func(group state.Group)
 	// Overloaded says that the node is refusing calls, so that work which can wait should.
 	Overloaded bool
 

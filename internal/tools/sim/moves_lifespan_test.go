@@ -333,27 +333,12 @@ func (s *stage) endGroupsUnderFaults() {
 	s.nemesis.begin(s.world)
 	for _, g := range groups {
 		began, ended := s.now+s.upTo(s.length), false
-		sites := map[*machine]bool{} // that it had at its end. One that has yet to hear of that answers a repeat from its record
-		isSite := func(m *machine) bool {
-			_, found := m.disk.Get(keyspace.Copy.Key(g.String()))
-			return found
-		}
 		for range 12 {
 			s.after(began-s.now+s.upTo(3*span), func() {
-				entry := pick(s.rand, s.machines...)
-				sites[entry] = sites[entry] && isSite(entry)
-				repeat, late := ended, ended && !sites[entry]
+				entry, late := pick(s.rand, s.machines...), ended
 				s.send(entry, firstAdd(g), func(reply call.Reply) {
 					gone := reply.Err != nil && strings.Contains(reply.Err.Detail, "was deleted")
-					for _, m := range s.machines {
-						if gone && !ended && level == call.Causal {
-							sites[m] = isSite(m)
-						}
-					}
 					ran := reply.Err == nil && reply.Saved != call.SavedLocal
-					if ran && repeat && (reply.Created || reply.Node != entry.Name) { // a second life would count to 1 too
-						s.failf("%s has ended, and %s gives an answer that is not its own record's: %+v", g, entry.Name, reply)
-					}
 					if ended = ended || gone; gone && s.now < began+span-time.Second/2 || ran && (late || !strings.Contains(string(reply.Result), `"count":1`)) {
 						s.failf("%s gives %s, %v after %v of its %v", g, reply.Result, reply.Err, s.now-began, span)
 					}
