@@ -34,8 +34,8 @@ func TestAReplicaThatLostSomethingIsNeverServed(t *testing.T) {
 		c.Move(group, loss.node)
 		wantJSON(t, c.MustCall(loss.node, group, "add", `{"key":"precious","n":1}`, id...), `{"count":1}`)
 		wantJSON(t, c.MustCall(loss.node, group, "add", `{"key":"precious","n":1}`), `{"count":2}`)
-		if aside, _ := filepath.Glob(filepath.Join(c.Node(loss.node).DataDir, "store?*")); len(aside) == 0 {
-			t.Errorf("after the loss of %s, the node has kept its store", loss.name)
+		if aside, _ := filepath.Glob(filepath.Join(c.Node(loss.node).DataDir, "store?*")); (len(aside) == 0) != (loss.space == keyspace.Data) {
+			t.Errorf("after the loss of %s, the node has set aside %v", loss.name, aside)
 		}
 	}
 }

@@ -109,10 +109,10 @@ func (u Unreadable) Error() string { return "a stored " + u.Record + " is malfor
 
 // Title guards a node's name against a second box that runs under it.
 type Title interface {
-	// Claim comes before the node writes over the root's record of its name. It calls granted, or stops the node.
-	Claim(holder member.Member, granted func())
+	// Claim comes before the node has the root record its disk in place of the holder's, who is zero for a new name. It calls granted, or stops the node.
+	Claim(holder member.Member, disk uint64, granted func())
 	// Hold says that the root has recorded this run.
-	Hold(incarnation uint32)
+	Hold()
 }
 
 // Watermark is how far a run has relied on its disk. A crash may come between the writes of two fields.

@@ -22,6 +22,9 @@ func (n *Node) Functions() []function.Deployment { return n.catalog.Functions() 
 // Setting implements service.Node.
 func (n *Node) Setting(name string) []byte { return n.catalog.Setting(name) }
 
+// JoinedDisk gives the ID of the node's disk, or zero if that has never joined.
+func (n *Node) JoinedDisk() uint64 { return n.catalog.JoinedDisk() }
+
 // Missed reports whether the node's peers must have noticed its absence.
 func (n *Node) Missed() bool { return n.mesh.Health.Missed() }
 

@@ -213,7 +213,7 @@ func (l *life) seekSeed(address string) {
 }
 
 func (l *life) reachedRoot() bool {
-	held, _ := api.Look(l.ctx, l.api, func(service.Node) bool { return l.tenure.held })
+	held, _ := api.Look(l.ctx, l.api, func(service.Node) bool { return l.counted })
 	return held
 }
 
@@ -222,7 +222,7 @@ func (l *life) replaceEndedCertificate() {
 	if l.cfg.JoinToken == "" || len(l.cfg.Seeds) == 0 {
 		return
 	}
-	shutOut := func(n service.Node) bool { return l.network.WasRefused() || !l.tenure.held || n.Status().Isolated }
+	shutOut := func(n service.Node) bool { return l.network.WasRefused() || !l.counted || n.Status().Isolated }
 	for wait := joinTimeout; sleep(l.ctx, wait); {
 		if out, _ := api.Look(l.ctx, l.api, shutOut); out {
 			l.joinAgain()

@@ -22,6 +22,8 @@ type credentials struct {
 	Trust     pki.Trust      `json:"trust"`
 	// HadStore stays set when the store is set aside, so that the folder can't found its cluster a second time.
 	HadStore bool `json:"had_store,omitempty"`
+	// Disks are the IDs of those whose place the folder may take (title.go).
+	Disks []uint64 `json:"disks,omitempty"`
 	// SeedNames are the names of the seeds that were given by address alone.
 	SeedNames map[string]string `json:"seed_names,omitempty"`
 }

@@ -195,7 +195,7 @@ func (l *life) start(seeds []member.Profile) error {
 		if l.node, err = node.New(l.nodeConfig(seeds), e); err != nil {
 			return err
 		}
-		if err := l.checkTitle(); err != nil {
+		if err := l.openTitle(); err != nil {
 			return err
 		}
 		l.loop.Full = l.store.Swamped
@@ -282,7 +282,9 @@ func (l *life) end(cause error) error {
 	})
 	select {
 	case <-l.failed:
-		l.burdened = true
+		if l.burdened = true; errors.Is(context.Cause(l.ctx), store.ErrDamaged) {
+			l.damage = l.failure.Error()
+		}
 	default:
 	}
 	if cause = context.Cause(l.ctx); err != nil && errors.Is(cause, context.Canceled) {
@@ -293,7 +295,7 @@ func (l *life) end(cause error) error {
 
 // Condemn ends this life; the next starts on an empty store.
 func (l *life) Condemn(reason string) {
-	if l.condemned, l.tenure.retired = true, true; l.node != nil {
+	if l.condemned = true; l.node != nil {
 		l.salvage = l.node.Salvage()
 	}
 	l.stop(fmt.Errorf("%w: %s", errCondemned, reason))

@@ -15,8 +15,7 @@ const legacyVariable = "TAGALONG_LEGACY"
 // legacy is what an image of the process leaves to the next.
 type legacy struct {
 	PID                      int
-	Held, Retired            bool
-	Claimed                  uint32
+	Damage                   string // see process
 	PeerListen, ClientListen string // with the ports that it got
 }
 
@@ -24,7 +23,7 @@ type legacy struct {
 func (p *process) inherit() {
 	var left legacy
 	if json.Unmarshal([]byte(os.Getenv(legacyVariable)), &left) == nil && left.PID == os.Getpid() {
-		p.tenure, p.cfg.PeerListen, p.cfg.ClientListen = tenure{left.Held, left.Claimed, left.Retired}, left.PeerListen, left.ClientListen
+		p.damage, p.cfg.PeerListen, p.cfg.ClientListen = left.Damage, left.PeerListen, left.ClientListen
 	}
 }
 
@@ -35,7 +34,7 @@ func (p *process) renew() error {
 			return fmt.Errorf("load the HTTPS certificate: %w", err)
 		}
 	}
-	left, err := json.Marshal(legacy{os.Getpid(), p.tenure.held, p.tenure.retired, p.tenure.claimed, p.ports.peers.Addr().String(), p.ports.clients.Addr().String()})
+	left, err := json.Marshal(legacy{os.Getpid(), p.damage, p.ports.peers.Addr().String(), p.ports.clients.Addr().String()})
 	if err == nil {
 		err = os.Setenv(legacyVariable, string(left))
 	}

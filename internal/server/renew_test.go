@@ -23,7 +23,7 @@ func TestANodeDoesNotRunItselfAgainBesideACertificateThatWouldStopIt(t *testing.
 	}
 }
 
-func TestTheNextImageOfANodeKeepsItsTenureAndItsPorts(t *testing.T) {
+func TestTheNextImageOfANodeKnowsOfTheDamageAndKeepsItsPorts(t *testing.T) {
 	t.Setenv(legacyVariable, "")
 	cfg := newBox(t, "e1").cfg
 	cfg.PeerListen, cfg.ClientListen = "127.0.0.1:0", "127.0.0.1:0"
@@ -31,21 +31,21 @@ func TestTheNextImageOfANodeKeepsItsTenureAndItsPorts(t *testing.T) {
 		t.Fatal(err)
 	}
 	aboutTo := errors.New("it was about to")
-	for _, had := range []tenure{{held: true, claimed: 3}, {retired: true, claimed: 1}} {
-		p, next := &process{cfg: cfg, tenure: had}, &process{cfg: cfg}
+	for _, had := range []string{"a bad block", ""} {
+		p, next := &process{cfg: cfg, damage: had}, &process{cfg: cfg}
 		p.ports = must(listen(&p.cfg))
 		defer p.ports.close()
 		p.cfg.BeforeRenewal = func() error { return aboutTo }
 		if err := p.renew(); !errors.Is(err, aboutTo) {
 			t.Fatal(err)
 		}
-		if next.inherit(); next.tenure != had || next.cfg.PeerListen != p.ports.peers.Addr().String() || next.cfg.ClientListen != p.ports.clients.Addr().String() {
-			t.Errorf("after %+v, it has %+v at %s and %s", had, next.tenure, next.cfg.PeerListen, next.cfg.ClientListen)
+		if next.inherit(); next.damage != had || next.cfg.PeerListen != p.ports.peers.Addr().String() || next.cfg.ClientListen != p.ports.clients.Addr().String() {
+			t.Errorf("after %+v, it has %+v at %s and %s", had, next.damage, next.cfg.PeerListen, next.cfg.ClientListen)
 		}
 	}
-	t.Setenv(legacyVariable, `{"PID":-1,"Held":true}`)
+	t.Setenv(legacyVariable, `{"PID":-1,"Damage":"a bad block"}`)
 	child := new(process)
-	if child.inherit(); child.tenure.held {
-		t.Error("another process took up the tenure")
+	if child.inherit(); child.damage != "" {
+		t.Error("another process took up the damage")
 	}
 }

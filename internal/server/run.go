@@ -20,7 +20,7 @@ import (
 )
 
 // process is what outlasts a node's lives. A life ends, and the next begins on an empty store,
-// when the store turns out to be damaged, old or retired.
+// when the store turns out to be old, retired or damaged past mending.
 type process struct {
 	cfg     Config
 	ports   ports
@@ -29,12 +29,13 @@ type process struct {
 	keys    *keyring
 	current atomic.Pointer[life]
 	ready   sync.Once
-	tenure  tenure
+	counted bool // by the root, in some life. Turns own it
 
 	salvage   [][]byte   // of a life that has just been condemned
 	salvaging sync.Mutex // guards the folder's file of those
 
-	burdened bool // a store has failed while it was open, and can't be freed
+	burdened bool   // a store has failed while it was open, and can't be freed
+	damage   string // why, if that store has yet to be mended
 }
 
 // Run runs a node until ctx ends, or until its disk fails. It takes charge of the process's use of cores and memory.
@@ -119,7 +120,15 @@ func (p *process) loadOrJoin(ctx context.Context) (err error) {
 
 func (p *process) live(ctx context.Context) error {
 	for {
-		err := p.liveOnce(ctx)
+		var err error
+		if p.damage == "" {
+			err = p.liveOnce(ctx)
+		}
+		if p.damage != "" {
+			if err = p.mendStore(ctx); err == nil {
+				continue
+			}
+		}
 		if p.folder.checkNotDisplaced() != nil {
 			return errors.Join(err, p.handInAtExit(ctx))
 		}
@@ -135,9 +144,7 @@ func (p *process) live(ctx context.Context) error {
 			return errors.Join(err, failure)
 		}
 		p.cfg.Log.Warn("set the store aside; the node rejoins empty", "cause", err, "kept_in", aside)
-		if p.burdened && p.cfg.BeforeRenewal != nil && ctx.Err() == nil {
-			p.cfg.Log.Warn("the memory of the failed store stays in use until the node is restarted", "cause", p.renew())
-		}
+		p.shedBurden(ctx)
 	}
 }
 

@@ -5,43 +5,56 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"tagalong/internal/member"
 )
 
-// Only one box may run under a name. A newcomer gives way if the box that holds the name answers. If that box is out of
-// reach the newcomer takes the name, and the other gives way as soon as it hears of that.
+// Only one box may run under a name, and to take the name retires the holder's disk. So a folder lists the disks whose place it may take:
+// its own, and the one that it first replaced. The list is in its credentials, since it must outlast a store that is damaged or set aside.
+// Any other holder came later, and the folder gives way to that whether or not it answers. A newcomer gives way only to one that does.
 
-// tenure is what a process knows, over all its lives, of its own hold on its name. Turns own it.
-type tenure struct {
-	held    bool   // the root has counted this process
-	claimed uint32 // the highest incarnation that can be this process's
-	retired bool   // the cluster no longer counts a store that it had
-}
+const (
+	anyDisk   = 0 // in the list: an operator has told the folder to take the name back
+	disksKept = 16
+)
 
 // Hold and Claim make a life its node's env.Title.
 
-func (l *life) Hold(incarnation uint32) {
-	l.tenure.held, l.tenure.claimed = true, max(l.tenure.claimed, incarnation)
+func (l *life) Hold() {
+	disks, own := l.keys.get().Disks, l.node.JoinedDisk()
+	if l.counted = true; slices.Contains(disks, own) && !slices.Contains(disks, anyDisk) {
+		return
+	}
+	disks = slices.DeleteFunc(slices.Clone(disks), func(disk uint64) bool { return disk == anyDisk || disk == own })
+	if err := l.keys.setDisks(append(disks, own)); err != nil {
+		l.stop(err)
+	}
 }
 
-func (l *life) Claim(holder member.Member, granted func()) {
-	t := l.tenure
-	// Whoever has the name got it after this process did. To take it back would begin a fight without end.
-	displaced := t.held && holder.Incarnation > t.claimed && holder.DiskID != 0
+func (l *life) Claim(holder member.Member, disk uint64, granted func()) {
 	go func() {
-		switch {
-		case !displaced && !l.isContested(holder):
-			l.loop.Do(func() {
-				l.tenure.claimed = max(l.tenure.claimed, holder.Incarnation+1)
-				granted()
-			})
-		case t.held || t.retired:
-			l.stop(l.folder.giveWay(holder))
-		default:
-			l.stop(nameInUse(holder))
+		if err := l.claim(holder, disk); err != nil {
+			l.stop(err)
+		} else {
+			l.loop.Do(granted)
 		}
 	}()
+}
+
+func (l *life) claim(holder member.Member, disk uint64) error {
+	own := l.keys.get().Disks
+	switch {
+	case holder.DiskID != 0 && len(own) > 0 && !slices.Contains(own, holder.DiskID) && !slices.Contains(own, anyDisk):
+		return l.giveWay(fmt.Sprintf("another box, at %s, has taken the name %q", holder.Address, holder.Name))
+	case l.isContested(holder):
+		return l.giveWayToRunning(holder)
+	case holder.Name == "": // the catalog may have yet to come, and the root then takes no notice
+		return nil
+	case holder.DiskID == 0:
+		return l.keys.addDisks(disk)
+	}
+	return l.keys.addDisks(holder.DiskID, disk)
 }
 
 // isContested asks even at this box's own address: a host's name may lead to another box with the same flags.
@@ -49,25 +62,49 @@ func (l *life) isContested(holder member.Member) bool {
 	return holder.Name == l.cfg.Self.Name && l.network.HasNamesakeAt(holder.Address)
 }
 
-// checkTitle comes before the first turn, so that a copy of a running node's folder disturbs nothing.
-func (l *life) checkTitle() error {
+// openTitle comes before the first turn, so that a copy of a running node's folder disturbs nothing.
+func (l *life) openTitle() error {
 	for _, holder := range l.node.Members() {
 		if l.isContested(holder) {
-			return nameInUse(holder)
+			return l.giveWayToRunning(holder)
 		}
+	}
+	if disk := l.node.JoinedDisk(); disk != 0 { // which an earlier release, or credentials that were deleted, didn't list
+		return l.keys.addDisks(disk)
 	}
 	return nil
 }
 
-func nameInUse(holder member.Member) error {
-	return fmt.Errorf("a node named %q is already running at %s: stop that one first, or give this one another name and an empty folder", holder.Name, holder.Address)
+func (k *keyring) addDisks(more ...uint64) error {
+	disks := slices.Clone(k.get().Disks)
+	for _, disk := range more {
+		if !slices.Contains(disks, disk) {
+			disks = append(disks, disk)
+		}
+	}
+	return k.setDisks(disks[max(len(disks)-disksKept, 0):])
 }
 
-// giveWay leaves a note that keeps the node from starting. Restarted by a supervisor, it would otherwise take the name
-// back, and retire its successor's disk, the first time that its successor was down for a moment.
-func (f *folder) giveWay(holder member.Member) error {
-	note := fmt.Sprintf("another box, at %s, has taken the name %q: to take it back, stop that box and delete %s", holder.Address, holder.Name, f.displaced())
-	return errors.Join(errors.New(note), writePrivate(f.displaced(), []byte(note)))
+func (k *keyring) setDisks(disks []uint64) error {
+	if k.change(func(c *credentials) { c.Disks = disks }); slices.Equal(k.saved.Load().Disks, disks) {
+		return nil
+	}
+	return k.save()
+}
+
+func (l *life) giveWayToRunning(holder member.Member) error {
+	return l.giveWay(fmt.Sprintf("a node named %q is already running at %s", holder.Name, holder.Address))
+}
+
+// giveWay leaves a note that keeps the node from starting. Restarted by a supervisor, it might otherwise take the name,
+// and retire the holder's disk, the first time that the holder was down for a moment. To delete the note is to ask for just that.
+func (l *life) giveWay(why string) error {
+	note := fmt.Sprintf("%s: to take the name, which retires that box's disk, stop that box and delete %s", why, l.folder.displaced())
+	err := writePrivate(l.folder.displaced(), []byte(note))
+	if err == nil {
+		err = l.keys.addDisks(anyDisk)
+	}
+	return errors.Join(errors.New(note), err)
 }
 
 func (f *folder) checkNotDisplaced() error {

@@ -79,6 +79,8 @@ func TestASecondBoxUnderALiveNameStops(t *testing.T) {
 		first.wantFirstStore()
 
 		first.stop()
+		empty.refuses(cause) // as when a supervisor starts it during the first one's restart
+		empty.undisplace()
 		c.add(empty.start().awaitReady(), "team", 2*i+2)
 		first.start().awaitEnd("another box, at " + empty.cfg.PeerListen)
 	}
@@ -100,10 +102,29 @@ func TestABoxThatIsReplacedWhileItRunsStopsAndStaysStopped(t *testing.T) {
 
 	second.stop()
 	first.refuses("has been replaced")
-	if err := os.Remove(filepath.Join(first.cfg.DataDir, "DISPLACED")); err != nil {
-		t.Fatal(err)
-	}
+	first.undisplace()
 	c.add(first.start().awaitReady(), "team", 3)
+}
+
+func (b *box) undisplace() { must(0, os.Remove(filepath.Join(b.cfg.DataDir, "DISPLACED"))) }
+
+func TestABoxThatWasReplacedWhileOffGivesWayToASilentSuccessor(t *testing.T) {
+	c := newCluster(t)
+	for i, losesStore := range []bool{false, true} {
+		first := c.joiner(fmt.Sprint("e", 2+i))
+		second := c.namesake(first)
+		for j, b := range []*box{first, second} {
+			c.add(b.start().awaitReady(), "team", 3*i+j+1)
+			b.stop()
+		}
+		if losesStore {
+			must(0, os.RemoveAll(filepath.Join(first.cfg.DataDir, "store")))
+		}
+		first.start().awaitEnd("another box, at " + second.cfg.PeerListen)
+		first.refuses("has been replaced")
+		c.add(second.start().awaitReady(), "team", 3*i+3)
+		second.wantFirstStore()
+	}
 }
 
 func TestANodeMayChangeItsAddress(t *testing.T) {

@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/env"
+	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
@@ -96,6 +98,14 @@ func (k *Catalog) checkMembership() {
 	}
 }
 
+// JoinedDisk gives the disk's ID, or zero if it has never joined.
+func (k *Catalog) JoinedDisk() uint64 {
+	if k.identity.incarnation == 0 {
+		return 0
+	}
+	return k.identity.diskID
+}
+
 // Joined reports whether the root has recorded this node as it is now.
 func (k *Catalog) Joined() bool {
 	m := k.members[k.Self]
@@ -119,21 +129,21 @@ func (k *Catalog) tickMembership() {
 			k.tellRoot(settingMethod, k.restartSetting(), "can't publish the restart yet")
 		}
 	case k.Title != nil:
-		k.Title.Hold(k.Guard.Incarnation)
+		k.Title.Hold()
 	}
 }
 
 func (k *Catalog) join() {
-	holder, request := k.members[k.Self], joinRequest{Profile: k.self, DiskID: k.identity.diskID}
-	if holder != nil && k.Guard.Incarnation == 0 {
+	holder, request := cmp.Or(k.members[k.Self], &member.Member{}), joinRequest{Profile: k.self, DiskID: k.identity.diskID}
+	if k.Guard.Incarnation == 0 {
 		request.Replaces = holder.Incarnation
 	}
 	tell := func() { k.tellRoot(joinMethod, request, "can't join the cluster yet") }
-	if k.telling = true; holder == nil || k.Title == nil {
+	if k.telling = true; k.Title == nil {
 		tell()
 		return
 	}
-	k.Title.Claim(*holder, tell)
+	k.Title.Claim(*holder, k.identity.diskID, tell)
 }
 
 // tellRoot makes a change that is harmless to repeat. The copy then shows whether it must be made again.

@@ -14,12 +14,11 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A disk that has lost keys may have lost promises too, so the node gives it up, and is repaired as after the loss of any disk.
-// But the fault may lie in the header, which an owner with bad memory has sent to all. If each voter then gave up its disk,
-// one group's fault would destroy every group that they share. So the node first asks how the others' replicas fare.
+// A replica that has lost keys is emptied, and then copied again. Its promise stands, since the census covers that.
+// The disk is kept: its other replicas may be all that keeps their groups' majorities.
 //
-// A stolen edge could leave such a fault on any node, though not among the values: a follower spares itself the read that would show
-// a request's record not to be new. So a replica whose values are sound is only emptied, and then copied again.
+// But the fault may lie in the header, which an owner with bad memory has sent to all. If each voter then emptied its replica,
+// nothing would be left of the group. So the node first asks how the others' replicas fare.
 
 const inquireEvery = 8 * turn.Tick
 
@@ -28,6 +27,7 @@ type damage struct {
 	replica *Replica
 	error   state.Checksum
 	awaited []state.VoterID // the other voters that have yet to answer
+	shared  bool            // one of them has the same fault
 	askAt   time.Duration
 }
 
@@ -105,16 +105,13 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 		if d.replica.Group != f.Group || !slices.ContainsFunc(d.awaited, sender) {
 			continue
 		}
-		if f.Error == d.error && !mutant.On("shared fault condemns every disk") {
-			t.Log.Error("a group has the same fault on other nodes, so no disk is to blame: restore it from a backup under another name",
-				"group", string(f.Group), "other", t.Links.Name(from.ID))
-			d.awaited = nil
-			continue
-		}
+		d.shared = d.shared || f.Error == d.error && !mutant.On("shared fault empties every replica")
 		// A sound replica that lags may only have missed the faulty write.
 		d.awaited = slices.DeleteFunc(d.awaited, func(voter state.VoterID) bool { return sender(voter) || t.Retired(voter) })
-		if sound := f.Holds && f.Error == (state.Checksum{}); sound && !f.Position.Less(d.replica.Header.Position) || len(d.awaited) == 0 {
+		if sound := f.Holds && f.Error == (state.Checksum{}); sound && !f.Position.Less(d.replica.Header.Position) || len(d.awaited) == 0 && !d.shared {
 			d.blame()
+		} else if len(d.awaited) == 0 {
+			t.Log.Error("a group has the same fault on other nodes, so no disk is to blame: restore it from a backup under another name", "group", string(f.Group))
 		}
 	}
 }
@@ -122,7 +119,7 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 // blame follows the finding that the fault is this replica's alone.
 func (d *damage) blame() {
 	r, t := d.replica, d.replica.table
-	if d.error.Values != 0 || r.Group.System() || mutant.On("a record that is missing condemns its disk") {
+	if mutant.On("a record that is missing condemns its disk") || d.error.Values != 0 && mutant.On("a damaged value condemns its disk") {
 		t.Guard.Condemn(fmt.Sprintf("this node's replica of %q is damaged", r.Group))
 		return
 	}

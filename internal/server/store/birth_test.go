@@ -35,3 +35,27 @@ func TestBirthTellsACopyFromARestartOrARename(t *testing.T) {
 		t.Error("a copy keeps it")
 	}
 }
+
+func TestAStoreThatDropsItsLastRecordHasAnotherBirth(t *testing.T) {
+	t.Parallel()
+	const last = "the last record's value"
+	start := -recordHeaderBytes - len(changes{}.add(opSet, []byte("k"), []byte(last))) + len(last)
+	for part, at := range map[string]int{"value": 0, "hash": start, "length": start + 8, "label's hash": start + labelAt, "number": start + labelAt + 8} {
+		dir := filepath.Join(t.TempDir(), "store")
+		s := newRig(t, nil, dir)
+		born := s.Birth()
+		s.Set([]byte("k"), []byte(last))
+		s.sync()
+		s.closeIter()
+		if err := errors.Join(s.log.close(), s.db.Close()); err != nil { // as a crash does, with no closing record
+			t.Fatal(err)
+		}
+		flipIn(t, dir, "LOG-?", last, at)
+		for start := range 2 {
+			if s = newRig(t, nil, dir); s.Birth() == born {
+				t.Errorf("after a flip in the last record's %s, start %d passes for whole", part, start+1)
+			}
+			s.mustClose(t)
+		}
+	}
+}

@@ -37,7 +37,8 @@ func (t tableFile) ReadAt(block []byte, offset int64) (int, error) {
 	if n == len(block) && n > largeBlockBytes {
 		const mask = 0xa282ead8
 		if bits.RotateLeft32(crc32.Checksum(block[:n-4], castagnoli), -15)+mask != binary.LittleEndian.Uint32(block[n-4:]) {
-			t.check(fmt.Errorf("%w: the block at %d in %s doesn't match its checksum", ErrDamaged, offset, t.name))
+			err = fmt.Errorf("%w: the block at %d in %s doesn't match its checksum", ErrDamaged, offset, t.name)
+			t.check(err)
 		}
 	}
 	return n, err

@@ -49,7 +49,8 @@ type engine struct {
 	fail    func(error)
 	logger  *slog.Logger
 
-	reclaimer reclaimer
+	droppedRecord uint64 // see noteEnd
+	reclaimer     reclaimer
 }
 
 // openEngine also gives the format that it found, or zero for a new store.

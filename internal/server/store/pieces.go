@@ -18,7 +18,7 @@ import (
 const pieceBytes = 128 << 10
 
 // These follow the mark's keys.
-var lengthKeys, pieceKeys = []byte{0, 'v'}, []byte{0, 'w'}
+var lengthKeys, pieceKeys, endOfPieces = []byte{0, 'v'}, []byte{0, 'w'}, []byte{0, 'x'}
 
 func lengthKey(key []byte) []byte { return slices.Concat(lengthKeys, key) }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // recover commits what the log holds beyond Pebble, and starts the log afresh so that nothing follows a torn record.
@@ -26,7 +27,9 @@ func (e *engine) recover(l *log, version int) (err error) {
 	}
 	if version < firstCountedFormat {
 		end.Secret = rand.Uint64() | 1
-	} else if err := l.checkEnd(end); err != nil {
+	} else if ragged, err := l.checkEnd(end); err != nil {
+		return err
+	} else if err := e.noteEnd(end, ragged); err != nil {
 		return err
 	}
 	l.mark = mark{hash: rand.Uint64(), progress: progress{end.Secret, end.Record + 1, end.Layers + 1}}
@@ -80,22 +83,40 @@ func (f *logFile) reader() *bufio.Reader {
 // so any trace of a later one shows that the record at which replay stopped was once whole.
 //
 // That leaves the loss of the very last records. The store is then as it was a moment earlier: an old disk, which its peers expose.
-func (l *log) checkEnd(end mark) error {
+// The end is ragged if some of the next record is there. That was torn, or else it was once whole and may have been relied on.
+func (l *log) checkEnd(end mark) (ragged bool, _ error) {
 	block := make([]byte, blockBytes)
 	for _, file := range l.files {
 		reader := file.reader()
 		for range file.size / blockBytes {
 			if _, err := io.ReadFull(reader, block); err != nil {
-				return err
+				return false, err
 			}
+			ragged = ragged || label{end.Record, file.size}.showsIn(block[labelAt:], end.Secret)
 			switch found, ok := readLabel(block[labelAt:], end.Secret); {
 			case !ok:
 			case found.record > end.Record:
-				return fmt.Errorf("%w: record %d of its log is lost, and %s goes on to record %d", ErrDamaged, end.Record, file.path, found.record)
-			case found.fileBytes > file.size:
-				return fmt.Errorf("%w: %s has been cut from %d bytes to %d", ErrDamaged, file.path, found.fileBytes, file.size)
+				return false, fmt.Errorf("%w: record %d of its log is lost, and %s goes on to record %d", ErrDamaged, end.Record, file.path, found.record)
+			case found.fileBytes <= file.size:
+				ragged = ragged || found.record == end.Record // it may have lengthened its file
+			default:
+				return false, fmt.Errorf("%w: %s has been cut from %d bytes to %d", ErrDamaged, file.path, found.fileBytes, file.size)
 			}
 		}
+	}
+	return ragged, nil
+}
+
+// noteEnd keeps the number of the last record that was dropped from a ragged end, for Birth. The log is about to lose its trace.
+func (e *engine) noteEnd(end mark, ragged bool) error {
+	if ragged {
+		e.logger.Warn("the last record of the store's log is torn or damaged, so the disk may lack something that it has said")
+		if err := e.db.Set(droppedKey, binary.LittleEndian.AppendUint64(nil, end.Record), pebble.Sync); err != nil {
+			return err
+		}
+	}
+	if dropped := e.reserved(droppedKey); len(dropped) == 8 {
+		e.droppedRecord = binary.LittleEndian.Uint64(dropped)
 	}
 	return nil
 }
@@ -113,6 +134,13 @@ func (l label) writeTo(b []byte, secret uint64) {
 	binary.LittleEndian.PutUint64(b[8:], l.record)
 	binary.LittleEndian.PutUint64(b[16:], uint64(l.fileBytes))
 	binary.LittleEndian.PutUint64(b, xxhash.Sum64(b[:labelBytes]))
+}
+
+// showsIn reports whether either half of the label is in its place, so that no flipped bit can hide it.
+func (l label) showsIn(b []byte, secret uint64) bool {
+	var own [labelBytes]byte
+	l.writeTo(own[:], secret)
+	return [8]byte(b) == [8]byte(own[:]) || [16]byte(b[8:]) == [16]byte(own[8:])
 }
 
 func readLabel(b []byte, secret uint64) (l label, ok bool) {

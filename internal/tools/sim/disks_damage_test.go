@@ -30,7 +30,6 @@ func (s *stage) stored(d *disk, slot state.Slot, put *request) string {
 // lose takes what a put wrote out of a machine's replica, beneath any node that runs there.
 func (s *stage) lose(m *machine, put *request) {
 	m.disk.keys.Delete(s.stored(m.disk, m.disk.voterOf(s.g.Group).Slot, put))
-	m.oldDisk = true
 }
 
 // putEverywhere makes a write, and lets it reach every disk.
@@ -50,16 +49,22 @@ func (s *stage) makeLarge() {
 	}
 }
 
-func (s *stage) awaitCondemned(n int64) {
+// awaitMended waits until every replica of the group is sound again. No disk may be given up for that.
+func (s *stage) awaitMended() {
 	s.await(progressWithin, func() string {
-		if s.stats["disks condemned"] != n {
-			return "the damaged disk is still in use"
+		for _, m := range s.machines {
+			if voter := m.disk.voterOf(s.g.Group); voter != nil && voter.Header.Exists() && state.Sum(voter.Slot.In(m.disk)) != voter.Header.Checksum {
+				return m.Name + " still has its damaged replica"
+			}
 		}
-		return ""
+		return s.weakness()
 	})
+	if s.stats["disks condemned"] > 0 {
+		s.failf("a disk was given up for one replica")
+	}
 }
 
-// awaitCopiedAgain is for a replica whose values are sound, so that its disk is kept.
+// awaitCopiedAgain is for a replica that stays on its machine.
 func (s *stage) awaitCopiedAgain(m *machine, damaged state.Slot) {
 	s.await(progressWithin, func() string {
 		if voter := m.disk.voterOf(s.g.Group); len(m.disk.keysUnder(slotPrefix(damaged))) > 0 || voter == nil || voter.Header.Version == 0 {
@@ -75,7 +80,7 @@ func ownerLosesAKey(s *stage) {
 	s.lose(s.owner, put)
 	s.owner.start()
 	s.do(s.owner, s.dump())
-	s.awaitCondemned(1)
+	s.awaitMended()
 }
 
 func exportDamaged(s *stage) {
@@ -90,7 +95,7 @@ func exportDamaged(s *stage) {
 		}
 		return ""
 	})
-	s.awaitCondemned(1)
+	s.awaitMended()
 }
 
 var _ = disksStories.tell(
@@ -108,7 +113,7 @@ var _ = disksStories.tell(
 		s.lose(s.a, put)
 		s.drop(s.a, s.owner, wire.Inquiry)
 		inquire := s.delay(s.a, s.b, wire.Inquiry, s.a.start)
-		resume := s.b.pause()
+		resume, sound := s.b.pause(), s.b.disk.voterOf(s.g.Group).Slot
 		inquire()
 		s.pass(5 * ms)
 		first := s.put()
@@ -116,7 +121,9 @@ var _ = disksStories.tell(
 		s.begin(s.owner, first)
 		s.pass(50 * ms)
 		resume()
-		s.pass(time.Second)
+		if s.pass(time.Second); s.b.disk.voterOf(s.g.Group).Slot != sound {
+			s.failf("a sound replica was taken for damaged")
+		}
 	}, []string{"replica votes while it is checked"}},
 
 	story{"a large group is checked at every voter at once", strict, func(s *stage) {
@@ -186,7 +193,7 @@ var _ = disksStories.tell(
 		s.b.crashKeeping(len(s.b.disk.turnEnds))
 		s.lose(s.b, put)
 		s.b.start()
-		s.awaitCondemned(1)
+		s.awaitMended()
 	}, []string{"idle replica isn't checked"}},
 
 	story{"a replica that is never called restarts with a request's record missing", strict, restartIdleAndDamaged, []string{"an emptied voter waits for a write"}},
@@ -219,7 +226,7 @@ var _ = disksStories.tell(
 		s.voter(s.g, s.c, s.d, s.b)
 		s.pass(2 * time.Second)
 		s.do(s.c, s.dump())
-		s.awaitCondemned(1)
+		s.awaitMended()
 	}, []string{"snapshot isn't checked"}},
 
 	story{"a running owner loses a key, and its group is exported", strict, func(s *stage) {
@@ -264,7 +271,7 @@ var _ = disksStories.tell(
 		for _, repair := range repairs {
 			repair()
 		}
-	}, []string{"shared fault condemns every disk"}},
+	}, []string{"shared fault empties every replica"}},
 )
 
 // exportedKeys fetches every part of the group's archive.

@@ -7,7 +7,6 @@ import (
 // spoilRunning changes a stored value beneath a running node.
 func (s *stage) spoilRunning(m *machine, put *request) {
 	harms["altered"](s.world, m.disk, nil, s.stored(m.disk, m.disk.voterOf(s.g.Group).Slot, put))
-	m.oldDisk = true
 }
 
 var _ = disksStories.tell(
@@ -19,7 +18,7 @@ var _ = disksStories.tell(
 			}
 			s.sleep(24 * time.Hour)
 			s.pass(5 * time.Second)
-			s.await(repairWithin, s.weakness)
+			s.awaitMended()
 		}
 		s.restart(s.a)
 		s.restart(s.owner)

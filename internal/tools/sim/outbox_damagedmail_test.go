@@ -37,7 +37,7 @@ var _ = outboxStories.tell(
 		s.owner.start()
 		s.pass(3 * time.Second)
 		unasked()
-		s.awaitCondemned(1)
+		s.awaitMended()
 		s.deployLater()
 		s.awaitGot(early, 1, progressWithin)
 	}, []string{"damaged keys are searched"}},
