@@ -211,6 +211,13 @@ func (a *Admin) ChangeStanding(ctx context.Context, seen Member, standing Standi
 	return a.do(ctx, http.MethodPut, join(a.url+"/v1/members", seen.Name, "standing"), body)
 }
 
+// RemoveDead is ChangeStanding for a node that is gone for good. It is a Conflict if any other node hears that one.
+// It is one too if some groups would never have a quorum again, unless they are to be lost.
+func (a *Admin) RemoveDead(ctx context.Context, seen Member, loseGroups bool) error {
+	body := schema.Standing{Standing: member.Removed, IfRevision: &seen.Revision, IfIncarnation: &seen.Incarnation, Dead: true, LoseGroups: loseGroups}
+	return a.do(ctx, http.MethodPut, join(a.url+"/v1/members", seen.Name, "standing"), body)
+}
+
 // Revoke bans a stolen node's name for good, and removes the node.
 func (a *Admin) Revoke(ctx context.Context, node string) error {
 	return a.do(ctx, http.MethodPost, join(a.url+"/v1/members", node, "revoke"), nil)

@@ -159,6 +159,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Old disks
 
+- [A bad block costs the replicas around it, and not the disk](decisions/old-disks/bad-blocks.md)
 - [Checking a replica against its stamp](decisions/old-disks/checksums.md)
 - [A store that knows what it has lost](decisions/old-disks/damaged-stores.md)
 - [A slow scrub for seats that were never told](decisions/old-disks/needless-seats.md)
@@ -464,10 +465,13 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Disks
 
+- [One bad block, found during a change of disks, lost every group on both disks](bugs/disks/bad-block-amid-repair-loses-all-groups.md)
+- [A bad block among a node's own records costs its whole disk](bugs/disks/bad-block-in-records-costs-disk.md)
 - [Two clean stops beside an outage stopped a group](bugs/disks/clean-stops-together-stop-group.md)
 - [A folder that was moved by copying stopped its groups beside an outage](bugs/disks/copied-folder-beside-outage-stops-group.md)
 - [A dead edge made a later clean restart stop the root](bugs/disks/dead-stranger-spoils-restarts.md)
 - [An emptied replica was copied again only after a write](bugs/disks/emptied-replica-waits-for-a-write.md)
+- [`status --wait` passed before a restarted node had read its replicas](bugs/disks/healthy-before-replicas-are-checked.md)
 - [`status` blamed the network for a hung disk](bugs/disks/hung-disk-is-blamed-on-network.md)
 - [Idle replicas could rot one after another](bugs/disks/idle-replicas-rot-unseen.md)
 - [A kill amid takeovers stopped every group that was shared with the absent node](bugs/disks/kill-amid-takeovers-stops-groups.md)
@@ -485,6 +489,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A dropped voter's campaigns stop a group whose new voters are all up](bugs/disks/stale-candidate-blocks-booted-voters.md)
 - [A machine's stale watermark passed an old copy for whole, and a saved write was lost](bugs/disks/stale-watermark-passes-old-copy.md)
 - [A first-release store with a torn manifest was set aside](bugs/disks/torn-manifest-of-first-release.md)
+- [A trusted disk voted though the last record of its log was damaged](bugs/disks/trusted-disk-votes-with-damaged-log.md)
 - [The simulator took two disks from a group of three](bugs/disks/two-bad-disks-were-a-majority.md)
 - [Two copied folders lost a group that was born after the copies](bugs/disks/two-old-folders-lose-newborn.md)
 - [Two old volumes lost an acknowledged write](bugs/disks/two-old-volumes-lose-write.md)
@@ -536,6 +541,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A player created groups past its allowance](bugs/membership/player-births-go-uncharged.md)
 - [A player could mint a name that it couldn't call](bugs/membership/player-mints-name-it-cannot-call.md)
 - [A drain and a clean stop each had a data race](bugs/membership/races-in-a-drain-and-a-stop.md)
+- [`remove --dead` retired living nodes that only its entry couldn't reach](bugs/membership/remove-dead-retires-living-nodes.md)
 - [`remove --dead` didn't say that births would stop](bugs/membership/remove-dead-stops-births-unsaid.md)
 - [A third removal waits for a node that is out](bugs/membership/remove-waits-for-dead-edge.md)
 - [A removed node was awaited for good](bugs/membership/removed-node-is-awaited-for-good.md)
@@ -545,11 +551,14 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a finished repair, the loss of one domain blocked unused minted names](bugs/membership/repaired-disk-and-domain-block-minted-names.md)
 - [After a finished repair, one outage blocked unused minted names](bugs/membership/repaired-disk-blocks-minted-names.md)
 - [A box that was replaced beside an outage left `status` under strength](bugs/membership/replaced-box-beside-outage-leaves-under-strength.md)
+- [A replaced box that booted took its name back](bugs/membership/replaced-box-takes-name-back.md)
 - [A second drain never ended](bugs/membership/second-drain-never-ends.md)
 - [A second call to an unborn shard deposed its first owner](bugs/membership/shard-birth-deposes-its-owner.md)
+- [Shards were born on two dead regionals, and were lost when those were removed](bugs/membership/shard-born-on-dead-regionals.md)
 - [An edge that had missed two removals ended directory shards](bugs/membership/shard-born-on-removed-regionals.md)
 - [Two removals at once stopped all births](bugs/membership/two-drains-stop-births.md)
 - [Two removals ended groups whose first call had timed out](bugs/membership/two-removes-kill-unborn-groups.md)
+- [`drain --undo` of two regionals that had yet to start destroyed shards](bugs/membership/undo-before-start-kills-shards.md)
 
 ### Memory
 

@@ -41,6 +41,9 @@ func (s *Server) setStanding(x *exchange) *call.Error {
 	if !slices.Contains([]member.Standing{member.Active, member.Draining, member.Removed}, body.Standing) {
 		return call.Errorf(call.BadRequest, `the body must give "standing": active, draining or removed`)
 	}
+	if body.Dead && (body.Standing != member.Removed || body.Drained) || body.LoseGroups && !body.Dead {
+		return call.Errorf(call.BadRequest, `"dead" is for the removal of a node that isn't drained, and "lose_groups" needs "dead"`)
+	}
 	node := x.names[0]
 	if body.Standing != member.Removed && s.cfg.Host.Revoked(node) {
 		return call.Errorf(call.Conflict, "the name %q was revoked, for good: add the box under another", node)
@@ -48,6 +51,8 @@ func (s *Server) setStanding(x *exchange) *call.Error {
 	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
 		if slices.ContainsFunc(n.Members(), func(m member.Member) bool { return m.Name == node && !expected(&m, &body) }) {
 			done(call.Errorf(call.Conflict, "node %q has changed since this request was made", node))
+		} else if body.Dead {
+			n.RemoveDead(node, body.LoseGroups, done)
 		} else if body.Drained && body.Standing == member.Removed {
 			n.SetStanding(node, member.RemovedDrained, done)
 		} else {

@@ -880,6 +880,8 @@ components:
         if_incarnation: {type: integer, format: int64, description: Refuse with 409 unless the member still has this incarnation.}
         if_revision: {type: integer, format: int64, description: Refuse with 409 unless the member still has this revision.}
         drained: {type: boolean, description: "With a removal: the node's status has shown that it is draining and holds nothing, so no backup need doubt what it held."}
+        dead: {type: boolean, description: "With a removal: refuse with 409 if any node hears this one, or if groups would lose their majority for good."}
+        lose_groups: {type: boolean, description: "With dead: give those groups up."}
     Tally: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
     ClusterStatus:
       type: object
@@ -972,6 +974,7 @@ components:
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
                 clock_ahead_ms: {type: integer, description: How far its clock is beyond the cluster's time. Absent within a second.}
+                unchecked: {type: boolean, description: It has yet to read all the replicas that it started with.}
                 drain_awaits: {type: string}
                 stranded: {$ref: "#/components/schemas/Count"}
                 some_stranded: {type: array, items: {type: string}}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,15 +58,19 @@ func removeCommand() *cobra.Command {
 		Long: `Drain a node, and take it out of the cluster. It can then be switched off.
 
 With --dead the node's disk is given up as lost, and its groups are repaired from their other replicas.
+That is refused if any node still hears it, or if some groups would be left without a majority for good.
 A removed name stays removed, even on a new machine, until "tagalong drain --undo".`,
 		Args: operands(1, 1),
 	}
 	t := targetFlags(cmd)
 	dead := cmd.Flags().Bool("dead", false, "the node is gone for good, and can't be drained")
+	loseGroups := cmd.Flags().Bool("lose-groups", false, "with --dead: give up the groups that can't do without its disk")
 	cmd.ValidArgsFunction = t.completeNodes
 	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		if *dead {
-			return removeDead(cmd, cluster, args[0])
+			return removeDead(cmd, cluster, args[0], *loseGroups)
+		} else if *loseGroups {
+			return errors.New("--lose-groups needs --dead: a node that is drained loses nothing")
 		}
 		return drain(cmd, cluster.Remove, args[0], "holds no replica, and is removed")
 	})
@@ -73,8 +78,8 @@ A removed name stays removed, even on a new machine, until "tagalong drain --und
 }
 
 // removeDead can't insist on a spare regional, as a drain does: the groups that await the dead one need it removed.
-func removeDead(cmd *cobra.Command, cluster *operate.Cluster, node string) error {
-	if err := cluster.RemoveDead(cmd.Context(), node); err != nil {
+func removeDead(cmd *cobra.Command, cluster *operate.Cluster, node string, loseGroups bool) error {
+	if err := cluster.RemoveDead(cmd.Context(), node, loseGroups); err != nil {
 		return err
 	}
 	if err := cluster.CheckBirths(cmd.Context()); err != nil {

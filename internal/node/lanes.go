@@ -30,8 +30,8 @@ func (n *Node) openLanes(e env.Env) {
 			View: *view, Catalog: n.catalog.NewView(view.Agenda), Locator: n.locator.NewView(view.Agenda),
 			Planner: n.planner, Places: places{n, i}, Prefetcher: prefetcher,
 			Natives: map[string]invoke.Native{
-				directory.Root.Public().Function: n.catalog.RootFunction(view.Disk), directory.ShardFunction: directory.Rules{Admit: n.catalog.Admit, Names: n.catalog}.Run, blobFunction: runBlob,
-				feed.Function: feed.Kept.Run,
+				directory.Root.Public().Function: n.catalog.RootFunction(view.Disk, viable(view.Health)), directory.ShardFunction: n.catalog.ShardFunction(viable(view.Health)),
+				blobFunction: runBlob, feed.Function: feed.Kept.Run,
 			},
 		}, n.config.laneLimits()))
 		view.Links.Overtaken = n.Deliver

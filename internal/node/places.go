@@ -29,7 +29,13 @@ func (n *Node) voters(nodes []member.ID) (voters []state.VoterID) {
 
 func (p places) FirstVoters(group state.Group) []state.VoterID {
 	if group.System() {
-		return p.voters(p.planner().SystemBirth(directory.Hash(group)))
+		regionals := p.planner().SystemBirth(directory.Hash(group))
+		for _, id := range regionals {
+			if health := p.lane().Health; !health.HeardLately(id) {
+				health.Probe(id) // so that a birth which is put off isn't proposed again as it was
+			}
+		}
+		return p.voters(regionals)
 	}
 	return p.voters(p.planner().BirthFor(p.catalog.Deadline(group.Public().Function)))
 }

@@ -18,7 +18,16 @@ type queries struct {
 	open      map[uint64]*openQuery
 	inOrder   []*openQuery
 	rollCalls []*heldRollCall
+	reliances []*reliance
+	repeats   []repeat
 }
+
+type repeat struct {
+	at  time.Duration
+	ask func()
+}
+
+func (q *queries) after(at time.Duration, ask func()) { q.repeats = append(q.repeats, repeat{at, ask}) }
 
 type openQuery struct {
 	node     string
@@ -50,6 +59,7 @@ func (n *Node) startQueries() {
 	n.queries.open = map[uint64]*openQuery{}
 	frames.Handle(n.mesh.Links.Inbox, func(from frames.Sender, q *query) {
 		answer := func(body []byte) { n.mesh.Links.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
+		var asked relianceQuestion
 		switch {
 		case q.RollCall:
 			n.onRollCall(q.Body, answer)
@@ -57,6 +67,8 @@ func (n *Node) startQueries() {
 			answer(n.answerVacancy(q.Body))
 		case q.Holding:
 			answer(n.answerHolding(state.Group(q.Body)))
+		case unmark(q.Body, &asked):
+			answer(marked(n.answerReliance(from.ID, asked)))
 		default:
 			answer(n.mesh.Host.Answer(n.mesh.Links.Name(from.ID), q.Body))
 		}
@@ -89,6 +101,12 @@ func (n *Node) ask(node string, question *query, done func([]byte, *call.Error))
 
 func (n *Node) tickQueries(now time.Duration) {
 	n.tickRollCalls()
+	turn.Visit(&n.queries.repeats, func(r repeat) bool {
+		if now >= r.at {
+			r.ask()
+		}
+		return now < r.at
+	})
 	turn.Visit(&n.queries.inOrder, func(q *openQuery) bool {
 		// A node that is known to be down gets only a moment.
 		hopeless := !n.mesh.Health.Up(member.IDOf(q.node)) && now > q.deadline-queryTimeout*7/8

@@ -55,6 +55,8 @@ type Node interface {
 	DeployVersion(next function.Deployment, done func(function.Deployment, *call.Error))
 	// SetStanding drains, removes or reinstates a node, unless it has changed from what Members now says of it.
 	SetStanding(node string, standing member.Standing, done func(*call.Error))
+	// RemoveDead removes a node that no other hears. It is a Conflict if some groups would then never have a quorum again, unless they are to be lost.
+	RemoveDead(node string, loseGroups bool, done func(*call.Error))
 	// SetSetting stores a small value that every node learns; an empty value deletes it.
 	SetSetting(name string, value []byte, done func(*call.Error))
 	// SwapSetting is SetSetting for a setting that still has the old value. After a Conflict, Setting gives a later one.
@@ -135,6 +137,8 @@ type Status struct {
 	ClockAheadMs int64 `json:"clock_ahead_ms,omitempty"`
 	// Unexcused are the peers beside which it can't vote until they have vouched for its restart, or been removed.
 	Unexcused []string `json:"unexcused,omitempty"`
+	// Unchecked is true until it has read all the replicas that it started with.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no voter.
 	DrainAwaits string `json:"drain_awaits,omitempty"`
 	// Stranded counts the groups, in its shards of the directory or with voters on it, most of whose disks are retired.

@@ -334,6 +334,10 @@ func (n inner) SetStanding(node string, standing member.Standing, done func(*cal
 	done(nil)
 }
 
+func (n inner) RemoveDead(node string, _ bool, done func(*call.Error)) {
+	n.SetStanding(node, member.Removed, done)
+}
+
 func (n inner) SetSetting(name string, value []byte, done func(*call.Error)) {
 	n.settings[name] = value
 	n.version++

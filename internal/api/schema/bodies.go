@@ -71,6 +71,9 @@ type Standing struct {
 	IfRevision    *uint32 `json:"if_revision,omitempty"`
 	// Drained says, with a removal, that the node's status has shown its drain to be over.
 	Drained bool `json:"drained,omitempty"`
+	// Dead has a removal refused if any node hears this one, or, without LoseGroups, if groups would never have a quorum again.
+	Dead       bool `json:"dead,omitempty"`
+	LoseGroups bool `json:"lose_groups,omitempty"`
 }
 
 // ClusterStatus is what the nodes say of themselves.

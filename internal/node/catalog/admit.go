@@ -44,8 +44,13 @@ func (k *Catalog) leaves(voter state.VoterID) bool { return !k.stays(voter) }
 func (r root) admit(birth *directory.Request) bool {
 	return r.fitsShard(&birth.Entry) && (!slices.ContainsFunc(birth.Entry.Config.Voters, func(voter state.VoterID) bool {
 		m := r.memberOf(voter)
-		return m.Incarnation != voter.Incarnation || m.Standing != member.Active
-	}) || mutant.On("shard is born on a lost disk"))
+		return m.Incarnation != voter.Incarnation || !takesVoters(&m)
+	}) || mutant.On("shard is born on a lost disk")) && r.viable(birth)
+}
+
+// takesVoters is false of a node that was removed and taken back, until it has joined: its join retires the incarnation that it has now.
+func takesVoters(m *member.Member) bool {
+	return m.Standing == member.Active && (m.DiskID != 0 || mutant.On("a node with no disk is made a voter"))
 }
 
 // memberOf gives the zero Member for one that is unknown or damaged.

@@ -68,13 +68,38 @@ func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call
 func (k *Catalog) SetStanding(node string, standing member.Standing, done func(*call.Error)) {
 	id := member.IDOf(node)
 	seen := k.Member(id)
+	k.readRoot(done, func() {
+		m := cmp.Or(seen, k.Member(id), &member.Member{})
+		k.edit(standingMethod, standingRequest{node, standing, m.Incarnation, m.Revision, 0}, func(_ []byte, err *call.Error) { done(err) })
+	})
+}
+
+func (k *Catalog) readRoot(failed func(*call.Error), then func()) {
 	k.Refresh(func(unread *call.Error) {
 		if unread != nil && !mutant.On("standing is written with no quorum") {
-			done(call.Errorf(call.NoQuorum, "the root is out of reach, so nothing was changed: %s", unread.Detail))
+			failed(call.Errorf(call.NoQuorum, "the root is out of reach, so nothing was changed: %s", unread.Detail))
+		} else {
+			then()
+		}
+	})
+}
+
+// Retire removes a node as SetStanding does, if judge has no objection. It is overtaken, and does nothing, if any member has changed meanwhile.
+func (k *Catalog) Retire(seen member.Member, judge func(judged func(*call.Error)), done func(err *call.Error, overtaken bool)) {
+	end := func(err *call.Error) { done(err, err != nil && err.Detail == overtakenRemoval) }
+	k.readRoot(end, func() {
+		if k.Member(seen.ID).Standing == member.Removed {
+			end(nil)
 			return
 		}
-		m := cmp.Or(seen, k.Member(id), &member.Member{})
-		k.edit(standingMethod, standingRequest{node, standing, m.Incarnation, m.Revision}, func(_ []byte, err *call.Error) { done(err) })
+		request := standingRequest{seen.Name, member.Removed, seen.Incarnation, seen.Revision, k.Links.CatalogVersion}
+		judge(func(objection *call.Error) {
+			if objection != nil {
+				end(objection)
+			} else {
+				k.readRoot(end, func() { k.edit(standingMethod, request, func(_ []byte, err *call.Error) { end(err) }) })
+			}
+		})
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tagalong/internal/call"
-	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
@@ -137,7 +136,7 @@ func (k *Catalog) outlastsALoss(voters []state.VoterID) bool {
 // stays is false of a draining node too: an operator who has seen it empty may remove it at any moment.
 func (k *Catalog) stays(voter state.VoterID) bool {
 	m := k.Member(voter.Node)
-	return !k.Guard.Retired(voter.Node, voter.Incarnation) && (m == nil || m.Standing == member.Active || mutant.On("minted name is born on drained nodes"))
+	return !k.Guard.Retired(voter.Node, voter.Incarnation) && (m == nil || takesVoters(m) || mutant.On("minted name is born on drained nodes"))
 }
 
 // MintedBeforeThisRun reports whether a name may have been minted before the node last started on a disk with a past, or is Spent.

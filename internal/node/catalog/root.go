@@ -48,6 +48,8 @@ type standingRequest struct {
 	Standing member.Standing
 	// The node as the request found it, so that a delayed one can't undo what has happened since.
 	Incarnation, Revision uint32
+	// Judged is the version by which the cluster was found able to do without the node's disk, if it was.
+	Judged uint64 `json:",omitempty"`
 }
 
 type deployRequest struct {
@@ -67,10 +69,17 @@ type settingRequest struct {
 	Value []byte
 }
 
-// RootFunction gives the root group's function, for one lane.
-func (k *Catalog) RootFunction(disk env.Reader) func(*function.Invocation) function.Outcome {
+// RootFunction gives the root group's function, for one lane. Viable has the last word on a birth.
+func (k *Catalog) RootFunction(disk env.Reader, viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
 	recent := new(recentNames)
-	return func(inv *function.Invocation) function.Outcome { return k.runRoot(root{inv.State, recent, disk}, inv) }
+	return func(inv *function.Invocation) function.Outcome {
+		return k.runRoot(root{inv.State, recent, disk, viable}, inv)
+	}
+}
+
+// ShardFunction is RootFunction for the shards.
+func (k *Catalog) ShardFunction(viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
+	return directory.Rules{Admit: func(birth *directory.Request) bool { return k.Admit(birth) && viable(birth) }, Names: k}.Run
 }
 
 func (k *Catalog) runRoot(r root, inv *function.Invocation) function.Outcome {
@@ -125,6 +134,7 @@ type root struct {
 	function.State
 	recent *recentNames
 	disk   env.Reader // the lane's
+	viable func(*directory.Request) bool
 }
 
 func (r root) head() uint64 {
@@ -202,6 +212,8 @@ func (r root) setStanding(req standingRequest) function.Outcome {
 		return refuse(call.Conflict, "node %q is removed, and has nothing to hand over", req.Node)
 	case req.Standing == member.Draining && m.Kind == member.Regional && r.activeRegionals() <= minRegionals:
 		return refuse(call.Conflict, "the cluster needs three active regionals: add another before draining %s", req.Node)
+	case req.Judged != 0 && r.membersChangedSince(req.Judged) && !mutant.On("two removals are judged apart"):
+		return refuse(call.Conflict, overtakenRemoval)
 	case req.Standing == member.Removed:
 		if r.drainIsOver(m) {
 			m.Vacated = m.Incarnation
@@ -228,12 +240,22 @@ const minRegionals = 3
 func (r root) activeRegionals() (n int) {
 	r.Scan(entryKeys+memberNames, "", func(_, stored []byte) bool {
 		var m member.Member
-		if fromJSON(decodeEntry(stored).Value, &m) && m.Kind == member.Regional && m.Standing == member.Active {
+		if fromJSON(decodeEntry(stored).Value, &m) && m.Kind == member.Regional && takesVoters(&m) {
 			n++
 		}
 		return true
 	})
 	return n
+}
+
+const overtakenRemoval = "other nodes have changed since the groups that need this one were counted, so nothing was changed"
+
+func (r root) membersChangedSince(version uint64) (changed bool) {
+	r.Scan(entryKeys+memberNames, "", func(_, stored []byte) bool {
+		changed = decodeEntry(stored).Version > version
+		return !changed
+	})
+	return changed
 }
 
 func (r root) stands(name string, notice []byte) bool {

@@ -13,19 +13,13 @@ import (
 // A run checks each replica that an earlier one stored, before its first use: while a store is open, its own checksums guard it.
 // A replica is checked again when it is copied. Until a check has passed the replica neither leads nor votes, so its keys hold still.
 
-const (
-	checkBytes        = pieceBytes // at a time, so that a large group keeps no other waiting
-	firstScrubPerTick = 16
-)
+const checkBytes = pieceBytes // at a time, so that a large group keeps no other waiting
 
 type checks struct {
 	running   []*check
 	failed    []*damage
 	retractAt time.Duration
-	// The first scrub checks the replicas that nobody uses, or one might be found damaged only once a second disk was lost.
-	scrubbing    bool
-	firstScrubAt state.Group
-	scrub        scrub
+	scrub     scrub
 }
 
 type check struct {
@@ -38,8 +32,9 @@ func (t *Table) openChecks() {
 	if t.Lane == 0 {
 		t.checkCensus()
 	}
-	t.checks.scrub.at = t.Now() + scrubEvery
-	t.checks.scrubbing = t.Store.Voters > 0 && !mutant.On("idle replica isn't checked")
+	if t.checks.scrub.first = t.Store.Voters > 0 && !mutant.On("idle replica isn't checked"); !t.checks.scrub.first {
+		t.checks.scrub.at = t.Now() + scrubEvery
+	}
 	frames.Handle(t.Links.Inbox, t.onInquiry)
 	frames.Handle(t.Links.Inbox, heard(t, t.onFinding))
 }
@@ -137,29 +132,7 @@ func (t *Table) tickChecks() {
 	for _, d := range t.checks.failed {
 		d.inquire()
 	}
-	if t.checks.scrubbing && len(t.checks.running) == 0 {
-		t.firstScrub()
-	}
 	t.tickScrub()
-}
-
-// firstScrub loads only the replicas that it can't pass at a glance, so as to push no others out of memory.
-func (t *Table) firstScrub() {
-	for voters, bytes := 0, int64(0); voters < t.Part(firstScrubPerTick) && bytes < int64(t.Part(checkBytes)) && t.checks.scrubbing; voters++ {
-		var name state.Group
-		var stored Mirror
-		t.checks.firstScrubAt = t.Scan(t.checks.firstScrubAt, 1, func(group state.Group, voter *Voter) { name, stored = group, voter.Mirror })
-		t.checks.scrubbing = t.checks.firstScrubAt != ""
-		if name == "" || t.Store.Checked(stored.Slot) || t.Resident(name) != nil {
-			continue
-		}
-		bytes += stored.Header.SnapshotBytes()
-		if s := new(state.Summing); s.Advance(t.Store.Keys(stored.Slot), checkBytes) && s.Sum == stored.Header.Checksum {
-			t.Store.SetChecked(stored.Slot)
-		} else {
-			t.Get(name)
-		}
-	}
 }
 
 // Verify reads all of the replica's keys now, and reports whether they are sound.

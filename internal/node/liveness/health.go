@@ -121,6 +121,13 @@ func (d *Detector) Up(id member.ID) bool {
 	return id == d.self || !d.isolated && !d.peers.Peek(id).down
 }
 
+// HeardLately is Up on evidence: a peer that nobody has asked passes for Up.
+func (d *Detector) HeardLately(id member.ID) bool {
+	const lately = 2500 * time.Millisecond // within which every regional polls the root
+	p := d.peers.Peek(id)
+	return id == d.self || d.Up(id) && p.met && d.turns.Now()-p.heard < lately
+}
+
 // Steady is Up, for long enough that the node knows which groups it still owns.
 func (d *Detector) Steady(id member.ID) bool {
 	if id == d.self {

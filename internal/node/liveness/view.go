@@ -9,6 +9,7 @@ import (
 // opinions are the methods of a Detector that change nothing.
 type opinions interface {
 	Up(member.ID) bool
+	HeardLately(member.ID) bool
 	Steady(member.ID) bool
 	Doubtful(member.ID) bool
 	InDoubt() bool

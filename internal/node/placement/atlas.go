@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
 )
 
 const (
@@ -100,7 +101,7 @@ func (a *atlas) update(m *member.Member, g *gauge) (changed bool) {
 
 func (a *atlas) traitsOf(m *member.Member) traits {
 	t := traits{
-		id: m.ID, edge: m.Kind != member.Regional, active: m.Standing != member.Draining,
+		id: m.ID, edge: m.Kind != member.Regional, active: m.Standing != member.Draining && (m.DiskID != 0 || mutant.On("a node with no disk is made a voter")),
 		metro: number(a.metroNumbers, m.Metro), domain: number(a.domainNumbers, cmp.Or(m.Domain, "\x00"+m.Name)),
 		at: pointAt(m.Lat, m.Lon), smallness: smallness(m.Profile),
 	}

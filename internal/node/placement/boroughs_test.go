@@ -20,7 +20,7 @@ func TestBoroughsKeepTheirSizeAsTheClusterGrows(t *testing.T) {
 		}
 		var members []member.Member
 		for _, n := range c.Nodes {
-			members = append(members, member.Member{Profile: n, ID: member.IDOf(n.Name), Standing: member.Active})
+			members = append(members, member.Member{Profile: n, ID: member.IDOf(n.Name), DiskID: 1, Standing: member.Active})
 		}
 		last := len(members) - 1
 		p := NewPlanner(Follow, members[last-1].ID, allUp{})

@@ -124,7 +124,7 @@ func TestSmallClustersVoterAGroupIfAnyCan(t *testing.T) {
 		for i := 0; i < len(c.nodes); i += 2 {
 			kind := map[byte]member.Kind{'e': member.Edge, 'r': member.Regional}[c.nodes[i]]
 			w.members = append(w.members, member.Member{
-				ID: member.ID(i + 1), Standing: member.Active, Profile: member.Profile{Kind: kind, Domain: c.nodes[i+1 : i+2]},
+				ID: member.ID(i + 1), DiskID: 1, Standing: member.Active, Profile: member.Profile{Kind: kind, Domain: c.nodes[i+1 : i+2]},
 			})
 		}
 		p := placement.NewPlanner(placement.Follow, 1, w)

@@ -18,7 +18,7 @@ func TestEveryLopsidedGroupHasARepair(t *testing.T) {
 		var members []member.Member
 		regionals, domains, metros := 3+random.IntN(3), 1+random.IntN(5), 1+random.IntN(2)
 		for i := range regionals + random.IntN(7) {
-			m := member.Member{Standing: member.Active, Incarnation: 1}
+			m := member.Member{DiskID: 1, Standing: member.Active, Incarnation: 1}
 			m.Name, m.Kind, m.Domain, m.Metro = fmt.Sprint("n", i), member.Edge, fmt.Sprint(random.IntN(domains)), fmt.Sprint(random.IntN(metros))
 			if m.ID, m.Lon = member.IDOf(m.Name), random.Float64()/10; i < regionals {
 				m.Kind = member.Regional

@@ -41,7 +41,7 @@ func newWorld(t testing.TB, trips city.RoundTrips, edges int, policy placement.P
 		down: map[member.ID]bool{}, lost: map[member.ID]bool{}, full: map[member.ID]bool{},
 	}
 	for _, n := range c.Nodes {
-		w.members = append(w.members, member.Member{Profile: n, ID: member.IDOf(n.Name), Standing: member.Active})
+		w.members = append(w.members, member.Member{Profile: n, ID: member.IDOf(n.Name), DiskID: 1, Standing: member.Active})
 	}
 	return w
 }

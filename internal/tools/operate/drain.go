@@ -149,8 +149,8 @@ func activeRegionals(members []client.Member) (names []string) {
 	return names
 }
 
-// RemoveDead gives up a node's disk without draining it. It refuses a node that answers.
-func (c *Cluster) RemoveDead(ctx context.Context, node string) error {
+// RemoveDead gives up a node's disk without draining it. It refuses a node that answers any other, and one that groups can't do without, unless they are to be lost.
+func (c *Cluster) RemoveDead(ctx context.Context, node string, loseGroups bool) error {
 	n, err := c.nodeStatus(ctx, node)
 	if err != nil {
 		return err
@@ -158,7 +158,14 @@ func (c *Cluster) RemoveDead(ctx context.Context, node string) error {
 	if n.Status != nil && n.Standing != member.Removed {
 		return fmt.Errorf("%s is alive: leave out --dead, and it hands its replicas over first", node)
 	}
-	if err = c.setStanding(ctx, n.Member, member.Removed); transient(err) && n.Kind == member.Regional {
+	err = c.Change(ctx, func(a *client.Admin) error { return a.RemoveDead(ctx, n.Member, loseGroups) })
+	if client.CodeOf(err) == client.BadRequest { // an entry of an earlier release can't ask the others
+		if !loseGroups {
+			return fmt.Errorf("the entry's release can't count the groups that need %s: use a regional that is upgraded, or take the risk with --lose-groups (%w)", node, err)
+		}
+		err = c.setStanding(ctx, n.Member, member.Removed)
+	}
+	if transient(err) && n.Kind == member.Regional {
 		return fmt.Errorf("%w; if the other regionals are awaiting %s, start it on any machine with an empty folder instead", err, node)
 	}
 	return err

@@ -50,16 +50,17 @@ func DiagnoseRestart(status client.ClusterStatus, remedy Remedy, domain string, 
 			unexpected++
 		}
 	}
-	if len(out) == 0 || unexpected > max(1, int(usualOutage*float64(edges))) {
-		return Diagnose(status, remedy), nil
+	if unexpected > max(1, int(usualOutage*float64(edges))) {
+		out = nil
 	}
 	h := Diagnose(without(status, out), remedy)
-	h.ClusterStatus = status
-	h.note("out, which needn't hold up a rolling restart", "replace no disk until a plain `tagalong status --wait` passes", out...)
+	if h.ClusterStatus = status; len(out) > 0 {
+		h.note("out, which needn't hold up a rolling restart", "replace no disk until a plain `tagalong status --wait` passes", out...)
+	}
 	return h, nil
 }
 
-// without leaves some nodes out of a status, and out of what the others await.
+// without leaves some nodes out of a status, and out of what the others await. A restart loses no disk, so it needn't wait for checks either.
 func without(status client.ClusterStatus, names []string) client.ClusterStatus {
 	named := func(name string) bool { return slices.Contains(names, name) }
 	status.Nodes = slices.DeleteFunc(slices.Clone(status.Nodes), func(n client.NodeStatus) bool { return named(n.Name) })
@@ -67,6 +68,7 @@ func without(status client.ClusterStatus, names []string) client.ClusterStatus {
 		if n.Status != nil {
 			rest := *n.Status
 			rest.Awaiting = slices.DeleteFunc(slices.Clone(rest.Awaiting), named)
+			rest.Unchecked = false
 			status.Nodes[i].Status = &rest
 		}
 	}

@@ -51,3 +51,19 @@ func TestTheGateBearsOnlyWithAFewEdgesOfOtherDomains(t *testing.T) {
 		t.Error("a domain that doesn't exist passes")
 	}
 }
+
+func TestUncheckedReplicasHoldUpAChangeOfDisksButNoRestart(t *testing.T) {
+	var status client.ClusterStatus
+	for _, name := range []string{"r1", "r2", "r3"} {
+		var n client.NodeStatus
+		n.Name, n.Domain, n.Standing, n.Kind = name, name, member.Active, member.Regional
+		n.Status = &service.Status{Ready: true, Unchecked: name == "r2"}
+		status.Nodes = append(status.Nodes, n)
+	}
+	if h := Diagnose(status, nil); h.Healthy {
+		t.Errorf("a disk may be replaced: %+v", h)
+	}
+	if h, err := DiagnoseRestart(status, nil, "r2"); err != nil || !h.Healthy {
+		t.Errorf("the next restart waits: %v, %+v", err, h)
+	}
+}

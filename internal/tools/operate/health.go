@@ -178,6 +178,9 @@ func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.No
 		h.note(fmt.Sprintf("can't load the function %s: %.300q", failure.Function, failure.Cause),
 			"mend the cause, such as a full disk; meanwhile it hands those groups to voters that can", n.Name)
 	}
+	if n.Status.Unchecked {
+		h.note("still checking its replicas after a start", "wait; replace no disk until this is over", n.Name)
+	}
 	if n.Status.Ready && n.Usage.Loading > 0 {
 		h.note("still compiling functions", "wait; it passes calls on meanwhile, and compiles first what is called", n.Name)
 	}

@@ -1,0 +1,89 @@
+package repair
+
+import (
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/env"
+	"tagalong/internal/member"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// mostConsulted bounds the groups that the directory is asked about. Any more are taken to be as the disk shows them.
+const mostConsulted = 1024
+
+type configured struct {
+	name   state.Group
+	config state.Config
+}
+
+// StrandedWithout counts the groups that would never have a quorum again if a node's disk were retired too, and names a few.
+// It looks at this lane's voters, and at the entries in its shards, whose groups may have no voter in reach.
+func (rp *Repairer) StrandedWithout(node member.ID, done func(count int, some []state.Group)) {
+	firstLive := map[member.ID]uint32{}
+	for _, m := range rp.Catalog.Members() {
+		firstLive[m.ID] = m.Incarnation
+	}
+	live := func(voter state.VoterID) bool { return voter.Incarnation >= firstLive[voter.Node] }
+	needs := func(config *state.Config) bool {
+		return !config.Quorum(func(voter state.VoterID) bool { return voter.Node != node && live(voter) }) && config.Quorum(live)
+	}
+	var suspects []configured
+	count := 0
+	rp.Later(func() {
+		rp.Table.ReadAside(func(disk env.Reader) {
+			eachConfig(disk, func(name state.Group, config *state.Config) {
+				if !needs(config) {
+					return
+				}
+				if count++; count <= mostConsulted {
+					suspects = append(suspects, configured{name, *config})
+				}
+			})
+		}, func() {
+			rp.confirm(suspects, needs, func(names []state.Group) {
+				done(count-len(suspects)+len(names), names[:min(len(names), strandedNamed)])
+			})
+		})
+	})
+}
+
+func eachConfig(disk env.Reader, visit func(state.Group, *state.Config)) {
+	var shards []state.Slot
+	disk.Scan(keyspace.Voter.Start(), keyspace.Voter.End(), func(key, value []byte) bool {
+		var voter core.Voter
+		if name := state.Group(key[1:]); wire.Decode(value, &voter) == nil && !voter.Header.Deleted {
+			if visit(name, &voter.Header.Config); (name == directory.Root || isShard(name)) && !mutant.On("a removal overlooks the directory") {
+				shards = append(shards, voter.Slot)
+			}
+		}
+		return true
+	})
+	for _, slot := range shards {
+		directory.Entries(state.Values{Keys: slot.In(disk)}, func(name state.Group, entry *directory.Entry) { visit(name, &entry.Config) })
+	}
+}
+
+// confirm leaves out the groups that the directory shows to have ended, or to have moved on: a replica may be far behind.
+func (rp *Repairer) confirm(suspects []configured, needs func(*state.Config) bool, done func([]state.Group)) {
+	var names []state.Group
+	left := len(suspects)
+	if left == 0 {
+		done(nil)
+	}
+	for _, g := range suspects {
+		rp.Router.Consult(directory.Get, &directory.Request{Group: g.name}, 0, func(entry *directory.Entry, _ *call.Error) {
+			if entry == nil || !entry.Deleted() && (entry.Config.Number <= g.config.Number || needs(&entry.Config)) {
+				names = append(names, g.name)
+			}
+			if left--; left == 0 {
+				done(slices.Compact(slices.Sorted(slices.Values(names))))
+			}
+		})
+	}
+}
