@@ -33,7 +33,7 @@ func (op *operation) pause(asked time.Duration) time.Duration {
 // failsUnsent ends a new call soon if its group is paused, since even a refusal is work for the node.
 func (op *operation) failsUnsent() bool {
 	left := op.group.pausedUntil - op.group.used
-	if left <= 0 {
+	if left <= 0 || op.mayRepeatLocalWrite() { // which needs its place in the line
 		return false
 	}
 	op.lastError = call.Errorf(Overloaded, "the call was not sent, since the group's node has more calls than it can run")

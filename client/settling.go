@@ -23,11 +23,13 @@ func (op *operation) standIn(end *call.Reply) *operation {
 		if end.Err == nil || !op.curable(end.Err) {
 			return nil
 		}
-	case !op.doubtful(), !op.sentInLine, end.Err != nil && end.Err.Code == RequestExpired:
+	case !op.unsettled(end.Err), end.Err != nil && end.Err.Code == RequestExpired:
 		return nil
 	case known && !writes && !op.sentAsWrite:
 		return nil
 	case known && !writes: // one attempt has met code that reads, and another may have met code that writes
+		stub.callOff = true
+	case !op.doubtful() && end.Err.Code == FunctionError: // its caller has been told so, and expects no further run
 		stub.callOff = true
 	}
 	if stub.callOff {
@@ -36,6 +38,14 @@ func (op *operation) standIn(end *call.Reply) *operation {
 	stub.request.Timeout, stub.request.Once = withTimeToCarry(call.DefaultTimeout, &stub.request), false
 	return stub
 }
+
+// unsettled reports whether a run under the call's ID may still take effect.
+func (op *operation) unsettled(err *Error) bool {
+	return op.doubtful() && op.sentInLine || op.mayRepeatLocalWrite() && err != nil && err.Code != Conflict
+}
+
+// mayRepeatLocalWrite reports whether a site may hold an earlier call's run under this one's ID.
+func (op *operation) mayRepeatLocalWrite() bool { return op.reused && !op.group.ownerRunsWrites() }
 
 // barred reports whether a call's method is gone, or is no longer the caller's to call.
 func barred(err *Error) bool { return err != nil && (err.Code == Forbidden || err.Code == NotFound) }

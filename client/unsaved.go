@@ -42,6 +42,17 @@ func (w *unsavedWrite) noteReceipt(got receipt) {
 	}
 }
 
+// covering gives what the next write must follow. A site that has run this one may yet commit it, though another has refused it.
+func (w *unsavedWrite) covering(last *Reply) string {
+	past := cmp.Or(last.Session, w.session)
+	if last.Err != nil {
+		for _, got := range w.receipts {
+			past = merge(past, "", got.token)
+		}
+	}
+	return past
+}
+
 // unsavedWrites are one group's, in order.
 //
 // A call must see them, so it goes only to an entry that has confirmed them on the connection that it will use.
@@ -191,7 +202,7 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 			}
 			u.writes = slices.Delete(u.writes, i, i+1)
 			c.unsaved--
-			if before := cmp.Or(reply.Session, w.session); i < len(u.writes) && before != "" { // for a later pass, which will begin without this write
+			if before := w.covering(&reply); i < len(u.writes) && before != "" { // for a later pass, which will begin without this write
 				u.writes[i].session = merge(u.writes[i].session, "", before)
 			}
 			c.resend(g, l, i, cmp.Or(reply.Session, previous))

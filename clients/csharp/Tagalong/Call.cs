@@ -78,10 +78,13 @@ namespace Tagalong
 
         private bool GivenUp => place?.GivenUp == true;
 
+        /// <summary>A site may hold an earlier call's run under this one's ID.</summary>
+        private bool MayRepeatLocalWrite => !Fresh && !Past.OwnerRunsWrites;
+
         public async Task<T> Run<T>(Func<Delivery, T> wrap, CancellationToken token)
         {
-            // Even a refusal is work for the node.
-            if (began < Past.PausedUntil)
+            // Even a refusal is work for the node. But a repeat needs its place in the line.
+            if (began < Past.PausedUntil && !MayRepeatLocalWrite)
             {
                 const string detail = "the call was not sent, since the group's node has more calls than it can run";
                 LastError = new(ErrorCode.Overloaded, detail, retryAfter: TimeSpan.FromMilliseconds(Math.Ceiling(Past.PausedUntil - began)));
@@ -134,7 +137,12 @@ namespace Tagalong
                 if (error.Barred) lender?.Fail(error);
                 GiveUp();
             }
-            else if (CouldLandLater(error)) GiveUp();
+            else if (place != null && CouldLandLater(error))
+            {
+                // The caller of a repeat that was refused expects no further run.
+                place.CallOff |= doubtful == 0 && error.Code == ErrorCode.FunctionError;
+                GiveUp();
+            }
             else place?.Leave();
             var maybeApplied = doubtful > 0 || (!Fresh && error.Code != ErrorCode.Conflict);
             outcome.SetResult((null, new(error.Code, error.Detail, maybeApplied, Fresh && attempts == 0 ? null : id, error.RetryAfter)));
@@ -323,7 +331,8 @@ namespace Tagalong
         {
             if (Context.Closing) return false;
             if (GivenUp) return Context.Tokens.Curable(error);
-            return doubtful > 0 && error.Code != ErrorCode.RequestExpired && (sentAsWrite || (sentInLine && Writes != false));
+            var unsettled = (doubtful > 0 && sentInLine) || (MayRepeatLocalWrite && error.Code != ErrorCode.Conflict);
+            return unsettled && error.Code != ErrorCode.RequestExpired && (sentAsWrite || Writes != false);
         }
 
         private void GiveUp()

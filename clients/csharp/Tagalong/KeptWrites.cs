@@ -91,8 +91,8 @@ namespace Tagalong
                     if (tokens.Curable(error) || error.Code == ErrorCode.Unauthenticated) return error;
                     var which = $"write {request.Id} to {request.Name.Function}/{request.Name.Group}";
                     Refusals.Add(new(error.Code, $"{which}, saved only locally, was refused when sent again: {error.Detail}", true, request.Id));
-                    // If the first site's disk survives, it counts all the same.
-                    Drop(write, write.Request.Session);
+                    // If the first site's disk survives, it counts all the same, so the next write must follow that run.
+                    Drop(write, write.Receipts.Select(receipt => receipt.Token).Aggregate(write.Request.Session, Session.Join));
                     continue;
                 }
                 past.Absorb(request, answer, link, connection, new Origin(write.Serial));

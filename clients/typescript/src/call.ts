@@ -103,11 +103,16 @@ export class Call<T> extends Operation implements Holder {
     return this.context.writes.get(this.#kind) === true;
   }
 
+  /** A site may hold an earlier call's run under this one's ID. */
+  get #mayRepeatLocalWrite(): boolean {
+    return !this.fresh && !this.past.ownerRunsWrites;
+  }
+
   override start(): void {
     const { pausedUntil } = this.past;
     const writes = this.context.writes.get(this.#kind);
-    // Even a refusal is work for the node.
-    if (!this.#place && this.#began < pausedUntil) {
+    // Even a refusal is work for the node. But a repeat needs its place in the line.
+    if (!this.#place && this.#began < pausedUntil && !this.#mayRepeatLocalWrite) {
       const detail = "the call was not sent, since the group's node has more calls than it can run";
       this.lastError = new TagalongError("overloaded", detail, "no", undefined, Math.ceil(pausedUntil - this.#began));
       this.deadline = this.retryAt = this.#began + heldBackMs;
@@ -340,8 +345,11 @@ export class Call<T> extends Operation implements Holder {
       place.callOff = true;
       if (isBarred(error)) this.#lender?.fail(error);
       this.#giveUp();
-    } else if (this.#couldLandLater(error)) this.#giveUp();
-    else place?.leave();
+    } else if (place && this.#couldLandLater(error)) {
+      // The caller of a repeat that was refused expects no further run.
+      place.callOff ||= this.#doubtful === 0 && error.code === "function_error";
+      this.#giveUp();
+    } else place?.leave();
     const id = this.fresh && this.#attempts === 0 ? undefined : this.#id;
     const doubtful = this.#doubtful > 0 || (!this.fresh && error.code !== "conflict");
     this.reject(new TagalongError(error.code, error.detail, doubtful ? "unknown" : "no", id, error.retryAfterMs));
@@ -351,8 +359,9 @@ export class Call<T> extends Operation implements Holder {
     const { closing, tokens, writes } = this.context;
     if (closing) return false;
     if (this.#place?.givenUp) return tokens.curable(error);
-    const mayWrite = this.#sentAsWrite || (this.#sentInLine && writes.get(this.#kind) !== false);
-    return this.#doubtful > 0 && error.code !== "request_expired" && mayWrite;
+    const unsettled =
+      (this.#doubtful > 0 && this.#sentInLine) || (this.#mayRepeatLocalWrite && error.code !== "conflict");
+    return unsettled && error.code !== "request_expired" && (this.#sentAsWrite || writes.get(this.#kind) !== false);
   }
 
   #giveUp(): void {

@@ -48,6 +48,11 @@ function noteReceipt({ receipts }: UnsavedWrite, node: string, token: string): v
   else if (receipts.length < maxReceipts) receipts.push({ node, token });
 }
 
+/** What must come before the write after a refused one, since a site that has run that may yet commit it. */
+function withLocalRuns({ request, receipts }: UnsavedWrite): string {
+  return [request.session, ...receipts.map(({ token }) => token)].join(",");
+}
+
 async function sendAgain(write: UnsavedWrite, previous: string, connection: Connection): Promise<[Request, Answer]> {
   const session = previous ? advance(write.request.session, "", previous) : write.request.session;
   const request = { ...write.request, session: [session, ...write.receipts.map(({ token }) => `~${token}`)].join(",") };
@@ -246,7 +251,7 @@ export class Past {
       this.unsaved.splice(place, 1);
       const next = this.unsaved[place];
       // A later pass will begin without this write.
-      const before = answer instanceof TagalongError ? write.request.session : answer.session;
+      const before = answer instanceof TagalongError ? withLocalRuns(write) : answer.session;
       if (next) next.request = { ...next.request, session: advance(next.request.session, "", before) };
     }
     return;
