@@ -98,6 +98,7 @@ func (c *Client) drain() error {
 			continue
 		}
 		g.unsaved.end()
+		g.takeInResent()
 		for _, w := range g.unsaved.writes {
 			request := w.request
 			request.Timeout, request.Once = 0, false

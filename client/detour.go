@@ -7,15 +7,22 @@ import (
 
 const detourLasts = time.Minute
 
-// A detour holds the last two entries that could not serve a group, since one last did. After two such failures the group's
+// A detour holds the last three entries that could not serve a group, since one last did. After two such failures the group's
 // calls and watches prefer any other entry, whatever is said of it: across a partition, each side calls the other silent.
 type detour struct {
-	failed [2]*link
-	at     time.Duration // of the later failure, on the Pool's monotonic clock
+	failed [maxEntriesAsked]*link
+	at     time.Duration // of the last failure, on the Pool's monotonic clock
 }
 
 func (d *detour) avoids(l *link, now time.Duration) bool {
-	return d.failed[0] != nil && now-d.at < detourLasts && slices.Contains(d.failed[:], l)
+	return d.failed[1] != nil && now-d.at < detourLasts && slices.Contains(d.failed[:], l)
+}
+
+func (d *detour) note(failed *link, now time.Duration) {
+	if now-d.at >= detourLasts {
+		*d = detour{}
+	}
+	*d = detour{[...]*link{failed, d.failed[0], d.failed[1]}, now}
 }
 
 // unserved reports whether an error may mean that the entry is cut off, perhaps together with its neighbours.
@@ -25,20 +32,16 @@ func (c *Client) unserved(err *Error) bool {
 
 // blame notes that an attempt's entry has failed it, or has kept it waiting to the end.
 func (c *Client) blame(a *attempt) {
-	r, d, now := c.routeTo(a.link), &a.op.group.detour, c.elapsed()
-	if r == nil || a.blamed {
-		return
+	if r := c.routeTo(a.link); r != nil && !a.blamed {
+		a.blamed = true
+		a.op.group.detour.note(a.link, c.elapsed())
+		c.suspect(r)
 	}
-	if now-d.at >= detourLasts {
-		*d = detour{}
-	}
-	a.blamed, *d = true, detour{[2]*link{d.failed[1], a.link}, now}
-	c.suspect(r)
 }
 
 // openDetour sees that a further entry is attached for a group that avoids its usual ones.
 func (c *Client) openDetour(g *group) {
-	if l := g.detour.failed[1]; l != nil && g.detour.avoids(l, c.elapsed()) {
+	if l := g.detour.failed[0]; l != nil && g.detour.avoids(l, c.elapsed()) {
 		if r := c.routeTo(l); r != nil {
 			c.suspect(r)
 		}
@@ -56,6 +59,9 @@ func (c *Client) judge(a *attempt, reply *Reply, overSocket bool, now time.Time)
 	case r == nil:
 	case c.unserved(reply.Err):
 		c.blame(a)
+	case reply.Err != nil && reply.Err.Code == SessionBehind: // the entry may be sound, but another has what this session needs
+		a.op.group.detour.note(a.link, c.elapsed())
+		r.heard = c.elapsed()
 	case overSocket || c.pool.plain:
 		r.heard, a.op.group.detour = c.elapsed(), detour{}
 		if reply.Err == nil && reply.Level != Causal {

@@ -21,6 +21,7 @@ const (
 // A group is what a Client remembers of one.
 type group struct {
 	session     string
+	resent      string        // see setsAside
 	used        time.Duration // on the Pool's monotonic clock
 	pausedUntil time.Duration // the same; an overloaded node has asked for no calls before
 	site        *link         // the entry that gave a causal group's last token
@@ -67,17 +68,23 @@ func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connectio
 		g.session = reply.Session
 		return
 	}
+	state := fit
+	if r := c.routeTo(a.link); r != nil {
+		state = c.condition(r)
+	}
+	tied := reply.Saved == SavedLocal || state == cutOff || state == silent
+	if g.setsAside(a, reply) {
+		return
+	}
+	if !tied || a.link != g.site {
+		g.takeInResent()
+	}
 	// A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
 	if w := a.op.resend; w == nil || reply.Saved != SavedLocal || from == nil || w.connection != from {
 		g.session, a.session = advance(g.session, a.session, reply.Session), reply.Session
 	}
 	if reply.Level == Causal {
-		state := fit
-		if r := c.routeTo(a.link); r != nil {
-			state = c.condition(r)
-		}
-		g.causal, g.site, g.insists = true, a.link, state == silent
-		g.tied = reply.Saved == SavedLocal || state == cutOff || g.insists
+		g.causal, g.site, g.tied, g.insists = true, a.link, tied, state == silent
 	}
 }
 
@@ -129,7 +136,7 @@ func (c *Client) Session(function, name string) string {
 	c.mu.Lock()
 	defer c.unlock()
 	if g := c.groups[call.Group{Function: function, Name: name}]; g != nil {
-		return strings.TrimSuffix(g.session, ",")
+		return strings.TrimSuffix(g.withResent(g.session), ",")
 	}
 	return ""
 }

@@ -150,7 +150,7 @@ func (op *operation) tryAt(r *route) {
 	if op.awaitsTurn() || op.client.holdBack(op, r) {
 		op.wakeIn(time.Until(op.deadline))
 	} else if !op.failsForLoss() {
-		op.send(r, op.group.session)
+		op.send(r, op.group.sessionAt(r.link, op.group.session))
 	}
 }
 

@@ -190,6 +190,7 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 		switch {
 		case c.closed:
 		case reply.Err != nil && reply.Err.Code == SessionLost && reply.Session != w.session:
+			g.takeInResent()
 			w.session = reply.Session // what it had seen is gone, but the write itself must not be
 			c.resend(g, l, i, "")
 		case reply.Err != nil && (op.curable(reply.Err) || reply.Err.Code == Unauthenticated):
@@ -202,14 +203,15 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 			}
 			u.writes = slices.Delete(u.writes, i, i+1)
 			c.unsaved--
-			if before := w.covering(&reply); i < len(u.writes) && before != "" { // for a later pass, which will begin without this write
+			// A later pass will begin without this write. A token that was set aside goes with it anyway.
+			if before := w.covering(&reply); i < len(u.writes) && before != "" && (reply.Err != nil || g.resent == "") {
 				u.writes[i].session = merge(u.writes[i].session, "", before)
 			}
 			c.resend(g, l, i, cmp.Or(reply.Session, previous))
 		}
 	}
 	if c.enlist(op) {
-		past := w.session
+		past := g.sessionAt(l, w.session)
 		if previous != "" {
 			past = merge(past, "", previous)
 		}
@@ -254,6 +256,10 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 	switch {
 	case op.resend != nil:
 		return false
+	case g.resent != "":
+		g.takeInResent()
+		g.mendings++
+		return true
 	case g.unsaved != nil && !op.repaired:
 		for _, w := range g.unsaved.writes {
 			w.link, w.connection = nil, nil

@@ -7,7 +7,7 @@ namespace Tagalong
     {
         private const double RemindEveryMs = 60_000;
         // An entry is told of the groups that are followed or were used this lately, up to this many.
-        private const double RecentUseMs = 5 * 60_000;
+        public const double RecentUseMs = 5 * 60_000;
         private const int MaxGroups = 32;
 
         private readonly Context context;

@@ -234,7 +234,7 @@ namespace Tagalong
             var (sending, order) = place?.Send() ?? default;
             var mendings = Past.Mendings;
             // A call-off changes nothing, so no past need hold it up.
-            var request = new Request(Past.Name, Method, argument, place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.Seen)
+            var request = new Request(Past.Name, Method, argument, place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.SessionAt(link, Past.Seen))
             {
                 Id = Id,
                 // A copy may answer a read only if no write can have its ID.

@@ -111,6 +111,7 @@ namespace Tagalong
             tending?.Dispose();
             context.Routes.Close();
             saver.Stop();
+            foreach (var past in context.Pasts.Values) past.TakeInResent();
             var unsaved = context.Pasts.Values.SelectMany(
                 past => past.Kept.Writes,
                 (past, write) => new UnsavedWrite(write.Request with { Session = past.Kept.Writes[0].Request.Session }));

@@ -26,7 +26,7 @@ namespace Tagalong
             (this.context, this.approaches, this.json, name) = (context, approaches, json, new(CheckName("function", function), CheckName("group", group)));
 
         /// <summary>What this player has seen of the group, to hand to another client or to keep across a restart.</summary>
-        public string Session => context.Loop.Run(() => Past.Seen);
+        public string Session => context.Loop.Run(() => Past.SessionAt(null, Past.Seen));
 
         private Past Past => context.PastOf(name);
 

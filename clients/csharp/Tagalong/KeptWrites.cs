@@ -84,7 +84,7 @@ namespace Tagalong
             var previous = from > 0 ? Writes[from - 1].TokenAt(connection)! : "";
             foreach (var write in Writes.Skip(from).ToList())
             {
-                var (request, answer) = await SendAgain(write, previous, connection);
+                var (request, answer) = await SendAgain(write, previous, link, connection);
                 if (!Writes.Contains(write)) break; // a pass on another connection has got there first
                 if (answer.Error is { } error)
                 {
@@ -95,8 +95,13 @@ namespace Tagalong
                     Drop(write, write.Receipts.Select(receipt => receipt.Token).Aggregate(write.Request.Session, Session.Join));
                     continue;
                 }
-                past.Absorb(request, answer, link, connection, new Origin(write.Serial));
                 previous = answer.Session;
+                if (past.SetsAside(request, answer, link, write.Serial))
+                {
+                    Drop(write, "");
+                    continue;
+                }
+                past.Absorb(request, answer, link, connection, new Origin(write.Serial));
                 if (answer.Saved != Saved.Local) Drop(write, answer.Session);
                 else if (AreHeldBy(connection)) break;
             }
@@ -111,16 +116,16 @@ namespace Tagalong
             if (Writes.ElementAtOrDefault(index) is { } next) next.Request = next.Request with { Session = Session.Join(next.Request.Session, session) };
         }
 
-        private static async Task<(Request, Answer)> SendAgain(Write write, string previous, Connection connection)
+        private async Task<(Request, Answer)> SendAgain(Write write, string previous, Link link, Connection connection)
         {
-            var session = Session.Join(write.Request.Session, previous);
+            var session = Session.Join(past.SessionAt(link, write.Request.Session), previous);
             var request = write.Request with { Session = string.Join(",", write.Receipts.Select(receipt => $"~{receipt.Token}").Prepend(session)) };
             var answer = await connection.Call(request);
             if (answer is { Error: null, Saved: Saved.None }) return (request, Answer.Of(new(ErrorCode.NotFound, "a deploy has made its method a read")));
             if (!answer.SessionLost || answer.Session == session) return (request, answer);
             // What it had seen is gone, but the write itself must not be.
-            write.Request = write.Request with { Session = answer.Session };
-            return await SendAgain(write, "", connection);
+            if (!past.TakeInResent()) write.Request = write.Request with { Session = answer.Session };
+            return await SendAgain(write, "", link, connection);
         }
 
         internal sealed class Write

@@ -106,6 +106,7 @@ namespace Tagalong
         /// <summary>Reports whether a lost session is worth another attempt: it may lack only writes that the client has kept.</summary>
         protected bool MayRepair(string carried, int mendingsThen)
         {
+            if (Past.TakeInResent()) return true;
             if (Past.Kept.Writes.Count == 0 || Repaired) return Past.Mendings != mendingsThen && Past.Seen != carried;
             Past.Kept.Doubt();
             Repaired = true;

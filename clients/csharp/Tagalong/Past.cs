@@ -19,6 +19,11 @@ namespace Tagalong
         /// <summary>The entry that gave a causal group's last token.</summary>
         private Link? site;
         private bool tied;
+        /// <summary>
+        /// The tokens of local writes that another entry has saved. The player wasn't shown those answers,
+        /// and its cut-off site lacks the state that they name. So only other entries are sent them.
+        /// </summary>
+        private string resent = "";
         private Consistency? level;
 
         public Past(Context context, GroupName name) => (Name, Detour, Kept) = (name, new Detour(context.Loop), new KeptWrites(this, context.Tokens));
@@ -60,6 +65,28 @@ namespace Tagalong
 
         public bool OwnerRunsWrites => level is Consistency.Strict or Consistency.Bounded;
 
+        /// <summary>Gives what an attempt at an entry carries for a session.</summary>
+        public string SessionAt(Link? link, string session) => link == site || resent == "" ? session : Session.Join(session, resent);
+
+        /// <summary>Keeps the token of a kept write that another entry than its site has saved, and reports whether it did.</summary>
+        public bool SetsAside(Request request, Answer answer, Link link, long serial)
+        {
+            if (answer.Saved != Saved.Yes || !tied || link == site) return false;
+            resent = Session.Advance(resent, request.Session, answer.Session);
+            Line.NoteSaved(serial, request.Session, answer.Session);
+            return true;
+        }
+
+        /// <summary>For when the site is left, is back in touch, or has lost its disk. Reports whether the session has gained by it.</summary>
+        public bool TakeInResent()
+        {
+            if (resent == "") return false;
+            foreach (var write in Kept.Writes) write.Request = write.Request with { Session = SessionAt(null, write.Request.Session) };
+            (Seen, resent) = (SessionAt(null, Seen), "");
+            Mendings++;
+            return true;
+        }
+
         /// <summary>Reports whether a call may be sent. If not, it is stepped when its turn comes.</summary>
         public bool Admit(Operation call)
         {
@@ -82,18 +109,20 @@ namespace Tagalong
             if (!answer.FromEntry) return;
             var code = answer.Error?.Code;
             level = answer.Level ?? level;
-            if (answer.Error?.Unserved != true) Detour.End();
+            if (code == ErrorCode.SessionBehind) Detour.Note(link);
+            else if (answer.Error?.Unserved != true) Detour.End();
             if (code == ErrorCode.SessionBehind) (tied, Insists) = (true, true);
             if (answer.Session == "" || code is ErrorCode.SessionBehind or ErrorCode.SessionLost) return;
             var (held, local) = (Seen, answer.Saved == Saved.Local);
+            var ties = local || connection.CutOff || link.Accused;
+            if (!ties || link != site) TakeInResent();
             // A strict group's token is only a route.
             if (answer.Level == Consistency.Strict) Seen = answer.Session;
             // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
             else if (!local || !Kept.RestsOn(request.Id, connection)) Seen = Session.Advance(Seen, request.Session, answer.Session);
             if (answer.Level != Consistency.Causal) return;
             if (origin != null && Seen != held) RenewWatches(link);
-            (Causal, site, Insists) = (true, link, link.Accused);
-            tied = local || connection.CutOff || Insists;
+            (Causal, site, tied, Insists) = (true, link, ties, link.Accused);
             if (origin == null) return;
             if (local) Kept.Keep(request, answer, connection, origin);
             else if (answer.Saved == Saved.Yes || (code == ErrorCode.Conflict && origin.CallOff)) Line.NoteSaved(origin.Serial, request.Session, answer.Session);

@@ -20,7 +20,7 @@ namespace Tagalong
         private List<Link> listed = new();
         /// <summary>The first few of those.</summary>
         private List<Link> wanted = new();
-        /// <summary>No longer listed, and kept until a successor is ready and their calls are answered.</summary>
+        /// <summary>No longer listed, and kept until a successor is ready, their calls are answered, and no group is tied to them.</summary>
         private List<Link> leaving = new();
         private TaskCompletionSource<bool>? arrival;
         private double roundTripMs = 50;
@@ -100,7 +100,7 @@ namespace Tagalong
 
         /// <summary>Chooses the entry for an attempt at a group. It may have no connection yet.</summary>
         public Link? Pick(Past past, Link? failedAt = null, Func<Link, bool>? except = null) =>
-            Links.Where(link => except?.Invoke(link) != true && (link == Home || wanted.Contains(link))).OrderBy(link =>
+            Links.Where(link => except?.Invoke(link) != true && (link == Home || wanted.Contains(link) || (link == past.TiedTo && link.Attached))).OrderBy(link =>
             {
                 var condition = ConditionOf(link);
                 var lastResort = condition == Condition.Unreached || past.Detour.Avoided.Contains(link);
@@ -130,7 +130,7 @@ namespace Tagalong
             foreach (var link in Links.Where(link => link.Attached).ToList())
             {
                 link.Accused = ConditionOf(link) == Condition.Silent;
-                if (link != Home && link.Attempts == 0 && !wanted.Contains(link)) link.Detach();
+                if (link != Home && link.Attempts == 0 && !wanted.Contains(link) && !IsSite(link)) link.Detach();
                 else foreach (var other in wanted) link.Connection?.Observe(other.Name);
             }
             leaving = leaving.FindAll(link => link.Attached);
@@ -141,6 +141,10 @@ namespace Tagalong
             }
             Changed?.Invoke();
         }
+
+        /// <summary>Whether an entry alone holds what the client has lately seen of some group.</summary>
+        private bool IsSite(Link link) =>
+            context.Pasts.Values.Any(past => past.TiedTo == link && (past.Users + past.Kept.Writes.Count > 0 || Now - past.UsedAt < Approaches.RecentUseMs));
 
         /// <summary>Holds each entry in order, until two are not known to be out; three, if either is suspect or both are diverting.</summary>
         private List<Link> AttachEnough()

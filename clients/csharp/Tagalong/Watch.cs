@@ -97,7 +97,7 @@ namespace Tagalong
             var at = current = new Subscription(link, connection) { DueAt = Now + FirstResultWithinMs };
             if (await BringKeptWrites(link, connection) is { } obstacle) Stumble(obstacle);
             if (current != at) return;
-            var request = new Request(Past.Name, method, argument, Past.Seen) { Resumed = last != null };
+            var request = new Request(Past.Name, method, argument, Past.SessionAt(link, Past.Seen)) { Resumed = last != null };
             var (mendings, lossesThen) = (Past.Mendings, Past.Losses);
             attempts++;
             at.Stop = connection.Watch(request, answer =>

@@ -278,7 +278,7 @@ export class Call<T> extends Operation implements Holder {
       freshId: this.fresh && (this.#asRead || (this.#doubtful === 0 && !this.#place?.givenUp)),
       order: this.#asRead ? ("read" as const) : sending?.order,
       // A call-off changes nothing, so no past need hold it up.
-      session: this.#place?.callOff && !this.past.ownerRunsWrites ? "" : this.past.session,
+      session: this.#place?.callOff && !this.past.ownerRunsWrites ? "" : this.past.sessionAt(link),
       timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };
     if (typeof request.order === "object") {

@@ -85,7 +85,9 @@ export class Client {
   private constructor({ urls, token }: ConnectOptions) {
     const shared = { clock: new Clock(), tokens: new Tokens(token), allowance: new Allowance() };
     const idle = () => this.#context.operations.size === 0;
-    const routes = new Routes(shared, () => this.#entriesChanged(), idle);
+    const inUse = (past: Past) => past.users + past.unsaved.length > 0 || performance.now() - past.usedAt < recentUseMs;
+    const sites = () => [...this.#pasts.values()].filter(inUse).map((past) => past.tiedTo);
+    const routes = new Routes(shared, () => this.#entriesChanged(), idle, sites);
     this.#context = {
       ...shared,
       routes,
@@ -156,7 +158,7 @@ export class Client {
       forget: () => {
         Object.assign(this.#past(name), { followed: false, usedAt: -Infinity });
       },
-      session: () => this.#past(name).session,
+      session: () => this.#past(name).sessionAt(undefined),
       addSession: (session) => {
         if (session) this.#past(name).add(session);
       },
@@ -206,6 +208,7 @@ export class Client {
     this.#context.lifeline.stop();
     this.#context.routes.close();
     for (const check of this.#flushes) check();
+    for (const past of this.#pasts.values()) past.takeInResent();
     const unsaved = [...this.#pasts.values()].flatMap(({ name, unsaved }) =>
       unsaved.map(({ request: { method, argument, id } }) => ({
         ...name,

@@ -9,7 +9,7 @@ export function isUnserved({ code }: TagalongError): boolean {
 }
 
 /**
- * Holds the last two entries that could not serve a group, since one last did. After two such failures the group's
+ * Holds the last three entries that could not serve a group, since one last did. After two such failures the group's
  * calls and watches prefer any other entry, whatever is said of it: across a partition, each side calls the other silent.
  */
 export class Detour {
@@ -21,7 +21,7 @@ export class Detour {
   }
 
   note(failed: Link): void {
-    [this.#failed, this.#at] = [[...this.#recent.slice(-1), failed], performance.now()];
+    [this.#failed, this.#at] = [[...this.#recent.slice(-2), failed], performance.now()];
   }
 
   end(): void {

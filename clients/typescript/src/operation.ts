@@ -128,6 +128,7 @@ export abstract class Operation {
   /** Reports whether a lost session is worth another attempt: it may lack only writes that the client has kept. */
   protected mayRepair(carried: string, mendingsThen: number): boolean {
     const { past } = this;
+    if (past.takeInResent()) return true;
     if (past.unsaved.length === 0 || this.repaired) return past.mendings !== mendingsThen && past.session !== carried;
     past.doubtUnsaved();
     this.repaired = true;

@@ -53,19 +53,6 @@ function withLocalRuns({ request, receipts }: UnsavedWrite): string {
   return [request.session, ...receipts.map(({ token }) => token)].join(",");
 }
 
-async function sendAgain(write: UnsavedWrite, previous: string, connection: Connection): Promise<[Request, Answer]> {
-  const session = previous ? advance(write.request.session, "", previous) : write.request.session;
-  const request = { ...write.request, session: [session, ...write.receipts.map(({ token }) => `~${token}`)].join(",") };
-  const answer = await connection.call(request);
-  if (!(answer instanceof TagalongError) && !answer.saved) {
-    return [request, new TagalongError("not_found", "a deploy has made its method a read")];
-  }
-  if (!isSessionLost(answer) || answer.session === session) return [request, answer];
-  // What it had seen is gone, but the write itself must not be.
-  write.request = { ...write.request, session: answer.session };
-  return sendAgain(write, "", connection);
-}
-
 /** What a client has seen of one group, and the writes to it that aren't safe yet. */
 export class Past {
   session = "";
@@ -97,6 +84,11 @@ export class Past {
   /** The entry that gave a causal group's last token. */
   #site: Link | undefined;
   #tied = false;
+  /**
+   * The tokens of local writes that another entry has saved. The player wasn't shown those answers,
+   * and its cut-off site lacks the state that they name. So only other entries are sent them.
+   */
+  #resent = "";
   #consistency: Consistency | undefined;
   readonly #running = new Set<Caller>();
   readonly #queued = new Set<Caller>();
@@ -114,6 +106,22 @@ export class Past {
 
   get ownerRunsWrites(): boolean {
     return this.#consistency === "strict" || this.#consistency === "bounded";
+  }
+
+  /** Gives what an attempt at an entry carries for a session. */
+  sessionAt(link: Link | undefined, session = this.session): string {
+    return link === this.#site || !this.#resent ? session : advance(session, "", this.#resent);
+  }
+
+  /** For when the site is left, is back in touch, or has lost its disk. Reports whether the session has gained by it. */
+  takeInResent(): boolean {
+    if (!this.#resent) return false;
+    for (const write of this.unsaved) {
+      write.request = { ...write.request, session: this.sessionAt(undefined, write.request.session) };
+    }
+    [this.session, this.#resent] = [this.sessionAt(undefined), ""];
+    this.mendings++;
+    return true;
   }
 
   /** Reports whether a call may be sent. If not, it is stepped when its turn comes. */
@@ -138,19 +146,22 @@ export class Past {
     if (answer instanceof TagalongError && !(answer instanceof Refusal)) return;
     const [code, saved] = answer instanceof Refusal ? [answer.code] : [undefined, answer.saved];
     this.#consistency = answer.consistency ?? this.#consistency;
-    if (!(answer instanceof Refusal && isUnserved(answer))) this.detour.end();
-    if (code === "session_behind") [this.#tied, this.insists] = [true, true];
+    if (code === "session_behind") {
+      [this.#tied, this.insists] = [true, true];
+      this.detour.note(link);
+    } else if (!(answer instanceof Refusal && isUnserved(answer))) this.detour.end();
     if (!answer.session || code === "session_behind" || code === "session_lost") return;
     const kept = saved === "local" ? this.unsaved.find((write) => write.request.id === request.id) : undefined;
     const held = this.session;
+    const tied = saved === "local" || connection.silent.has(connection.node) || link.accused;
+    if (!tied || link !== this.#site) this.takeInResent();
     // A strict group's token is only a route.
     if (answer.consistency === "strict") this.session = answer.session;
     // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
     else if (kept?.lastAt !== connection) this.session = advance(this.session, request.session, answer.session);
     if (answer.consistency !== "causal") return;
     if (origin !== aWatch && this.session !== held) this.#renewWatches(link);
-    [this.causal, this.#site, this.insists] = [true, link, link.accused];
-    this.#tied = saved === "local" || connection.silent.has(connection.node) || this.insists;
+    [this.causal, this.#site, this.#tied, this.insists] = [true, link, tied, link.accused];
     if (saved === "yes" || (code === "conflict" && origin.callOff)) {
       this.line.noteSaved(origin.serial, request.session, answer.session);
     }
@@ -233,27 +244,56 @@ export class Past {
     // Each write carries the token of the one before, which keeps their order.
     let previous = this.unsaved[from - 1]?.heldBy.get(connection) ?? "";
     for (const write of this.unsaved.slice(from)) {
-      const [request, answer] = await sendAgain(write, previous, connection);
+      const [request, answer] = await this.#sendAgain(write, previous, link, connection);
       if (!this.unsaved.includes(write)) return; // a pass on another connection has got there first
       if (answer instanceof TagalongError) {
         if (this.tokens.curable(answer) || answer.code === "unauthenticated") return answer;
         const which = `write ${request.id} to ${request.function}/${request.group}`;
         const detail = `${which}, saved only locally, was refused when sent again: ${answer.detail}`;
         this.refusals.push(new TagalongError(answer.code, detail, "unknown", request.id));
-      } else {
-        this.absorb(request, answer, link, connection, write);
-        previous = answer.session;
-        if (answer.saved === "local" && this.isHeldBy(connection)) return;
-        if (answer.saved === "local") continue;
+        this.#drop(write, withLocalRuns(write));
+        continue;
       }
-      // Saved, or refused for good: if the first site's disk survives, it counts all the same.
-      const place = this.unsaved.indexOf(write);
-      this.unsaved.splice(place, 1);
-      const next = this.unsaved[place];
-      // A later pass will begin without this write.
-      const before = answer instanceof TagalongError ? withLocalRuns(write) : answer.session;
-      if (next) next.request = { ...next.request, session: advance(next.request.session, "", before) };
+      previous = answer.session;
+      if (answer.saved === "yes" && this.#tied && link !== this.#site) {
+        this.#resent = advance(this.#resent, request.session, answer.session);
+        this.line.noteSaved(write.serial, request.session, answer.session);
+        this.#drop(write, "");
+        continue;
+      }
+      this.absorb(request, answer, link, connection, write);
+      if (answer.saved !== "local") this.#drop(write, answer.session);
+      else if (this.isHeldBy(connection)) return;
     }
     return;
+  }
+
+  /** A later pass will begin without this write, so the next one takes over what it must follow. */
+  #drop(write: UnsavedWrite, session: string): void {
+    const place = this.unsaved.indexOf(write);
+    this.unsaved.splice(place, 1);
+    const next = this.unsaved[place];
+    if (next) next.request = { ...next.request, session: advance(next.request.session, "", session) };
+  }
+
+  async #sendAgain(
+    write: UnsavedWrite,
+    previous: string,
+    link: Link,
+    connection: Connection,
+  ): Promise<[Request, Answer]> {
+    const session = advance(this.sessionAt(link, write.request.session), "", previous);
+    const request = {
+      ...write.request,
+      session: [session, ...write.receipts.map(({ token }) => `~${token}`)].join(","),
+    };
+    const answer = await connection.call(request);
+    if (!(answer instanceof TagalongError) && !answer.saved) {
+      return [request, new TagalongError("not_found", "a deploy has made its method a read")];
+    }
+    if (!isSessionLost(answer) || answer.session === session) return [request, answer];
+    // What it had seen is gone, but the write itself must not be.
+    if (!this.takeInResent()) write.request = { ...write.request, session: answer.session };
+    return this.#sendAgain(write, "", link, connection);
   }
 }

@@ -30,7 +30,7 @@ export class Routes {
   #listed: Link[] = [];
   /** The first few of those. */
   #wanted: Link[] = [];
-  /** No longer listed, and kept until a successor is ready and their calls are answered. */
+  /** No longer listed, and kept until a successor is ready, their calls are answered, and no group is tied to them. */
   #leaving: Link[] = [];
   #roundTripMs = 50;
   /** A notice has come since it last steered. */
@@ -42,6 +42,8 @@ export class Routes {
     private readonly shared: Shared,
     private readonly changed: () => void,
     private readonly idle: () => boolean,
+    /** Gives the entries that alone hold what the client has lately seen of some group. */
+    private readonly sites: () => (Link | undefined)[],
   ) {}
 
   get links(): Link[] {
@@ -131,7 +133,8 @@ export class Routes {
   pick({ tiedTo, insists, failedAt, avoided, except }: Leanings): Link | undefined {
     const now = performance.now();
     const usable = this.links.filter(
-      (link) => !except?.has(link) && (link === this.home || this.#wanted.includes(link)),
+      (link) =>
+        !except?.has(link) && (link === this.home || this.#wanted.includes(link) || (link === tiedTo && link.attached)),
     );
     return least(usable, (link) => {
       const condition = this.condition(link);
@@ -162,7 +165,8 @@ export class Routes {
     const attached = this.links.filter((link) => link.attached);
     for (const link of attached) {
       link.accused = this.condition(link) === Condition.silent;
-      if (link !== this.home && link.attempts === 0 && !wanted.includes(link)) link.detach();
+      const needed = link === this.home || link.attempts > 0 || wanted.includes(link) || this.sites().includes(link);
+      if (!needed) link.detach();
       else for (const other of wanted) link.connection?.observe(other.name);
     }
     this.#leaving = this.#leaving.filter((link) => link.attached);

@@ -120,7 +120,7 @@ export class Watch<T> extends Operation {
       method,
       argument,
       id: "",
-      session: past.session,
+      session: past.sessionAt(link),
       timeoutMs: 0,
       resumed: !!this.#last,
     };
