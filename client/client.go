@@ -33,23 +33,24 @@ type Client struct {
 	reached   func(entry string, left time.Time) bool
 	onAttempt func(Attempt)
 
-	mu        sync.Mutex
-	deferred  []func() // run once the lock is released
-	routes    []*route
-	home      *route // where calls go
-	groups    map[call.Group]*group
-	calls     []*operation
-	roundTrip time.Duration // smoothed
-	budget    budget
-	unsaved   int
-	refused   []*Error // for Flush to report
-	travelled bool     // its cell has changed, and no entry there has been told
-	unheeded  bool     // a notice has come since it last steered
-	closing   bool     // only unsaved writes are still sent
-	closed    bool
-	started   uint64 // counts calls
-	names     []*Names
-	finder    *finder // set by Dial
+	mu         sync.Mutex
+	deferred   []func() // run once the lock is released
+	routes     []*route
+	home       *route // where calls go
+	groups     map[call.Group]*group
+	calls      []*operation
+	roundTrip  time.Duration // smoothed
+	budget     budget
+	watchQueue watchQueue
+	unsaved    int
+	refused    []*Error // for Flush to report
+	travelled  bool     // its cell has changed, and no entry there has been told
+	unheeded   bool     // a notice has come since it last steered
+	closing    bool     // only unsaved writes are still sent
+	closed     bool
+	started    uint64 // counts calls
+	names      []*Names
+	finder     *finder // set by Dial
 }
 
 // NewClient starts to connect, and doesn't wait.

@@ -31,6 +31,7 @@ type operation struct {
 	deadline  time.Time
 	halfway   time.Time // to the deadline
 	timer     *time.Timer
+	wakesAt   time.Time  // when a watch's pause ends
 	open      []*attempt // not yet answered
 	attempts  int
 	failures  int
@@ -38,6 +39,7 @@ type operation struct {
 	hedged    bool
 	redialled bool
 	failedAt  *link
+	fullAt    *link // had no room for a watch, which therefore doesn't go back by itself
 	clearedAt *link // where its group's unsaved writes were just confirmed
 	lastError *Error
 	mintedAt  int64  // the clock's setting when the ID was made; zero for the caller's own ID
@@ -47,6 +49,8 @@ type operation struct {
 	repaired  bool   // the group's unsaved writes have been sent again for it, since its session was lost
 	resumed   bool   // a watch has had a result
 	chasing   bool   // the session has outrun a watch's last result
+	queued    bool   // a watch is in the watchQueue
+	hadQueued bool   // it has been since its last result
 	finished  bool
 }
 
@@ -137,7 +141,7 @@ func (op *operation) waitsOn(l *link) bool {
 func (op *operation) try() {
 	op.retryDue = false
 	op.client.openDetour(op.group)
-	if r, _ := op.client.pick(op.group, op.failedAt, op.waitsOn); r != nil {
+	if r, _ := op.client.pick(op.group, cmp.Or(op.failedAt, op.fullAt), op.waitsOn); r != nil {
 		op.tryAt(r)
 	} else if op.push != nil {
 		op.setback(nil, call.Errorf(Unavailable, "the client has no entry"))
@@ -205,6 +209,7 @@ func (op *operation) wakeIn(d time.Duration) {
 	if op.push == nil {
 		op.setTimer(min(d, time.Until(op.end())))
 	} else if op.retryDue {
+		op.wakesAt = time.Now().Add(d)
 		op.setTimer(d)
 	}
 }
@@ -229,7 +234,7 @@ func (op *operation) wake() {
 	c.mu.Lock()
 	defer c.unlock()
 	switch now := time.Now(); {
-	case op.finished:
+	case op.finished, op.queued:
 	case op.push == nil && !now.Before(op.end()):
 		for _, a := range op.open {
 			c.blame(a)
@@ -373,6 +378,11 @@ func (op *operation) refused(a *attempt, reply *Reply) {
 		err = call.Errorf(err.Code, "%s", err.Detail) // no other call has had its ID, and a run of this one would be remembered
 	} else {
 		op.maybe = op.maybe || err.MaybeApplied || err.Code == RequestExpired
+	}
+	if op.push != nil && err.Code == Overloaded {
+		if op.client.queueWatch(op); err.RetryAfter == 0 {
+			op.fullAt = a.link
+		}
 	}
 	switch {
 	case err.Code == OutOfTurn && op.asRead:

@@ -52,6 +52,13 @@ func (c *Client) Watch(ctx context.Context, req Request) iter.Seq2[Reply, error]
 // takeResult drops a result that the session has outrun, and asks again. If that is outrun too, the session may
 // be growing faster than any answer can come. So it is given, as a read that overlaps the growth would be.
 func (op *operation) takeResult(a *attempt, reply Reply) {
+	if op.fullAt == a.link {
+		op.fullAt = nil
+	}
+	if op.hadQueued {
+		op.hadQueued = false
+		op.client.releaseWatches(2)
+	}
 	if op.failures = 0; !a.outrun || op.chasing {
 		reply.SessionLost = a.losses > op.losses
 		op.losses, op.repaired, op.resumed = a.losses, false, true
@@ -65,7 +72,7 @@ func (op *operation) takeResult(a *attempt, reply Reply) {
 
 // followHome moves a watch to where a new one would go.
 func (op *operation) followHome() {
-	if best, _ := op.client.pick(op.group, nil, nil); best != nil && best.link != op.open[0].link {
+	if best, _ := op.client.pick(op.group, op.fullAt, nil); best != nil && best.link != op.open[0].link {
 		op.resubscribe()
 	}
 }

@@ -11,7 +11,7 @@ namespace Tagalong
         public Context(ClientOptions options)
         {
             Loop = new Loop(options.Platform);
-            (Clock, Tokens, Routes, Lifeline) = (new(Loop), new(Loop, options), new(this), new(this));
+            (Clock, Tokens, Routes, Lifeline, WatchQueue) = (new(Loop), new(Loop, options), new(this), new(this), new(Loop));
         }
 
         public Loop Loop { get; }
@@ -19,6 +19,7 @@ namespace Tagalong
         public Tokens Tokens { get; }
         public Routes Routes { get; }
         public Lifeline Lifeline { get; }
+        public WatchQueue WatchQueue { get; }
         public Allowance Allowance { get; } = new();
         public Budget Budget { get; } = new();
         public Dictionary<GroupName, Past> Pasts { get; } = new();

@@ -22,6 +22,10 @@ namespace Tagalong
         private int losses;
         /// <summary>The session has outrun its last result.</summary>
         private bool chasing;
+        /// <summary>It has been in the queue since its last result.</summary>
+        private bool hadQueued;
+        /// <summary>Had no room for it, so it doesn't go back by itself.</summary>
+        private Link? fullAt;
         private TaskCompletionSource<bool>? news;
 
         public Watch(Context context, Past past, string method, byte[] argument, CancellationToken token) : base(context, past)
@@ -45,7 +49,7 @@ namespace Tagalong
 
         public override void Step()
         {
-            if (EndsIfShutOut()) return;
+            if (EndsIfShutOut() || Context.WatchQueue.Holds(this)) return;
             if (Now < RetryAt)
             {
                 StepAt(RetryAt);
@@ -65,6 +69,7 @@ namespace Tagalong
             if (Finished) return;
             Finish();
             Past.Watches.Remove(this);
+            Context.WatchQueue.Leave(this);
             Unsubscribe();
             error = new(cause.Code, cause.Detail);
             news?.TrySetResult(true);
@@ -81,7 +86,7 @@ namespace Tagalong
         private void Renew()
         {
             Unsubscribe();
-            FailedAt = null;
+            FailedAt = fullAt;
             StepSoon();
         }
 
@@ -122,6 +127,12 @@ namespace Tagalong
             {
                 if (current != at) return;
                 current = null;
+                if (cause.Code == ErrorCode.Overloaded)
+                {
+                    Context.WatchQueue.Join(this);
+                    hadQueued = true;
+                    if (cause.RetryAfter == TimeSpan.Zero) fullAt = link;
+                }
                 Setback(link, cause);
             }
         }
@@ -132,6 +143,9 @@ namespace Tagalong
         /// </summary>
         private void Take(Answer result, Subscription at, int lossesThen)
         {
+            if (fullAt == at.Link) fullAt = null;
+            if (hadQueued) Context.WatchQueue.Release(2);
+            hadQueued = false;
             if (!at.Outrun || chasing) Push(result, at.Link, lossesThen);
             chasing = at.Outrun;
             if (at.Outrun) Renew();
@@ -140,7 +154,7 @@ namespace Tagalong
         private void Push(Answer result, Link link, int lossesThen)
         {
             var (rewound, same) = (lossesThen > losses, last != null && last.AsSpan().SequenceEqual(result.Bytes));
-            (Failures, FailedAt, Repaired, last, losses) = (0, null, false, result.Bytes.ToArray(), lossesThen);
+            (Failures, FailedAt, Repaired, last, losses) = (0, fullAt, false, result.Bytes.ToArray(), lossesThen);
             Past.LossesTold = Math.Max(Past.LossesTold, losses);
             if (same && !rewound) return;
             unread = new Delivery(result, "", link.Label, attempts, rewound || unread?.SessionLost == true);

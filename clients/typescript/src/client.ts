@@ -15,6 +15,7 @@ import { checkNames, prepare, type Reply } from "./reply.js";
 import { Routes } from "./routes.js";
 import { type TokenSource, Tokens } from "./tokens.js";
 import { Watch, type WatchOptions } from "./watch.js";
+import { WatchQueue } from "./watchqueue.js";
 
 export interface ConnectOptions {
   /** Any nodes of the cluster. They are asked which entries to use. The admin token goes to these alone. */
@@ -95,6 +96,7 @@ export class Client {
       writes: new Map(),
       lifeline: new Lifeline(),
       budget: new Budget(),
+      watchQueue: new WatchQueue(),
       closing: false,
       refuseWrite: (past) =>
         past.unsaved.length > 0 && this.unsaved >= maxUnsaved

@@ -6,6 +6,7 @@ import type { Lifeline } from "./lifeline.js";
 import type { Link } from "./link.js";
 import type { Past } from "./past.js";
 import type { Routes } from "./routes.js";
+import type { WatchQueue } from "./watchqueue.js";
 
 const longestPauseMs = 2000;
 
@@ -18,6 +19,7 @@ export interface Context extends Shared {
   readonly writes: Map<string, boolean>;
   readonly lifeline: Lifeline;
   readonly budget: Budget;
+  readonly watchQueue: WatchQueue;
   closing: boolean;
   /** Gives an error if the client has no room to keep another write to the group. */
   refuseWrite(past: Past): TagalongError | undefined;

@@ -36,6 +36,10 @@ export class Watch<T> extends Operation {
   #losses = 0;
   /** The session has outrun its last result. */
   #chasing = false;
+  /** It has been in the queue since its last result. */
+  #hadQueued = false;
+  /** Had no room for it, so it doesn't go back by itself. */
+  #fullAt: Link | undefined;
   #wake = () => {};
 
   constructor(
@@ -70,7 +74,7 @@ export class Watch<T> extends Operation {
   }
 
   step(): void {
-    if (this.finished || this.failIfShutOut()) return;
+    if (this.finished || this.failIfShutOut() || this.context.watchQueue.holds(this)) return;
     if (performance.now() < this.retryAt) {
       this.stepAt(this.retryAt);
       return;
@@ -89,7 +93,7 @@ export class Watch<T> extends Operation {
 
   #renew(): void {
     this.#at?.stop?.();
-    [this.#at, this.failedAt] = [undefined, undefined];
+    [this.#at, this.failedAt] = [undefined, this.#fullAt];
     queueMicrotask(() => this.step());
   }
 
@@ -109,6 +113,11 @@ export class Watch<T> extends Operation {
     const stumble = (error: TagalongError) => {
       if (this.#at !== at) return;
       this.#at = undefined;
+      if (error.code === "overloaded") {
+        this.context.watchQueue.join(this);
+        this.#hadQueued = true;
+        if (error.retryAfterMs === 0) this.#fullAt = link;
+      }
       this.setback(link, error);
     };
     const obstacle = await this.bringUnsaved(link, connection);
@@ -148,6 +157,9 @@ export class Watch<T> extends Operation {
    * faster than any answer can come. So it is given, as a read that overlaps the growth would be.
    */
   #take(result: Result, { link, outrun = false }: Subscription, losses: number): void {
+    if (this.#fullAt === link) this.#fullAt = undefined;
+    if (this.#hadQueued) this.context.watchQueue.release(2);
+    this.#hadQueued = false;
     if (!outrun || this.#chasing) this.#push(result, link, losses);
     this.#chasing = outrun;
     if (outrun) this.#renew();
@@ -155,7 +167,7 @@ export class Watch<T> extends Operation {
 
   #push(result: Result, link: Link, losses: number): void {
     const [last, rewound] = [this.#last?.bytes, losses > this.#losses];
-    [this.failures, this.failedAt, this.repaired] = [0, undefined, false];
+    [this.failures, this.failedAt, this.repaired] = [0, this.#fullAt, false];
     [this.#last, this.#losses] = [result, losses];
     this.past.lossesTold = Math.max(this.past.lossesTold, losses);
     if (!rewound && last?.length === result.bytes.length && last.every((byte, i) => byte === result.bytes[i])) return;
@@ -167,6 +179,7 @@ export class Watch<T> extends Operation {
   protected fail({ code, detail }: TagalongError): void {
     this.finish();
     this.past.watches.delete(this);
+    this.context.watchQueue.leave(this);
     this.#at?.stop?.();
     [this.#at, this.#error] = [undefined, new TagalongError(code, detail)];
     this.#wake();
