@@ -162,7 +162,7 @@ func (op *operation) send(r *route, session string) {
 	c, req, now := op.client, &op.request, time.Now()
 	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, mendings: op.group.mendings, losses: op.group.losses, request: call.Request{
 		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.fresh(), Session: session,
-		Sent: c.pool.web.clock.now(), Resumed: op.resumed, Bulk: req.Bulk, Timed: req.Timed,
+		Sent: c.pool.web.clock.latest(), Resumed: op.resumed, Bulk: req.Bulk, Timed: req.Timed,
 	}}
 	if a.request.Order, _ = op.order(); op.callOff && !op.group.ownerRunsWrites() {
 		a.session, a.request.Session = "", "" // it changes nothing, so no past need hold it up

@@ -40,7 +40,7 @@ func newWeb(cfg Config) *web {
 	w := &web{http: &http.Client{Transport: transport, CheckRedirect: stay}, transport: transport}
 	w.tokens.source, w.tokens.current = cfg.TokenSource, cfg.Token
 	w.clock.start, w.clock.uptime = time.Now(), uptime
-	w.clock.set(w.clock.start.UnixMilli())
+	w.clock.startMs.Store(w.clock.start.UnixMilli() - w.clock.uptime().Milliseconds())
 	return w
 }
 
@@ -161,7 +161,7 @@ func (w *web) call(ctx context.Context, base string, req *call.Request) (reply c
 	if req.Session != "" {
 		header.Set(schema.Session, req.Session)
 	}
-	header.Set(schema.SentMs, strconv.FormatInt(w.clock.now().UnixMilli(), 10))
+	header.Set(schema.SentMs, strconv.FormatInt(w.clock.latest().UnixMilli(), 10))
 	if req.Order.Nonce != 0 || req.Order.Read {
 		header.Set(schema.Order, record.FormatOrder(req.Order))
 	}

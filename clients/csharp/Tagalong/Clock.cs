@@ -7,9 +7,13 @@ namespace Tagalong
     {
         private const double StepMs = 1000;
         private const double AnswerWithinMs = 5000;
+        /// <summary>The longest bound that a function may have.</summary>
+        private const double LeadLastsMs = 3_600_000;
 
         private readonly Loop loop;
         private double bootedAt = double.NegativeInfinity;
+        /// <summary>The latest time that an entry has told, and when.</summary>
+        private (double Time, double At) lead = (double.NegativeInfinity, 0);
 
         public Clock(Loop loop) => this.loop = loop;
 
@@ -18,6 +22,9 @@ namespace Tagalong
 
         public double Now => loop.Date + OffsetMs;
 
+        /// <summary>The time that a call says it was sent at. That shows an entry that it has been frozen, so such an entry must not set it back.</summary>
+        public double Latest => Math.Max(Now, lead.Time + loop.Now - lead.At);
+
         /// <summary>The device has slept since an entry last told the time, or its date has been set. Only an entry can say which.</summary>
         public bool Doubted => Math.Abs(loop.Date - loop.Now - bootedAt) > StepMs;
 
@@ -25,7 +32,10 @@ namespace Tagalong
         public void Set(double clusterTime, double askedOn)
         {
             var date = loop.Date;
-            if (date - askedOn <= AnswerWithinMs) (OffsetMs, bootedAt) = (clusterTime - date, date - loop.Now);
+            if (date - askedOn > AnswerWithinMs) return;
+            (OffsetMs, bootedAt) = (clusterTime - date, date - loop.Now);
+            var sinceMs = loop.Now - lead.At;
+            if (clusterTime > lead.Time + sinceMs - StepMs || sinceMs > LeadLastsMs) lead = (clusterTime, loop.Now);
         }
 
         /// <summary>Makes a UUIDv7.</summary>

@@ -193,7 +193,7 @@ namespace Tagalong
                 return;
             }
             pending[tag] = (hear, request.Argument.Length);
-            Send(Records.Ask(type, tag, request, context.Clock.Now));
+            Send(Records.Ask(type, tag, request, context.Clock.Latest));
         }
 
         private Task SendPing()

@@ -1,6 +1,8 @@
 import { v7 } from "uuid";
 
 const stepMs = 1000;
+/** The longest bound that a function may have. */
+const leadLastsMs = 3_600_000;
 
 const bootedAt = () => Date.now() - performance.now();
 
@@ -9,6 +11,8 @@ export class Clock {
   /** From the device's wall clock, because a monotonic one stands still while the device sleeps. */
   offsetMs = 0;
   #bootedAt = bootedAt();
+  /** The latest time that an entry has told, and when. */
+  #lead = { time: -Infinity, at: 0 };
 
   /** The device has slept since an entry last told the time, or its date has been set. Only an entry can say which. */
   get doubted(): boolean {
@@ -17,6 +21,14 @@ export class Clock {
 
   set(clusterTime: number): void {
     [this.offsetMs, this.#bootedAt] = [clusterTime - Date.now(), bootedAt()];
+    const [at, lead] = [performance.now(), this.#lead];
+    const sinceMs = at - lead.at;
+    if (clusterTime > lead.time + sinceMs - stepMs || sinceMs > leadLastsMs) this.#lead = { time: clusterTime, at };
+  }
+
+  /** The time that a call says it was sent at. That shows an entry that it has been frozen, so such an entry must not set it back. */
+  latest(): number {
+    return Math.max(this.now(), Math.floor(this.#lead.time + performance.now() - this.#lead.at));
   }
 
   now(): number {

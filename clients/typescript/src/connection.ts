@@ -218,7 +218,7 @@ export class Connection {
       queueMicrotask(() => hear(refusal));
     } else {
       this.#pending.set(tag, { hear, bytes: request.argument.length });
-      this.send(encode(tag, { ...request, sentMs: Math.max(this.shared.clock.now(), 0) }));
+      this.send(encode(tag, { ...request, sentMs: Math.max(this.shared.clock.latest(), 0) }));
     }
     return tag;
   }
