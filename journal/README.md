@@ -377,11 +377,14 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Clients
 
 - [A call-off under a method that had become a read fenced nothing](bugs/clients/call-off-under-a-read-fences-nothing.md)
+- [TypeScript and C# let go of the site of their local writes](bugs/clients/client-drops-its-site-in-the-next-cell.md)
 - [One strict call took a client from the only site that could serve its session](bugs/clients/client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](bugs/clients/client-stays-with-cut-off-entry-that-said-back.md)
 - [A burst of calls locked the first release's Go client out of a causal group](bugs/clients/first-go-client-locked-out.md)
 - [Flush and close told of one lost local write, and hid the others](bugs/clients/flush-hides-lost-local-writes.md)
 - [TypeScript's flush never tried a sound standby](bugs/clients/flush-ignores-standby.md)
+- [After a flush, no site served a player at a cut-off edge](bugs/clients/flush-leaves-session-that-no-site-serves.md)
+- [An entry that had been frozen set its callers' clocks back](bugs/clients/frozen-entry-sets-callers-clock-back.md)
 - [With 1,024 local writes kept, the clients refused reads too](bugs/clients/full-client-refuses-reads.md)
 - [The Go client's clock fell behind while its machine slept](bugs/clients/go-clock-stops-in-sleep.md)
 - [Go's Flush hung if the Client closed while it waited](bugs/clients/go-flush-hangs-after-close.md)
@@ -393,6 +396,9 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)
 - [After the phone's date was set, a hedged write failed as bad_request](bugs/clients/phone-clock-step-fails-hedged-write.md)
 - [Over plain HTTP, a redial kept a call from its third entry](bugs/clients/redial-keeps-call-from-third-entry.md)
+- [A local write that was refused when sent again replaced the next one](bugs/clients/refused-local-write-lands-after-next.md)
+- [A repeat that failed as unknown was never settled](bugs/clients/refused-repeat-lands-after-next.md)
+- [Retries of refused watches used up a player's calls](bugs/clients/refused-watches-use-up-players-calls.md)
 - [A move or a minted name failed if its token ended just after a login](bugs/clients/request-fails-just-after-login.md)
 - [A request ID could arrive as another](bugs/clients/request-id-changes-on-the-way.md)
 - [After a reconnection, sending 300 local writes again never ended](bugs/clients/resending-local-writes-never-ends.md)
@@ -409,6 +415,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Writes that close reported came without their session](bugs/clients/unsaved-writes-lose-their-session.md)
 - [A slow upload never ended behind a proxy that holds messages](bugs/clients/upload-never-ends-behind-proxy.md)
 - [A watch kept the news of a lost write from the client's calls](bugs/clients/watch-keeps-a-loss-to-itself.md)
+- [A watch with a stored session never tried the entry that serves it](bugs/clients/watch-never-tries-site-of-its-session.md)
 - [After an app woke, moves and minted names failed as unauthenticated](bugs/clients/woken-app-fails-unauthenticated.md)
 - [A node never used a seed that it hadn't met](bugs/clients/working-seed-is-never-used.md)
 - [A write that may have run ended as `unauthenticated`](bugs/clients/write-in-doubt-ends-unauthenticated.md)

@@ -74,12 +74,17 @@ func (s *stage) attach(entries ...*entry) *phone {
 
 func (s *stage) moveTo(p *phone, entries ...*entry) {
 	s.Helper()
+	s.setEntries(p, entries...)
+	p.awaitEntry(entries[0].name)
+}
+
+func (s *stage) setEntries(p *phone, entries ...*entry) {
+	s.Helper()
 	fields := []string{"entries"}
 	for _, e := range entries {
 		fields = append(fields, e.name+"="+e.url)
 	}
 	p.do(fields...)
-	p.awaitEntry(entries[0].name)
 }
 
 func (s *stage) locked(f func()) {

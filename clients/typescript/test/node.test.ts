@@ -22,12 +22,14 @@ async function connect(options: Partial<ConnectOptions> = {}): Promise<Client> {
   return client;
 }
 
-async function attachedTo(...names: string[]): Promise<Client> {
+async function attachedAt(...entries: { name: string; url: string }[]): Promise<Client> {
   const client = await connect();
-  client.setEntries(names.map((name) => cluster.node(name)));
-  await expect.poll(() => client.entry).toBe(names[0]);
+  client.setEntries(entries);
+  await expect.poll(() => client.entry).toBe(entries[0]?.name);
   return client;
 }
+
+const attachedTo = (...names: string[]) => attachedAt(...names.map((name) => cluster.node(name)));
 
 const add = (group: Group, n: number | bigint = 1) => group.call<{ count: number }>("add", { key: "k", n }, patient);
 const count = async (group: Group) => (await group.call<{ count: number }>("count", { key: "k" }, patient)).value.count;
@@ -386,10 +388,10 @@ describe("recovery", () => {
   afterEach(() => cluster.settle());
 
   /** Gives players whose site is open, and then cut off. */
-  async function cutOffWith(players: number) {
+  async function cutOffWith(players: number, url = cluster.node(here).url) {
     const { name } = await kvAt("causal", await connect());
     const join = async () => {
-      const client = await attachedTo(here);
+      const client = await attachedAt({ name: here, url });
       const group = client.group("kv", name);
       await expect.poll(async () => (await group.call("count", { key: "k" }, patient)).node).toBe(here);
       return { client, group, name };
@@ -436,7 +438,8 @@ describe("recovery", () => {
   });
 
   test("kept writes make a lost session whole", async () => {
-    const players = await cutOffWith(4);
+    const radio = await Relay.to(cluster.node(here).url);
+    const players = await cutOffWith(4, radio.url);
     const [first, second, reader, watcher] = players;
     await add(first.group);
     await add(second.group); // which has seen the first's write
@@ -446,8 +449,7 @@ describe("recovery", () => {
     await cluster.run("fault", "wipe", here);
     await cluster.run("fault", "heal");
     // They keep their writes, but can't send them until it is known that the site's are gone.
-    const nowhere = await Relay.to("");
-    for (const { client } of players) client.setEntries([nowhere]);
+    radio.leadTo("");
     await cluster.run("fault", "start", here);
     const next = async ({ client, group }: Player) => {
       client.setEntries([cluster.node(there)]);

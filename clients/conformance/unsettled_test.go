@@ -1,0 +1,53 @@
+package conformance
+
+import "tagalong/internal/call"
+
+// The first site may still commit a write that the next one refuses.
+func refusedKeptWrite(s *stage) {
+	for _, code := range []call.Code{call.FunctionError, call.Forbidden, call.NotFound, call.RequestExpired} {
+		site, next := s.newEntry("a"), s.newEntry("b")
+		p := s.attach(site)
+		first, second := p.start(g, "put", "1"), p.start(g, "put", "2")
+		site.gets("the second write", with("2"))
+		site.plays(keep)
+		first.must()
+		second.must()
+		site.stop()
+		next.plays(func(a *attempt) {
+			if a.is("1") {
+				a.refuse(code)
+			} else {
+				save(a)
+			}
+		})
+		s.moveTo(p, next)
+		p.send("flush").fails(string(code))
+		kept := next.gets("the second write", with("2"))
+		equal(s, "it follows the first site's run of the refused write: "+kept.Session, kept.carries("a1"), true)
+	}
+}
+
+// A site that is cut off may hold the run of another client's call under the same ID.
+func failedRepeat(s *stage) {
+	for _, code := range []call.Code{call.FunctionError, call.Forbidden} {
+		e := s.newEntry("a")
+		e.plays(func(a *attempt) {
+			if a.is("old") && !a.Order.GivenUp || a.is("fresh") {
+				a.refuse(code)
+			} else {
+				save(a)
+			}
+		})
+		p := s.attach(e)
+		p.call(g, "put", "start")
+		equal(s, "applied", p.startWith(g, "put", "old", timeout, "repeat").fails(string(code)).applied, "unknown")
+		fresh := p.start(g, "put", "fresh").fails(string(code))
+		p.call(g, "put", "new")
+		settling := e.got(func(a *attempt) bool { return a.ID == "repeat" && a.Order.GivenUp })
+		equal(s, "the repeat was settled", len(settling) > 0, true)
+		equal(s, "it was called off after "+string(code), settling[0].Order.CallOff, code == call.FunctionError)
+		if fresh.applied == "no" {
+			equal(s, "attempts to settle a write that was not applied", len(e.got(func(a *attempt) bool { return a.ID == fresh.id && a.Order.GivenUp })), 0)
+		}
+	}
+}
