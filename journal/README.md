@@ -94,6 +94,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Deploys
 
 - [Which life span holds for a group](decisions/deploys/which-life-span-holds.md)
+- [Which migration a state owes](decisions/deploys/which-migration-is-owed.md)
 
 ### Functions
 
@@ -446,16 +447,20 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A cut-off site refused a group that had been idle through four deploys](bugs/deploys/cut-off-site-drops-old-code.md)
 - [A cut-off site that lacks a deploy's module refuses its calls](bugs/deploys/cut-off-site-lacks-new-module.md)
 - [After a deploy, a cut-off site refused even reads](bugs/deploys/cut-off-site-refuses-all-after-deploy.md)
+- [A cut-off site went back to retired code, whose writes nothing migrated](bugs/deploys/cut-off-site-writes-with-retired-code.md)
 - [A deploy that renamed a counter lost acknowledged adds](bugs/deploys/deploy-loses-causal-adds.md)
 - [A deploy didn't retry the failures of a dead owner's idle groups](bugs/deploys/deploy-retries-nothing-of-dead-owner.md)
 - [A deposed owner refused calls for a migration that had since succeeded](bugs/deploys/deposed-owner-gives-migration-error.md)
+- [One call hung a node that lacked the module of a postponed migration](bugs/deploys/dropped-migration-hangs-new-owner.md)
 - [After a deploy, a repeat replaced an early answer](bugs/deploys/early-answer-across-deploy.md)
 - [After a failed migration, a client's old write landed last](bugs/deploys/failed-migration-lets-old-write-land-last.md)
+- [A postponed migration that failed was forgotten](bugs/deploys/failed-postponed-migration-is-skipped.md)
 - [A feed kept an overdue group alive for as long as it was written](bugs/deploys/feed-puts-off-life-span.md)
 - [A node that couldn't load a function kept its groups](bugs/deploys/full-disk-strands-groups-after-deploy.md)
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
 - [A change of level is refused while one first seat is out (open)](bugs/deploys/level-change-waits-for-every-first-seat.md)
 - [A migration committed twice](bugs/deploys/migration-commits-twice.md)
+- [The next deploy's hook replaced a postponed migration](bugs/deploys/next-hook-replaces-postponed-migration.md)
 - [No node could join after many deploys](bugs/deploys/no-node-can-join-after-many-deploys.md)
 - [Every node compiled and kept every version that had ever been deployed](bugs/deploys/nodes-load-every-old-version.md)
 - [The date of an earlier life span deleted a group just after a write](bugs/deploys/old-life-span-date-deletes-restored-group.md)
@@ -464,7 +469,10 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A refused deploy left its lower bound in force](bugs/deploys/refused-deploy-lowers-bound.md)
 - [`remove` threw away the writes that `failed` listed as kept](bugs/deploys/remove-loses-writes-kept-for-migration.md)
 - [The repeat of an applied write was refused after a deploy](bugs/deploys/repeat-refused-after-deploy.md)
+- [A restored group ran the migration that the restore had undone](bugs/deploys/restored-group-runs-undone-migration.md)
 - [A rollback shipped the wrong code](bugs/deploys/rollback-at-lagging-node-ships-wrong-code.md)
+- [A migration ran after its deploy had been rolled back](bugs/deploys/rolled-back-migration-still-runs.md)
+- [A shared watch showed a barred player a write from after the deploy](bugs/deploys/shared-watch-skips-new-access-rule.md)
 - [After a deploy shortened a life span, a move or an expiry had the group deleted](bugs/deploys/shorter-life-span-ends-unwritten-group.md)
 - [`--unsure keep` skipped a migration that can't have run](bugs/deploys/unsure-keep-skips-later-migration.md)
 - [Clean stops far apart, or by the second release, stop a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)

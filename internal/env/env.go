@@ -31,6 +31,8 @@ type Env struct {
 	TrustDisk bool
 	// FunctionLog, unless nil, adds a line to those that a function's developer reads.
 	FunctionLog func(group call.Group, method, text string)
+	// MostSteps, unless zero, makes a node panic once a turn has put off so many steps in a row. A test sets it, to find a step that repeats without progress.
+	MostSteps int
 }
 
 // Clock tells the time.

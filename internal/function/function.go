@@ -69,6 +69,8 @@ type Deployment struct {
 	Recent bool `json:"recent,omitempty"`
 	// Barrier is that of the restore that asks for it, if one does. It isn't kept.
 	Barrier uint64 `json:"-"`
+	// rollsBackTo is the first version that had the same code, or zero. Append sets it.
+	rollsBackTo uint64
 }
 
 // State is a group's keys as they stood when a call began. The slices it gives are valid until its next use.

@@ -1,6 +1,7 @@
 package function
 
 import (
+	"cmp"
 	"slices"
 
 	"tagalong/internal/call"
@@ -10,6 +11,48 @@ import (
 func (d Deployment) Migrates() bool {
 	_, has := d.Manifest.Methods[MigrateMethod]
 	return has
+}
+
+// Append adds a function's next version to its earlier ones.
+func Append(versions []Deployment, next Deployment) []Deployment {
+	next.rollsBackTo = 0
+	for i := range versions {
+		if versions[i].Code == next.Code {
+			next.rollsBackTo = uint64(i + 1)
+			break
+		}
+	}
+	return append(versions, next)
+}
+
+// MigrationSince gives the last migration that lies between one of some versions, which Append has listed, and the latest. It is nil if none does.
+// A rollback goes on from the version that it repeats, so it undoes the migrations after that one, and no earlier one.
+func MigrationSince(versions []Deployment, since uint64) *Deployment {
+	for v := uint64(len(versions)); v > since; {
+		d := &versions[v-1]
+		if d.Migrates() {
+			return d
+		}
+		v = cmp.Or(d.rollsBackTo, v-1)
+	}
+	return nil
+}
+
+// FirstMigrationSince goes back from MigrationSince through the migrations that each was written to follow, as far as those were deployed since.
+func FirstMigrationSince(versions []Deployment, since uint64) *Deployment {
+	first := MigrationSince(versions, since)
+	for first != nil {
+		before := MigrationSince(versions[:cmp.Or(first.rollsBackTo, first.Version)-1], 0)
+		v := first.Version - 1
+		for v > since && (before == nil || versions[v-1].Code != before.Code) {
+			v--
+		}
+		if v == since {
+			break
+		}
+		first = &versions[v-1]
+	}
+	return first
 }
 
 // ErrMayBeMigrated refuses an archive whose writer is unknown.

@@ -225,7 +225,7 @@ func (k *Catalog) addFunction(value []byte) {
 	if last := k.Current(d.Name); last != nil && maps.Equal(last.Manifest.Methods, d.Manifest.Methods) {
 		d.Manifest.Methods = last.Manifest.Methods
 	}
-	k.functions[d.Name] = append(k.functions[d.Name], d.Deployment)
+	k.functions[d.Name] = function.Append(k.functions[d.Name], d.Deployment)
 	k.loadedAll = false
 }
 

@@ -25,6 +25,7 @@ type Voter struct {
 	WakeAt      int64         // its place in the wake index, or zero
 	// Confirmed is the disk's count of breaks when the voter was last known to have forgotten nothing (survey.go).
 	Confirmed uint32
+	Pins      int32 // while above zero, its Replica stays resident. It isn't stored, and lies here to fill a gap
 	Mirror
 }
 
@@ -46,8 +47,7 @@ func (s *Voter) Code(c *wire.Coder) {
 type Replica struct {
 	Voter
 	Group    state.Group
-	Listener any   // the listener's own
-	Pins     int32 // while above zero, the replica stays resident
+	Listener any // the listener's own
 
 	table    *Table
 	lead     *leadership

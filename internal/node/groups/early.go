@@ -32,7 +32,7 @@ func (s *Server) renewLease(g *group, stream *state.Stream, asked state.Lease) b
 	if until := s.Health.Time().Add(leaseLasts).UnixMilli(); asked.Until != 0 && until >= had.Until+leaseStep {
 		stream.Lease.Until = until
 	}
-	if stream.Lease.Until != 0 {
+	if stream.Lease.Until != 0 || s.unnotedSkip(g) != nil {
 		stream.Lease.Floor = max(had.Floor, asked.Floor)
 	}
 	if stream.Lease.Floor < g.caughtUp.version && stream.Lease.Until != 0 {

@@ -65,7 +65,7 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 	if (outlived || doubted) && m.Repeats(w) {
 		outlived, doubted = false, false
 	}
-	switch {
+	switch s.oweSkipped(g, m, w); {
 	case outlived:
 		return func() {
 			s.cutShort(g, g.Draft(), &m.stream, p, "its site was out for so long that the group had to forget requests which the site had not seen")
@@ -73,6 +73,8 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 		}
 	case s.Invoker.Crosses(g.Group, &m.Header, m.Draft, w):
 		return func() { s.mergeLate(g, c, p, p.Writes[i:]) }
+	case s.Invoker.Overtaken(g.Group, &m.Header, w) && !m.Repeats(w):
+		return s.rerunAsPresent(g, c, m, w)
 	case doubted:
 		return s.rerun(g, c, m, w)
 	}
@@ -173,8 +175,8 @@ func (s *Server) endPush(g *group, c *route.Call, m *merge, p *copies.Push) {
 	if p.Final && !sealed {
 		s.flush(g, stream, false)
 	}
-	if sealed {
-		s.pursueMigration(g, false)
+	if merged := stream.Position > m.began; sealed || merged {
+		s.pursueMigration(g, merged)
 	}
 	// A call that waited for these writes can share their commit.
 	if stream.Position > m.began || sealed {

@@ -56,7 +56,9 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 	}
 	switch progress := s.closeForMigration(g); {
 	case progress == streamsClosed:
-		if s.mayWrite(g, c) {
+		if refusal := s.Invoker.LoadMigration(g.Group, &g.Header, g.Keys()); refusal != nil { // or the call would come round again for ever
+			s.Router.Answer(c, refusal)
+		} else if s.mayWrite(g, c) {
 			s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
 			s.serveNext(c)
 		}
@@ -92,16 +94,16 @@ func (s *Server) closeForMigration(g *group) progress {
 		delete(s.heldUp, g.Group)
 		return streamsClosed
 	}
-	version := s.Invoker.Migration(g.Group, &g.Header).Version
-	if laggards := g.laggards(streams, version); len(laggards) > 0 {
+	to := s.Invoker.NextMigration(g.Group, &g.Header, g.Keys())
+	if laggards := g.laggards(streams, to); len(laggards) > 0 {
 		if holder := s.awaitedHolder(laggards); holder != 0 {
 			s.heldUp.note(g.Group, holder, now)
 		}
 		s.endStreams(g, laggards)
 		return postponed
 	}
-	if g.closingFor != version {
-		g.closingFor, g.closeBy = version, now+closeWithin
+	if g.closingFor != to {
+		g.closingFor, g.closeBy = to, now+closeWithin
 		s.attend(g)
 	}
 	if holder := s.awaitedHolder(streams); now < g.closeBy && (holder == 0 || s.Health.Up(holder)) {
@@ -110,7 +112,7 @@ func (s *Server) closeForMigration(g *group) progress {
 	}
 	if g.freeToWrite() {
 		g.closingFor, g.closing = 0, closing{}
-		s.postpone(g, state.Postponement{Version: version, Seq: g.Header.Position.Seq})
+		s.postpone(g, state.Postponement{Version: to, Seq: g.Header.Position.Seq})
 	}
 	return postponed
 }
@@ -129,15 +131,15 @@ func (g *group) streamsInTheWay() []state.Stream {
 }
 
 // laggards picks the streams for which a version's migration has been postponed.
-func (g *group) laggards(streams []state.Stream, version uint64) []state.Stream {
+func (g *group) laggards(streams []state.Stream, to uint64) []state.Stream {
 	p := state.PostponementOf(&g.Header, g.Keys())
-	return slices.DeleteFunc(slices.Clone(streams), func(s state.Stream) bool { return p.Version != version || s.ID > p.Seq })
+	return slices.DeleteFunc(slices.Clone(streams), func(s state.Stream) bool { return p.Version != to || s.ID > p.Seq })
 }
 
 // pursueMigration goes on with a causal group's migration, though no call waits for it. Unless told to, it begins none.
 func (s *Server) pursueMigration(g *group, begin bool) {
 	pending := state.MigrationPending(&g.Header, g.Keys())
-	if !begin && !pending && g.closingFor == 0 || !g.freeToWrite() || s.VersionOf(g.Group) < max(g.Header.FunctionVersion, state.PostponementOf(&g.Header, g.Keys()).Version) {
+	if !begin && !pending && g.closingFor == 0 || !g.freeToWrite() || s.VersionOf(g.Group) < max(g.Header.Form(), state.PostponementOf(&g.Header, g.Keys()).Version) {
 		return
 	}
 	if s.Invoker.Migration(g.Group, &g.Header) == nil {
@@ -171,8 +173,8 @@ func (s *Server) opensStreams(g *group) bool {
 	if s.Now() < g.closingUntil || s.VersionOf(g.Group) == 0 {
 		return false
 	}
-	migration := s.Invoker.Migration(g.Group, &g.Header)
-	return migration == nil || len(g.laggards(g.streamsInTheWay(), migration.Version)) > 0
+	to := s.Invoker.NextMigration(g.Group, &g.Header, g.Keys())
+	return to == 0 || len(g.laggards(g.streamsInTheWay(), to)) > 0
 }
 
 // noteFailedMigration remembers a failure for a moment, so that the calls behind it fail with its cause.
@@ -184,7 +186,7 @@ func (s *Server) noteFailedMigration(g *group, job *invoke.Job, err *call.Error)
 	s.Log.Warn("a migration has failed", "group", string(g.Group), "cause", err.Detail)
 	if g.Header.Level == call.Causal && !mutant.On("failed migration goes unlisted") {
 		d := g.Draft()
-		s.Failures.Report(g.Group, function.MigrateMethod, "the migration", d.FailMigration(failures.Cause(err), job.Deployed, s.Health.Time().UnixMilli()))
+		s.Failures.Report(g.Group, function.MigrateMethod, "the migration", d.FailMigration(failures.Cause(err), job.Version, job.Deployed, s.Health.Time().UnixMilli()))
 		s.write(g, d, nil)
 	}
 }

@@ -27,7 +27,7 @@ func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
 		opening := sub.Stream != nil && sub.Stream.ID == 0
 		s.pursueMigration(g, opening)
 		if closed = opening && !s.opensStreams(g); !closed && g.freeToWrite() {
-			if sub.Stream != nil {
+			if s.noteSkipped(g); sub.Stream != nil {
 				s.noteStream(g, sub.Stream)
 			}
 			s.tidyStreams(g)

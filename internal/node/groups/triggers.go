@@ -151,18 +151,25 @@ func (s timerTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome fun
 // migrationTrigger is a deploy's migration, once a group that needs it is used.
 type migrationTrigger struct{ *Server }
 
-func (migrationTrigger) ready(*group, *route.Call, time.Time) bool { return true }
+func (s migrationTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
+	c.FunctionVersion = s.Invoker.NextMigration(g.Group, &g.Header, g.Keys())
+	return true
+}
 
 // It may have waited, or come back from a worker, while the group was migrated or opened a stream.
 func (migrationTrigger) answerIfSpent(g *group, _ *route.Call, job *invoke.Job) bool {
 	return !job.Outdated && !mutant.On("a migration runs again") || len(g.streamsInTheWay()) > 0
 }
 
-func (s migrationTrigger) spend(d *state.Draft, _ *route.Call, job *invoke.Job) {
+func (s migrationTrigger) spend(d *state.Draft, c *route.Call, job *invoke.Job) {
 	if d.KeepFormer(job.Version); d.Header.Postponed { // the retries after the deploy have run the old code
 		d.Retry(func(f state.Failed) bool { return f.Timer != nil }, s.Health.Time().UnixMilli())
 	}
-	d.EndMigration()
+	last := s.Invoker.Migration(c.Group, &d.Header)
+	owesMore := d.Header.Postponed && last != nil && last.Version > job.Version
+	if d.EndMigration(); owesMore {
+		d.Postpone(state.Postponement{})
+	}
 }
 
 func (s migrationTrigger) fail(g *group, _ *route.Call, job *invoke.Job, outcome function.Outcome) {

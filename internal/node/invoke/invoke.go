@@ -53,6 +53,9 @@ type Job struct {
 	// Then, unless nil, takes the outcome of a site's write that the owner runs again.
 	Then func(function.Outcome)
 
+	// narrowed says that a later version than runs the job lets fewer call it. Its answer names only this one, so no other caller may share it.
+	narrowed bool
+
 	native Native
 	values state.Values  // what State points to, which saves an allocation
 	reader index.Reader  // likewise for Index
@@ -108,15 +111,18 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 		return nil, route.NotNow(call.Timeout, "the group's node has just started or woken, and has yet to check its clock")
 	}
 	d := iv.Catalog.Current(job.Group.Function)
-	if d == nil || d.Version < max(c.FunctionVersion, header.FunctionVersion) {
+	if d == nil || d.Version < max(c.FunctionVersion, header.Form()) {
 		iv.Catalog.Refresh(nil)
 		return nil, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", job.Group.Function)
 	}
-	migration := iv.migrationTo(d, header)
-	job.Deployed, job.Outdated = d.Version, migration != nil
-	job.Doubtful = job.Outdated || iv.migratesSince(header, d)
+	versions := iv.Catalog.Versions(d.Name)
+	migration, owed := missed(versions, header)
+	job.Deployed, job.Outdated = d.Version, owed
+	job.Doubtful = owed || migration != nil && !mutant.On("copy overlooks a dropped migration")
 	if c.Op == route.Migrate && job.Outdated {
-		d = migration
+		if d = migration; c.FunctionVersion > header.Form() && versions[c.FunctionVersion-1].Migrates() { // it is the first of several
+			d = &versions[c.FunctionVersion-1]
+		}
 	}
 	if refusal := iv.load(d); refusal != nil {
 		return nil, refusal
@@ -206,6 +212,7 @@ func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 	if job.timed != nil {
 		job.timed.Ended = iv.Clock.Now()
 	}
+	outcome.Shareable = outcome.Shareable && (!job.narrowed || mutant.On("old code shares an answer that new code bars"))
 	if job.values.Witness(outcome.Effects, job.Stream); job.MeetsEnds {
 		outcome.Observed = job.Now.UnixMilli()
 	}

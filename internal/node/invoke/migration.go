@@ -1,6 +1,7 @@
 package invoke
 
 import (
+	"cmp"
 	"fmt"
 
 	"tagalong/internal/call"
@@ -14,54 +15,89 @@ func migrationArgument(from, to uint64) []byte {
 	return fmt.Appendf(nil, `{"from":%d,"to":%d}`, from, to)
 }
 
+// missed gives the migration that lies between a state and the latest of its function's versions, or nil, and whether the state owes it.
+// All that concerns which code fits a state asks this. See journal/decisions/deploys/which-migration-is-owed.md.
+//
+// A migration that a later deploy has dropped is owed only if it was postponed: the group was then in use, and mustn't miss it.
+func missed(versions []function.Deployment, header *state.Header) (migration *function.Deployment, owed bool) {
+	latest := uint64(len(versions))
+	if !writtenByOther(header, latest) {
+		return nil, false
+	}
+	if migration = function.MigrationSince(versions, header.Form()); migration == nil {
+		return nil, false
+	}
+	return migration, migration.Version == latest || header.Postponed && !mutant.On("postponed migration is dropped")
+}
+
+// nextMigration gives the first of the migrations that a state owes, or nil. Those since one was postponed run in order, as they would have with no site out.
+// But one that is deployed after a failure is meant to mend that, and replaces them.
+func nextMigration(versions []function.Deployment, header *state.Header, keys state.Keys) *function.Deployment {
+	last, owed := missed(versions, header)
+	if !owed {
+		return nil
+	}
+	if failedUnder := state.MigrationFailedUnder(header, keys); !header.Postponed || failedUnder != 0 && failedUnder < last.Version {
+		return last
+	}
+	since := max(header.Form()+1, state.PostponementOf(header, keys).Version) - 1
+	return cmp.Or(function.FirstMigrationSince(versions, since), last)
+}
+
+// readers gives the versions up to the last that can read a state without a migration.
+func readers(versions []function.Deployment, header *state.Header) []function.Deployment {
+	for migration, _ := missed(versions, header); migration != nil; migration, _ = missed(versions, header) {
+		versions = versions[:migration.Version-1]
+	}
+	return versions
+}
+
+func (iv *Invoker) versionsOf(group state.Group) []function.Deployment {
+	return iv.Catalog.Versions(group.Public().Function)
+}
+
 // Migration gives the version whose migration a state needs before its function's current code may run on it, or nil.
 func (iv *Invoker) Migration(group state.Group, header *state.Header) *function.Deployment {
-	current := iv.Catalog.Current(group.Public().Function)
-	if current == nil || current.Version < header.FunctionVersion {
-		return nil
-	}
-	return iv.migrationTo(current, header)
-}
-
-func (iv *Invoker) migrationTo(current *function.Deployment, header *state.Header) *function.Deployment {
-	switch {
-	case !writtenByOther(header, current.Version):
-		return nil
-	case current.Migrates():
-		return current
-	// The group was called in time, so a deploy that drops the migration mustn't make it miss that.
-	case header.Postponed && !mutant.On("postponed migration is dropped"):
-		return missedMigration(iv.Catalog.Versions(current.Name), header.FunctionVersion)
+	if migration, owed := missed(iv.versionsOf(group), header); owed {
+		return migration
 	}
 	return nil
 }
 
-// missedMigration gives the last of some versions that has a migration, if that came after the one which wrote a state.
-// A rollback to the writer's code reads the state as it is.
-func missedMigration(versions []function.Deployment, wrote uint64) *function.Deployment {
-	for v := uint64(len(versions)); v > wrote; v-- {
-		if d := &versions[v-1]; d.Migrates() {
-			return d
-		} else if wrote > 0 && d.Code == versions[wrote-1].Code {
-			break
-		}
+// NextMigration gives the one to run first, if Migration isn't the only one that a state owes.
+func (iv *Invoker) NextMigration(group state.Group, header *state.Header, keys state.Keys) (version uint64) {
+	if next := nextMigration(iv.versionsOf(group), header, keys); next != nil {
+		return next.Version
+	}
+	return 0
+}
+
+// Skipped gives a migration that a state has missed and doesn't owe, or nil.
+func (iv *Invoker) Skipped(group state.Group, header *state.Header) *function.Deployment {
+	if migration, owed := missed(iv.versionsOf(group), header); !owed {
+		return migration
 	}
 	return nil
 }
 
-// migratesSince reports whether a version between a state's and the current one has a migration.
-func (iv *Invoker) migratesSince(header *state.Header, current *function.Deployment) bool {
-	return writtenByOther(header, current.Version) && !mutant.On("copy overlooks a dropped migration") &&
-		missedMigration(iv.Catalog.Versions(current.Name), header.FunctionVersion) != nil
+// Overtaken reports whether a state has skipped a migration since the code that ran a site's write, whose call can be run again.
+func (iv *Invoker) Overtaken(group state.Group, header *state.Header, w *state.Write) bool {
+	versions, form := iv.versionsOf(group), header.Form()
+	return w.HasCall() && len(w.Effects) > 0 && form <= uint64(len(versions)) && function.MigrationSince(versions[:form], w.Record.FunctionVersion) != nil
 }
 
 // Readers gives a function's versions, up to the last that can read a state without a migration.
 func (iv *Invoker) Readers(name string, header *state.Header) []function.Deployment {
-	versions := iv.Catalog.Versions(name)
-	for missed := missedMigration(versions, header.FunctionVersion); missed != nil; missed = missedMigration(versions, header.FunctionVersion) {
-		versions = versions[:missed.Version-1]
+	return readers(iv.Catalog.Versions(name), header)
+}
+
+// LoadMigration gives the answer to a call that has to wait for the code of a state's next migration, or nil.
+func (iv *Invoker) LoadMigration(group state.Group, header *state.Header, keys state.Keys) *route.Answer {
+	job, refusal := iv.Prepare(&route.Call{Group: group, Op: route.Migrate, FunctionVersion: iv.NextMigration(group, header, keys)}, header)
+	if job != nil {
+		iv.Release(job)
 	}
-	return versions
+	return refusal
 }
 
 // Revert binds a job to the latest code that can read a state without a migration. If it can't, it gives the answer.
@@ -72,7 +108,8 @@ func (iv *Invoker) Revert(c *route.Call, job *Job, header *state.Header) *route.
 	if len(versions) > 0 {
 		d = &versions[len(versions)-1]
 	}
-	if method, err := Check(d, job.Group, job.Method, job.Caller); err != nil || method.Write != job.Write {
+	method, err := Check(d, job.Group, job.Method, job.Caller)
+	if err != nil || method.Write != job.Write {
 		return route.NotNow(call.NoQuorum, "this call needs version %d of %q, and the migration of %q waits for one of its sites; `tagalong status` names it",
 			job.Deployed, job.Group.Function, job.Group)
 	}
@@ -80,6 +117,7 @@ func (iv *Invoker) Revert(c *route.Call, job *Job, header *state.Header) *route.
 		return refusal
 	}
 	job.Code, job.Version, job.Outdated, job.Doubtful = d.Code, d.Version, false, false
+	job.narrowed = iv.Catalog.Current(d.Name).Manifest.Methods[job.Method].Access < method.Access
 	if !mutant.On("old code goes by the new code's order of maps") {
 		job.seedHashing(c, header)
 	}

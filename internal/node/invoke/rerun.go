@@ -61,5 +61,5 @@ func (iv *Invoker) PrepareRerun(group state.Group, w *state.Write) (*Job, *route
 // MigratedSince reports whether some version after the one that ran a write has a migration, or may have.
 func (iv *Invoker) MigratedSince(group state.Group, w *state.Write) bool {
 	versions, ran := iv.Catalog.Versions(group.Public().Function), w.Record.FunctionVersion
-	return uint64(len(versions)) < ran || missedMigration(versions, ran) != nil
+	return uint64(len(versions)) < ran || function.MigrationSince(versions, ran) != nil
 }

@@ -8,6 +8,6 @@ func (iv *Invoker) CannotLoad(group state.Group, header *state.Header) bool {
 	if d == nil {
 		return false
 	}
-	migration := iv.migrationTo(d, header)
+	migration := iv.Migration(group, header)
 	return iv.Catalog.Unloadable(d.Code.Module) || migration != nil && iv.Catalog.Unloadable(migration.Code.Module)
 }

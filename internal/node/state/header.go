@@ -30,6 +30,7 @@ type Header struct {
 	Postponed bool      // the keys hold a Postponement
 	Unwritten bool      // FunctionVersion is only that of its sites: no call has written it
 	Moves     uint32
+	SkippedTo uint32 // a later version than FunctionVersion, which takes the keys though they have missed a migration. Zero before version.Third
 
 	Epoch, Version  uint64
 	TakenAt         int64 // Unix milliseconds, like all wall times here
@@ -63,8 +64,13 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
-	fed := h.Backlog != Backlog{}
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed)
+	fed, skipped := h.Backlog != Backlog{}, h.SkippedTo != 0
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped)
+	if skipped {
+		wire.Uint(c, &h.SkippedTo)
+	} else {
+		h.SkippedTo = 0
+	}
 	if fed {
 		h.Backlog.Code(c)
 	} else {

@@ -4,7 +4,7 @@ import "tagalong/internal/wire"
 
 // Postponement is a causal group's migration that waits for streams which didn't close in time. The old code serves meanwhile.
 type Postponement struct {
-	Version uint64 // whose migration it is, or zero if none waits
+	Version uint64 // whose migration is the first to wait. With zero, all since the last writer do
 	Seq     uint64 // it waits for the streams that had opened by then
 }
 
@@ -13,6 +13,9 @@ func (p *Postponement) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Version)
 	wire.Uint(c, &p.Seq)
 }
+
+// Form is the latest version of the function that is known to take a state's keys as they are.
+func (h *Header) Form() uint64 { return max(h.FunctionVersion, uint64(h.SkippedTo)) }
 
 // PostponementOf gives a state's, or the zero one.
 func PostponementOf(header *Header, keys Keys) (p Postponement) {
@@ -40,12 +43,24 @@ const OwnMigration = 0
 
 // MigrationPending reports whether a state says that a migration is postponed, or has failed.
 func MigrationPending(header *Header, keys Keys) bool {
-	return header.Postponed || header.Failing && load(keys, stallKey(OwnMigration), new(Stall))
+	return header.Postponed || MigrationFailedUnder(header, keys) != 0
 }
 
-// FailMigration lists a causal group's migration among its failures, since no call may be there to be told.
-func (d *Draft) FailMigration(cause string, version uint64, now int64) *Failure {
-	d.endPostponement()
+// MigrationFailedUnder gives the function's version when a state's migration last failed, or zero.
+func MigrationFailedUnder(header *Header, keys Keys) uint64 {
+	if !header.Failing {
+		return 0
+	}
+	var stall Stall
+	load(keys, stallKey(OwnMigration), &stall)
+	return stall.Version
+}
+
+// FailMigration lists a causal group's migration among its failures, since no call may be there to be told. One that was postponed stays so, and so is still owed.
+func (d *Draft) FailMigration(cause string, to, version uint64, now int64) *Failure {
+	if d.Header.Postponed {
+		d.Postpone(Postponement{Version: to})
+	}
 	return d.Stall(&Stream{ID: OwnMigration}, cause, version, now)
 }
 

@@ -91,7 +91,7 @@ func (d *Draft) Seal(id uint64) {
 	d.endStall(StreamPosition{Stream: id, At: whole})
 	d.ForgetFormer()
 	if d.Header.unwritten() && len(Streams(d)) == 0 { // it is new again, and has nothing to migrate
-		d.Header.FunctionVersion = 0
+		d.Header.FunctionVersion, d.Header.SkippedTo = 0, 0
 		d.endPostponement()
 	}
 }

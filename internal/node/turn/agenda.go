@@ -117,6 +117,9 @@ func (a *Agenda) Drain() bool {
 		return false
 	}
 	for i := 0; i < len(a.later); i++ {
+		if i+1 == a.MostSteps {
+			panic("a turn repeats a step without progress")
+		}
 		if next := a.later[i]; next.run != nil {
 			next.run()
 		} else {

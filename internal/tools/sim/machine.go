@@ -88,7 +88,7 @@ func (m *machine) boot(found bool) {
 	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes, LeastIndexed: 1}
 	runner := &runner{process: p, loaded: map[string]bool{}}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: runner, Host: p, Authority: p, Outbound: p.wayOut(),
-		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.trustsDisks}
+		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.trustsDisks, MostSteps: 1 << 19}
 	if p.lanes > 1 {
 		t := p.drawThreads(runner)
 		e.Threads, e.Disk = t, outsideDisk{p, t}

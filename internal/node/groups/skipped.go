@@ -1,0 +1,51 @@
+package groups
+
+import (
+	"slices"
+
+	"tagalong/internal/function"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/version"
+)
+
+// A group that nobody calls between a migration's deploy and the one that drops it skips that migration. A causal group's owner can't tell
+// by itself that nobody has, nor its sites that the owner has gone on. See journal/decisions/deploys/which-migration-is-owed.md.
+
+// unnotedSkip gives a migration that a group has skipped, if its state can say so and has yet to.
+func (s *Server) unnotedSkip(g *group) *function.Deployment {
+	if s.Catalog.Version() < version.Third {
+		return nil
+	}
+	return s.Invoker.Skipped(g.Group, &g.Header)
+}
+
+// noteSkipped tells a group's sites that it has skipped a migration, so that one which is cut off goes on with the current code.
+// Each must first have said that it holds no write from before that migration, which would need it.
+func (s *Server) noteSkipped(g *group) {
+	skipped := s.unnotedSkip(g)
+	if skipped != nil && !slices.ContainsFunc(state.Streams(g.Keys()), func(each state.Stream) bool { return each.Lease.Floor < skipped.Version }) {
+		d := g.Draft()
+		d.Header.SkippedTo = uint32(s.VersionOf(g.Group))
+		s.write(g, d, nil)
+	}
+}
+
+// oweSkipped has a group owe the migration that it would skip, if a site's write is from before that.
+func (s *Server) oweSkipped(g *group, m *merge, w *state.Write) {
+	if skipped := s.Invoker.Skipped(g.Group, &m.Header); skipped != nil && w.Record.FunctionVersion < skipped.Version {
+		m.Postpone(state.Postponement{})
+	}
+}
+
+// rerunAsPresent is mergeNext for a write that has come too late for that. Its effects are of the old form, so its call runs under the group's code.
+func (s *Server) rerunAsPresent(g *group, c *route.Call, m *merge, w *state.Write) (alone func()) {
+	present := *w
+	present.Record.FunctionVersion = m.Header.Form()
+	if s.Catalog.Versions(g.Group.Public().Function)[m.Header.Form()-1].Manifest.Methods[w.Run.Method].Write {
+		return s.rerun(g, c, m, &present)
+	}
+	const cause = "its site ran it before a migration that the group has skipped, and the later code has no such write"
+	s.logKept(g, w, m.MergeRefusal(&m.stream, w, cause, m.now))
+	return nil
+}

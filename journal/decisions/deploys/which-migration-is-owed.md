@@ -1,0 +1,25 @@
+# Which migration a state owes
+
+Three functions used to work this out, each a little differently, and three bugs lay in the differences. Now one does: `missed`, in package `invoke`.
+
+## The rule
+Walk back from the current version to the one that wrote the state. At a rollback, go on from the version that it repeats. The first hook on the way is the one that the state has missed.
+
+- It is **owed** if it is the current version's, or if the state says that a migration was postponed. A failure doesn't end that.
+- A postponed group owes every hook since, in order. One that is deployed after a failure replaces them, since that is how a failing hook is mended.
+- Otherwise it is **skipped**: the developer dropped it before the group was called.
+
+| option | against it |
+| --- | --- |
+| Owe every dropped hook | Sites and owners could never disagree. But a bad hook that was withdrawn would then run on every idle group |
+| Let a later hook replace a postponed one | The group has answered calls under the first, so its developer may have dropped that step |
+| Refuse a deploy while a migration is postponed | With 2% of edges out, some group's always is |
+
+A rollback is known by its code's hash. A revert that is built with any other change looks like a deploy that drops a finished hook, so a group that was called under the hook still gets it. So would that group with no site out.
+
+## A causal group that skips one
+Its owner and its sites must agree on that, or they write two forms.
+
+- Each site reports the earliest version of its pending writes. Once all are past the hook, the owner stores the version that the group has skipped to. To raise the header's writer instead would need no new format, but a read would then change a later hook's `from`.
+- A cut-off site that hasn't seen that can't tell a skip from a postponement, and runs the old code.
+- If a site brings a write from before the hook, the group owes the hook after all. If later code has written it meanwhile, the owner runs the write's call under that code.
