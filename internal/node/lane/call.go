@@ -94,6 +94,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 		options: route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk},
 		usedID:  c.Latest,
 	}
+	p.unsure = req.Order.Unsure && !req.Order.GivenUp && !readOnly && l.Invoker.WasWrite(req.Group, req.Method, req.Caller)
 	if req.Bulk {
 		p.options.Voters = l.where.VotersForLoad()
 	} else if !req.Watch {

@@ -24,6 +24,7 @@ type passage struct {
 	noStandby bool
 	inPassing bool
 	usedID    bool
+	unsure    bool // its client doesn't know that its method writes, or once did
 	resend    *session.Resend
 	behind    call.Code // why a copy couldn't answer
 }
@@ -56,6 +57,10 @@ func (p *passage) answered(a *route.Answer) {
 func (p *passage) finish(a *route.Answer) { p.done(p.reply(a)) }
 
 func (p *passage) reply(a *route.Answer) call.Reply {
+	// Another attempt may meet code that writes. The client settles that only if it has sent the call as a write.
+	if p.unsure && a.Err == nil && a.Saved == 0 {
+		return call.Reply{Err: call.Errorf(call.OutOfTurn, "another version has this method as a write, so send it as one")}
+	}
 	if a.Err == nil && p.options.Writes {
 		p.resend.Complete(&a.Token)
 	}

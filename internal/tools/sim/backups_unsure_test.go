@@ -31,7 +31,29 @@ func firstCallMeetsADeploy(s *stage) {
 	}
 }
 
+// Another attempt of that call may meet the old code, and write.
+func firstCallOfAFormerWrite(s *stage) {
+	s.useCopy(s.c)
+	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
+		manifest := functions["kv"].manifest()
+		manifest.Methods["dump"] = manifest.Methods["put"]
+		at.Deploy("kv", function.Code{Module: "dump writes", Export: "kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+	})
+	s.deployPutAs(true)
+	for _, entry := range []*machine{s.c, s.owner} {
+		id := s.newID()
+		if code := s.unrecorded(entry, s.g.Group, "dump", argument{}, id, call.Order{Nonce: 1, Unsure: true}); code != call.OutOfTurn {
+			s.failf("a client that doesn't know the method gets %q", code)
+		}
+		if code := s.unrecorded(entry, s.g.Group, "dump", argument{}, id, call.Order{Nonce: 1}); code != "" {
+			s.failf("a client that takes it for a write gets %q", code)
+		}
+	}
+}
+
 var _ = backupsStories.tell(
+	story{"a client's first call of a strict write arrives when that has become a read", strict, firstCallOfAFormerWrite, nil},
+	story{"a client's first call of a causal write arrives when that has become a read", causal, firstCallOfAFormerWrite, nil},
 	story{"a client's first call of a strict read arrives when that has become a write", strict, firstCallMeetsADeploy, nil},
 	story{"a client's first call of a causal read arrives when that has become a write", causal, firstCallMeetsADeploy, nil},
 )

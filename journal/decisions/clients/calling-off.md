@@ -32,4 +32,4 @@ A deposed owner that lacked the deploy had refused nothing, but could still answ
 | Hold the first such write until the bound has passed | 2 s for every group, and order would still need the mark |
 
 **What stays open.** A client doesn't know a method until it has answered. If that first call is hedged across such a deploy, one attempt may read and the other write.
-To close it, every first call of a write would need a second round trip, or every hedged first read a fence, which in a causal group waits for the very site that caused the hedge.
+To close it, every first call of a write would need a second round trip, or every hedged first read a fence, which in a causal group waits for the very site that caused the hedge. It was [closed later](../../bugs/clients/first-call-reads-and-writes.md), more cheaply.
