@@ -36,6 +36,7 @@ type entry struct {
 	// These are under the stage's lock.
 	script     func(*attempt)
 	attempts   []*attempt
+	pings      int
 	approaches []record.Record
 	sockets    []*websocket.Conn
 	notices    []record.Record // for each new socket
@@ -135,6 +136,7 @@ func (e *entry) hear(socket *websocket.Conn, r record.Record) {
 		e.sockets = append(e.sockets, socket)
 		e.send(socket, append([]record.Record{{Type: record.Welcome, Node: e.name, Time: now}}, e.notices...)...)
 	case record.Ping:
+		e.pings++
 		e.send(socket, record.Record{Type: record.Pong, Tag: r.Tag, Time: now})
 	case record.Approach:
 		e.approaches = append(e.approaches, r)

@@ -47,6 +47,8 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a flush leaves a session that other sites serve", flushLetsThePlayerLeave)
 		tell("a flush leaves a session that outlasts its site's disk", flushOutlastsTheSitesDisk)
 		tell("a watch finds the cut-off site of an added session", watchFindsTheSiteOfAnAddedSession)
+		tell("one loss fails one call, though others ran beside it", lossBesideOtherCalls)
+		tell("a flush sounds a socket that leaves it waiting", flushSoundsItsSocket)
 		tell("refused watches are tried again at one pace", refusedWatches)
 		tell("an entry that was frozen doesn't take a call's time back", entryThatWasFrozen)
 		tell("a given-up write that is now refused is called off", callOff)

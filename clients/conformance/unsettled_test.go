@@ -1,6 +1,9 @@
 package conformance
 
-import "tagalong/internal/call"
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/session"
+)
 
 // The first site may still commit a write that the next one refuses.
 func refusedKeptWrite(s *stage) {
@@ -50,4 +53,28 @@ func failedRepeat(s *stage) {
 			equal(s, "attempts to settle a write that was not applied", len(e.got(func(a *attempt) bool { return a.ID == fresh.id && a.Order.GivenUp })), 0)
 		}
 	}
+}
+
+// Each call that ran beside the failed one has left a token from before the loss. The tokens are real, since a client may merge them.
+func lossBesideOtherCalls(s *stage) {
+	token := func(seq uint64) string { return new(session.Token{Past: session.Past{Born: 1, Seq: seq}}).String() }
+	p := s.attach(s.a)
+	p.addSession(g, token(1))
+	beside, failing := p.start(g, "get", "beside"), p.start(g, "get", "failing")
+	s.a.gets("the second read", with("failing"))
+	s.a.plays(func(a *attempt) {
+		if a.is("beside") {
+			a.reply(call.Reply{Level: call.Causal, Session: token(2)})
+		}
+	})
+	beside.must()
+	s.a.plays(func(a *attempt) {
+		reply := call.Reply{Level: call.Causal, Session: token(3)}
+		if a.carries(token(1)) || a.carries(token(2)) {
+			reply.Err = call.Errorf(call.SessionLost, "gone")
+		}
+		a.reply(reply)
+	})
+	failing.fails("session_lost")
+	p.call(g, "get", "")
 }

@@ -262,7 +262,7 @@ namespace Tagalong
             }
             if (answer.SessionLost)
             {
-                if (MayRepair(request.Session, mendings)) return null;
+                if (MayRepair(request.Session, mendings) || (!GivenUp && Past.Forgives(request.Session, answer))) return null;
                 if (!GivenUp) Past.Rewind(request.Session, answer);
                 return FailForLoss(error);
             }

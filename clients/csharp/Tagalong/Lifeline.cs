@@ -18,7 +18,7 @@ namespace Tagalong
 
         public Lifeline(Context context) => this.context = context;
 
-        /// <summary>Keeps watch until no call or watch is under way.</summary>
+        /// <summary>Keeps watch until no call, watch or resend is under way.</summary>
         public void ExpectAnswers()
         {
             if (since != null) return;
@@ -36,7 +36,7 @@ namespace Tagalong
                 if (late.Count > 0 || (connection.OwesAnswers && silentMs >= Math.Max(SoundAfterMs, connection.RestMs))) connection.Sound();
             }
             foreach (var connection in late) connection.Probe();
-            if (context.Operations.Count > 0) context.Loop.After(SoundEveryMs, Sound);
+            if (context.Operations.Count > 0 || connections.Any(connection => connection.OwesAnswers)) context.Loop.After(SoundEveryMs, Sound);
             else since = null;
         }
     }

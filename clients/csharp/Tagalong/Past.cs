@@ -24,6 +24,8 @@ namespace Tagalong
         /// and its cut-off site lacks the state that they name. So only other entries are sent them.
         /// </summary>
         private string resent = "";
+        /// <summary>The tokens that were held when a loss was last told, and that the failed call lacked.</summary>
+        private HashSet<string> besideLoss = new();
         private Consistency? level;
 
         public Past(Context context, GroupName name) => (Name, Detour, Kept) = (name, new Detour(context.Loop), new KeptWrites(this, context.Tokens));
@@ -140,9 +142,20 @@ namespace Tagalong
         /// <summary>Goes on without the writes that an entry has said are gone.</summary>
         public void Rewind(string carried, Answer lost)
         {
+            besideLoss = new(Session.Tokens(Session.Advance(Seen, $"{carried},{lost.Session}", "")));
             Seen = Session.Advance(Seen, carried, lost.Session);
             Mendings++;
             Losses++;
+        }
+
+        /// <summary>Goes on in silence if a token from before the last loss has met that loss again, and reports whether it did.</summary>
+        public bool Forgives(string carried, Answer lost)
+        {
+            if (!besideLoss.Overlaps(Session.Tokens(carried))) return false;
+            besideLoss.ExceptWith(Session.Tokens(carried));
+            Seen = Session.Advance(Seen, carried, lost.Session);
+            Mendings++;
+            return true;
         }
 
         /// <summary>Notes that a call fails for the losses so far.</summary>

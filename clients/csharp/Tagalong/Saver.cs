@@ -49,6 +49,7 @@ namespace Tagalong
         {
             var other = flushes.Count > 0 ? context.Routes.Pick(past, except: link => link == (past.Kept.TriedAt ?? past.TiedTo)) : null;
             if ((other?.Connection != null ? other : context.Routes.Pick(past)) is not { Connection: { } connection } chosen) return;
+            context.Lifeline.ExpectAnswers();
             await past.Kept.Resend(chosen, connection);
             EndFlushes();
         }

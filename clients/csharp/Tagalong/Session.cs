@@ -12,6 +12,6 @@ namespace Tagalong
 
         public static string Join(string held, string added) => Advance(held, "", added);
 
-        private static string[] Tokens(string session) => session.Split(',', StringSplitOptions.RemoveEmptyEntries);
+        public static string[] Tokens(string session) => session.Split(',', StringSplitOptions.RemoveEmptyEntries);
     }
 }

@@ -301,6 +301,7 @@ export class Call<T> extends Operation implements Holder {
     }
     if (isSessionLost(answer)) {
       if (this.mayRepair(request.session, mendings)) return again;
+      if (!this.#place?.givenUp && this.past.forgives(request.session, answer)) return again;
       if (!this.#place?.givenUp) this.past.rewind(request.session, answer);
       return this.#failForLoss(answer);
     }

@@ -287,7 +287,9 @@ export class Client {
     };
     for (const past of this.#pasts.values()) {
       const link = past.unsaved.length > 0 ? this.#pickForPass(past) : undefined;
-      if (link?.connection) void past.resend(link, link.connection).then(checkFlushes);
+      if (!link?.connection) continue;
+      this.#context.lifeline.expectAnswers(this.#context);
+      void past.resend(link, link.connection).then(checkFlushes);
     }
     checkFlushes();
   }

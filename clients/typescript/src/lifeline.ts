@@ -12,7 +12,7 @@ export class Lifeline {
   #timer: ReturnType<typeof setTimeout> | undefined;
   #since = 0;
 
-  /** Keeps watch until no call or watch is under way. */
+  /** Keeps watch until no call, watch or resend is under way. */
   expectAnswers(context: Context): void {
     if (this.#timer !== undefined) return;
     this.#since = performance.now();
@@ -38,7 +38,8 @@ export class Lifeline {
       if (quiet || late.length > 0) connection.sound();
     }
     for (const connection of late) connection.probe();
-    if (context.operations.size > 0) this.#soundLater(context);
+    if (context.operations.size > 0 || connections.some((connection) => connection.owesAnswers))
+      this.#soundLater(context);
     else this.stop();
   }
 }

@@ -4,7 +4,7 @@ import { isSessionLost, Refusal, TagalongError } from "./error.js";
 import { Line } from "./line.js";
 import type { Link } from "./link.js";
 import type { Answer, Consistency, GroupName, Request } from "./records.js";
-import { advance } from "./session.js";
+import { advance, tokensOf } from "./session.js";
 import type { Tokens } from "./tokens.js";
 
 const resendWithinMs = 1000;
@@ -89,6 +89,8 @@ export class Past {
    * and its cut-off site lacks the state that they name. So only other entries are sent them.
    */
   #resent = "";
+  /** The tokens that were held when a loss was last told, and that the failed call lacked. */
+  #besideLoss: string[] = [];
   #consistency: Consistency | undefined;
   readonly #running = new Set<Caller>();
   readonly #queued = new Set<Caller>();
@@ -200,9 +202,20 @@ export class Past {
 
   /** Goes on without the writes that an entry has said are gone. */
   rewind(carried: string, { session }: Refusal): void {
+    this.#besideLoss = tokensOf(advance(this.session, `${carried},${session}`, ""));
     this.session = advance(this.session, carried, session);
     this.mendings++;
     this.losses++;
+  }
+
+  /** Goes on in silence if a token from before the last loss has met that loss again, and reports whether it did. */
+  forgives(carried: string, { session }: Refusal): boolean {
+    const tokens = tokensOf(carried);
+    if (!this.#besideLoss.some((token) => tokens.includes(token))) return false;
+    this.#besideLoss = this.#besideLoss.filter((token) => !tokens.includes(token));
+    this.session = advance(this.session, carried, session);
+    this.mendings++;
+    return true;
   }
 
   /** Notes that a call fails for the losses so far. */

@@ -1,4 +1,4 @@
-const tokensOf = (session: string) => session.split(",").filter(Boolean);
+export const tokensOf = (session: string) => session.split(",").filter(Boolean);
 
 /** Updates a set of tokens. A reply's token covers those that its call carried, but not those of calls that ran beside it. */
 export function advance(held: string, carried: string, got: string): string {
