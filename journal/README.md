@@ -381,12 +381,15 @@ An entry describes the code as it was when it was written, in the words of that 
 - [TypeScript and C# let go of the site of their local writes](bugs/clients/client-drops-its-site-in-the-next-cell.md)
 - [One strict call took a client from the only site that could serve its session](bugs/clients/client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](bugs/clients/client-stays-with-cut-off-entry-that-said-back.md)
+- [A first call could read in one attempt and write in another](bugs/clients/first-call-reads-and-writes.md)
 - [A burst of calls locked the first release's Go client out of a causal group](bugs/clients/first-go-client-locked-out.md)
 - [Flush and close told of one lost local write, and hid the others](bugs/clients/flush-hides-lost-local-writes.md)
 - [TypeScript's flush never tried a sound standby](bugs/clients/flush-ignores-standby.md)
 - [After a flush, no site served a player at a cut-off edge](bugs/clients/flush-leaves-session-that-no-site-serves.md)
+- [A flush missed a change of address, in TypeScript and C#](bugs/clients/flush-misses-change-of-address.md)
 - [An entry that had been frozen set its callers' clocks back](bugs/clients/frozen-entry-sets-callers-clock-back.md)
 - [With 1,024 local writes kept, the clients refused reads too](bugs/clients/full-client-refuses-reads.md)
+- [A given-up causal write ran as a read, and its first run landed last](bugs/clients/given-up-write-turned-read-lands-last.md)
 - [The Go client's clock fell behind while its machine slept](bugs/clients/go-clock-stops-in-sleep.md)
 - [Go's Flush hung if the Client closed while it waited](bugs/clients/go-flush-hangs-after-close.md)
 - [A Go client on plain HTTP never renewed its token in time](bugs/clients/go-http-client-lets-token-expire.md)
@@ -395,16 +398,20 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
 - [One lost session failed every call in flight](bugs/clients/lost-session-fails-many-calls.md)
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)
+- [One loss failed two calls, in TypeScript and C#](bugs/clients/one-loss-fails-many-calls.md)
 - [After the phone's date was set, a hedged write failed as bad_request](bugs/clients/phone-clock-step-fails-hedged-write.md)
 - [Over plain HTTP, a redial kept a call from its third entry](bugs/clients/redial-keeps-call-from-third-entry.md)
 - [A local write that was refused when sent again replaced the next one](bugs/clients/refused-local-write-lands-after-next.md)
 - [A repeat that failed as unknown was never settled](bugs/clients/refused-repeat-lands-after-next.md)
+- [A refused repeat leaves an earlier client's strict write free to land](bugs/clients/refused-strict-repeat-fences-nothing.md)
 - [Retries of refused watches used up a player's calls](bugs/clients/refused-watches-use-up-players-calls.md)
+- [Writes that another client repeats lack what was seen between them](bugs/clients/repeated-writes-lack-what-was-seen.md)
 - [A move or a minted name failed if its token ended just after a login](bugs/clients/request-fails-just-after-login.md)
 - [A request ID could arrive as another](bugs/clients/request-id-changes-on-the-way.md)
 - [After a reconnection, sending 300 local writes again never ended](bugs/clients/resending-local-writes-never-ends.md)
 - [A Go client retried at an entry that its pool knew to be out](bugs/clients/retry-ignores-a-pools-notice.md)
 - [TypeScript's watches froze on a second dead socket](bugs/clients/second-dead-socket-is-excused.md)
+- [A session that is stored after a flush may fit no site](bugs/clients/stored-session-fits-no-site.md)
 - [Added sessions piled up until the TypeScript client could not call the group](bugs/clients/typescript-added-sessions-wedge-group.md)
 - [The TypeScript client went back in time after a refusal](bugs/clients/typescript-goes-back-after-refusal.md)
 - [Large messages, or many, hid a change of address](bugs/clients/typescript-large-watch-misses-address-change.md)
