@@ -265,10 +265,13 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An import that broke off left its parts in the group for good](bugs/backups/broken-import-leaves-parts.md)
 - [A bulk import with a hold made a causal group of a strict function](bugs/backups/bulk-import-makes-causal-group-of-strict-function.md)
 - [Removing a dead site's buddy made every backup partial](bugs/backups/clean-remove-spoils-backups-beside-outage.md)
+- [A cut-off site confirmed a write that a restore had undone](bugs/backups/cut-off-site-confirms-undone-write.md)
 - [A cut-off site's old writes landed on top of a restore](bugs/backups/cut-off-site-writes-over-restore.md)
 - [A step of the date ended a backup's hold on message counts](bugs/backups/date-steps-during-backup.md)
 - [After an import, a site's pending delete took adds that it never saw](bugs/backups/delete-after-import-takes-unseen-adds.md)
 - [A failure that no restore could mend made backups partial for a day](bugs/backups/deleted-group-makes-backups-partial.md)
+- [A deposed owner confirmed a write that a restore had undone](bugs/backups/deposed-owner-confirms-undone-write.md)
+- [A deposed owner told a restored sender that its message had run](bugs/backups/deposed-owner-swallows-message-after-restore.md)
 - [A drained buddy and a restart made backups partial](bugs/backups/drained-buddy-spoils-backups-after-restart.md)
 - [An edge passed requests to a regional that was cut off from the root](bugs/backups/edge-passes-exports-to-cut-off-regional.md)
 - [An export over HTTP that lacked saved writes answered 200](bugs/backups/export-over-http-hides-lack.md)
@@ -333,6 +336,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Sixty causal writes jammed an edge's link](bugs/causal/causal-burst-jams-link.md)
 - [Presence traffic held strict calls in a domain that was cut off](bugs/causal/causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](bugs/causal/causal-limits.md)
+- [A causal session saw a key again after it had ended](bugs/causal/causal-session-sees-ended-key-again.md)
 - [A crashed site with an absent buddy held up backups, deletes and migrations](bugs/causal/crashed-site-waits-for-absent-buddy.md)
 - [A cut-off node kept a longer bound after a deploy had lowered it](bugs/causal/cut-off-copy-keeps-longer-bound.md)
 - [A cut-off node threw away its copy after two idle minutes](bugs/causal/cut-off-node-drops-idle-causal-group.md)
@@ -347,6 +351,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
 - [Held reads kept no causal site](bugs/causal/held-reads-keep-no-causal-site.md)
 - [A kept write counted as saved once a deploy had made its method a read](bugs/causal/kept-write-counts-as-saved-when-read.md)
+- [A key that ended at a cut-off site shows again elsewhere](bugs/causal/key-ended-at-cut-off-site-shows-again.md)
 - [A late add brought back a count that was deleted](bugs/causal/late-add-brings-back-deleted-count.md)
 - [A late delete took a counter twice](bugs/causal/late-delete-takes-counter-twice.md)
 - [A late local answer made TypeScript keep a write that was saved](bugs/causal/late-local-answer-brings-write-back.md)
@@ -713,6 +718,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One write of megabytes holds up its nodes](bugs/serving/large-write-stalls-node.md)
 - [A late `AddFor` left a counter for good, if it once had a lifetime](bugs/serving/late-addfor-misses-once-renewed-counter.md)
 - [A learner's stamp became a floor that no voter could reach](bugs/serving/learners-stamp-stops-group.md)
+- [An entry on the majority's side refused a write](bugs/serving/majority-side-entry-gets-no-quorum.md)
 - [A node ended or froze with the reader of its log](bugs/serving/node-stops-with-its-log-reader.md)
 - [A node's own outage counted against a peer](bugs/serving/own-outage-counts-against-peer.md)
 - [The pace made an overload of its own, or stopped altogether](bugs/serving/pace-makes-its-own-overload.md)
@@ -796,6 +802,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A causal watch went on giving results without its client's own write](bugs/watches/watch-lacks-own-writes.md)
 - [A watch showed nothing for 9 s at a deposed owner](bugs/watches/watch-lags-behind-deposed-owner.md)
 - [A watch missed a deploy if its group moved just after it](bugs/watches/watch-misses-deploy-after-move.md)
+- [A watch missed a result that only the time had changed](bugs/watches/watch-misses-passing-time.md)
 - [A watch showed the old code's result for 9 s after a deploy](bugs/watches/watch-shows-old-code.md)
 - [A watch stepped back with no mark](bugs/watches/watch-steps-back-unmarked.md)
 - [A watched causal group that nobody had written was migrated](bugs/watches/watched-empty-causal-group-migrates.md)

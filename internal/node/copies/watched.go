@@ -49,6 +49,12 @@ func (k *Keeper) KeyEnded(group state.Group, within time.Duration) bool {
 	return wake != 0 && max(wake, from) <= to && state.MayEndBetween(keys, from, to)
 }
 
+// CutOff reports whether this node has a copy that has lost its owner.
+func (k *Keeper) CutOff(group state.Group) bool {
+	r := k.copies[group]
+	return r != nil && r.ownerOutOfReach()
+}
+
 // Watched says that a watch waits here, so that the site isn't dropped as unused.
 func (k *Keeper) Watched(group state.Group) {
 	if r := k.copies[group]; r != nil && r.level == call.Causal {

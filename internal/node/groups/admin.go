@@ -130,5 +130,5 @@ func (s *Server) recall(g *group, c *route.Call, r *route.Recalling) {
 	if !state.HasHeard(g.Keys(), state.Group(c.Caller.ID), r.Through) {
 		a.Err = call.Errorf(call.Conflict, "%q may send that message again", g.Group)
 	}
-	s.replyAfterRead(g, c, core.Committed, a)
+	s.replyFromRecords(g, c, a)
 }

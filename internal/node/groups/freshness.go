@@ -39,3 +39,13 @@ func (s *Server) causalFreshness(g *group, c *route.Call, job *invoke.Job) core.
 	}
 	return ownerTrust
 }
+
+// replyFromRecords sends an answer that rests on what the group has recorded of a request or a message.
+// A later owner may have a record that this one lacks, or have lost one to a restore.
+func (s *Server) replyFromRecords(g *group, c *route.Call, a *route.Answer) {
+	freshness := core.Linearizable
+	if mutant.On("a deposed owner answers from its records") {
+		freshness = core.Committed
+	}
+	s.replyAfterRead(g, c, freshness, a)
+}

@@ -5,7 +5,6 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/feed"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
@@ -83,18 +82,21 @@ func (s *Server) answerRepeat(g *group, c *route.Call, method string, argument [
 	if record == nil && err == nil {
 		return false
 	}
-	if a := s.answer(g); record != nil {
-		s.replyAfterRead(g, c, core.Committed, invoke.Repeat(a, record))
-	} else { // a later owner may have the record
-		a.Err = err
-		s.replyAfterRead(g, c, core.Linearizable, a)
+	a := s.answer(g)
+	if record != nil {
+		invoke.Repeat(a, record)
 	}
+	a.Err = err
+	s.replyFromRecords(g, c, a)
 	return true
 }
 
 func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
 	if !s.keepTime(g, c, job, outcome.Observed) {
 		return
+	}
+	if job.MeetsEnds { // its session must name the state that has that time
+		a.Token.Past = g.Header.Past()
 	}
 	a.Result, a.Err, a.Shareable, a.FunctionVersion = outcome.Result, outcome.Err, outcome.Shareable, job.Version
 	if !job.Write && a.Err != nil {

@@ -2,7 +2,6 @@ package groups
 
 import (
 	"tagalong/internal/call"
-	"tagalong/internal/node/core"
 	"tagalong/internal/node/route"
 )
 
@@ -24,7 +23,7 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call, writes bool) bool {
 	case err != nil:
 		a := s.answer(g)
 		a.Err = refusalOf(c, err)
-		s.replyAfterRead(g, c, core.Committed, a)
+		s.replyFromRecords(g, c, a)
 	case c.Order.GivenUp && !writes && !s.wasWrite(c): // a mere reader may store nothing
 		s.Router.Answer(c, route.Refusal(call.NoQuorum, "no version that the owner knows lets this caller write with %q", c.Method))
 	// A causal site may have run it and shown it to others, so it runs now, and that site's run becomes a repeat. A call-off waits for the sites instead.

@@ -72,7 +72,9 @@ func (s *Server) try(g *group, job *invoke.Job) (function.Outcome, bool) {
 func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int64) bool {
 	clock := s.Health.Time().UnixMilli()
 	linearizable := g.Header.Level == call.Strict || g.Header.Level == call.Bounded && job.Write
-	if observed == 0 || !linearizable || observed <= g.Header.Time && !g.Header.Ahead(clock) || mutant.On("a read keeps its time to itself") {
+	// The sites that this session goes on to must find the same keys ended.
+	showsEnds := g.Header.Level == call.Causal && job.MeetsEnds && g.QuorumInReach() && !mutant.On("a causal owner ends a key by its clock alone")
+	if observed == 0 || !linearizable && !showsEnds || observed <= g.Header.Time && !g.Header.Ahead(clock) || mutant.On("a read keeps its time to itself") {
 		return true
 	}
 	if !s.mayCommit(g, c) {

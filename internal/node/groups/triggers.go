@@ -7,7 +7,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/catalog"
-	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/failures"
 	"tagalong/internal/node/invoke"
@@ -86,7 +85,7 @@ func (s messageTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) 
 		}
 		a := s.answer(g)
 		a.Result = outcomeOf(c, bounce)
-		s.replyAfterRead(g, c, core.Committed, a)
+		s.replyFromRecords(g, c, a)
 		return true
 	}
 	if c.OutboxMessage.OnlyThatVersion && c.FunctionVersion != job.Deployed {

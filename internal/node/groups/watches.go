@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// showingPace is the least time between two showings of a group, so that its watchers cost it a bounded rate of runs.
 	showingPace  = 50 * time.Millisecond
 	checkingPace = 500 * time.Millisecond
+	// rerunPace is how often a watched read that asks for the time runs, with no write.
+	rerunPace = time.Second
 	// showingBytes is about the most that a showing sends one entry: half of what the smallest link takes without loss.
 	showingBytes = 512 << 10
 )
@@ -71,7 +74,7 @@ type sharedRun struct {
 // serveWatch runs a watching read if its turn has come, and otherwise keeps it.
 func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 	switch {
-	case g.Header.Version <= c.After, g.Header.Position == c.SameAt:
+	case g.unchangedFor(c) && !rerunIsDue(c, s.Now()):
 		s.watch(g, c)
 	case g.showing == nil || g.showing.current != c:
 		s.watch(g, c)
@@ -86,6 +89,17 @@ func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 	s.Invoker.Release(job)
 }
 
+func (g *group) unchangedFor(c *route.Call) bool {
+	return g.Header.Version <= c.After || g.Header.Position == c.SameAt
+}
+
+func rerunIsDue(c *route.Call, now time.Duration) bool { return c.RerunAt != 0 && now >= c.RerunAt }
+
+// nextRerun is the same for all reads, so that they share runs.
+func (s *Server) nextRerun() time.Duration {
+	return (s.Now() + rerunPace + rerunPace/4).Truncate(rerunPace)
+}
+
 // watch keeps a read until the group changes.
 func (s *Server) watch(g *group, c *route.Call) {
 	if !s.takeRoom(c) {
@@ -98,6 +112,9 @@ func (s *Server) watch(g *group, c *route.Call) {
 		}
 	}
 	s.hold(c, c.Watch+turn.Tick)
+	if c.RerunAt == 0 && c.Shown != "" && !mutant.On("only a write changes a watched result") {
+		c.RerunAt = s.nextRerun() // nothing says whether its last run asked for the time
+	}
 	if !g.watched() && (g.shownBy == 0 || s.Now() > g.heldUntil) {
 		g.shownBy, g.deployAt = s.VersionOf(g.Group), 0
 	}
@@ -178,7 +195,7 @@ func (s *Server) showNext(g *group) (more bool) {
 }
 
 func (s *Server) expireWatches(g *group, now time.Duration) {
-	if g.stirred {
+	if g.stirred || slices.ContainsFunc(g.watching, func(c *route.Call) bool { return rerunIsDue(c, now) }) {
 		s.stirWatches(g)
 	}
 	s.awaitDeploy(g, now)
@@ -275,22 +292,34 @@ func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
 // holdIfSame keeps a read whose watchers have a run's result already, and reports whether it did. Each would only ask again.
 // Its After stays as it is: the run may have seen writes that never commit, whose versions another owner gives out again.
 func (s *Server) holdIfSame(g *group, c *route.Call, job *invoke.Job, run *sharedRun) bool {
-	// The read may stand for many callers, whose access only its entry can judge by new code.
-	forAll := run.shareable() && job.Version == c.FunctionVersion || mutant.On("one watcher's result stands for all")
-	if c.Shown == "" || !forAll || run.outcome.Err != nil || g.Header.Level == call.Causal { // whose site would answer in the owner's place
+	if !g.givesSame(c, job, run) {
 		return false
 	}
-	if run.digest == "" {
-		run.digest = call.DigestOf(run.outcome.Result)
-	}
-	if run.digest != c.Shown {
-		return false
+	if c.RerunAt = math.MaxInt64; run.outcome.Observed != 0 {
+		c.RerunAt = s.nextRerun()
 	}
 	c.SameAt = run.position
 	if s.watch(g, c); g.Header.Position != run.position && !mutant.On("a write during a watch's run goes unshown") {
 		s.stirWatches(g)
 	}
 	return true
+}
+
+func (g *group) givesSame(c *route.Call, job *invoke.Job, run *sharedRun) bool {
+	// The read may stand for many callers, whose access only its entry can judge by new code.
+	forAll := run.shareable() && job.Version == c.FunctionVersion || mutant.On("one watcher's result stands for all")
+	switch unchanged := g.unchangedFor(c); {
+	case c.Shown == "" || run.outcome.Err != nil:
+		return false
+	case unchanged && run.outcome.Observed == 0:
+		return true
+	case !unchanged && (!forAll || g.Header.Level == call.Causal): // whose site would answer in the owner's place
+		return false
+	}
+	if run.digest == "" {
+		run.digest = call.DigestOf(run.outcome.Result)
+	}
+	return run.digest == c.Shown
 }
 
 func (r *sharedRun) shareable() bool {

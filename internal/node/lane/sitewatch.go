@@ -27,6 +27,7 @@ type heldRead struct {
 	asking      bool          // the site has the read
 	keyEnded    bool          // which is news at the same version
 	lookedAt    time.Duration // for such a key
+	askedAt     time.Duration // the site
 }
 
 func (h *heldRead) end(a *route.Answer, bySite bool) {
@@ -58,12 +59,14 @@ func (l *Lane) tickHeldReads(now time.Duration) {
 		if open {
 			l.lookForEnds(h, now)
 		}
+		// The time alone may change a result. An owner that is in reach sees to that.
+		aged := h.call.Shown != "" && now-max(h.began, h.askedAt) >= time.Second && l.Copies.CutOff(h.call.Group)
 		switch {
-		case !open || h.asking || !h.isNews(version, now) || mutant.On("a watch waits for the owner alone"):
+		case !open || h.asking || !aged && !h.isNews(version, now) || mutant.On("a watch waits for the owner alone"):
 		case h.behindSince == 0:
 			h.behindSince = now
 		case now-h.behindSince >= ownersLead:
-			h.asking = true
+			h.asking, h.askedAt = true, now
 			l.AddChore(h.call.Group.Public().Function, func() bool {
 				if h.done != nil {
 					l.askSite(h, l.Now())
@@ -82,7 +85,8 @@ func (l *Lane) askSite(h *heldRead, now time.Duration) {
 	l.Copies.Serve(&copies.Request{
 		Call: &c, UsedID: h.first.usedID, Timeout: c.Timeout, Forward: func(call.Code) { decline() },
 		Done: func(a *route.Answer) {
-			if a.Err == nil && !h.isNews(a.Version, now) {
+			differs := c.Shown != "" && a.Version == c.After && call.DigestOf(a.Result) != c.Shown
+			if a.Err == nil && !differs && !h.isNews(a.Version, now) {
 				decline()
 				return
 			}

@@ -2,6 +2,7 @@ package route
 
 import (
 	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
 )
@@ -39,4 +40,37 @@ func (e *pendingCall) guessAgain(missing member.ID) bool {
 		e.route = guess
 	}
 	return fresh
+}
+
+// onDeadGuess reports whether all that a call knows of its group is one node, which is down.
+func (e *pendingCall) onDeadGuess() bool {
+	return e.route.Epoch == 0 && len(e.route.Voters) == 1 && !e.call.Group.System() && !e.router.Health.Up(e.route.Voters[0]) &&
+		!mutant.On("a call keeps to a guessed owner that is down")
+}
+
+// dropGuess finds such a call's other voters without the directory, which may be beyond the same cut.
+func (e *pendingCall) dropGuess() {
+	if !e.onDeadGuess() {
+		return
+	}
+	if known := e.router.Route(e.call.Group); known.Known() {
+		e.route = known
+	} else {
+		e.askNeighbours()
+	}
+}
+
+// askNeighbours has those that are voters of the group send its route.
+func (e *pendingCall) askNeighbours() {
+	const asked, flood = 6, 8
+	r := e.router
+	if e.call.Group.System() || e.options.Bulk || r.Now() < e.askAt {
+		return
+	}
+	e.askAt = r.Now() + leastRepeat
+	neighbours := r.Health.Neighbours()
+	for _, node := range neighbours[:min(len(neighbours), asked)] {
+		// In a flood of births they will know nothing, and these would be half of all frames.
+		r.Links.Post(node, &where{e.call.Group, e.call.Number}, e.call.Lazy || r.birthsInARow >= flood)
+	}
 }

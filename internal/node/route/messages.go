@@ -59,6 +59,7 @@ type Call struct {
 	Run          Run            // if it is Timed
 	Held         bool           // the entry has been told to wait
 	SameAt       state.Position // the last state that was found to give Shown
+	RerunAt      time.Duration  // when a held read runs again, in case the time alone has changed its result
 	SkippedTicks int64          // of a timer
 	Sounded      bool           // of a message: most of the voters have answered since it came
 	Batch        *Batch         // of a message that came with others

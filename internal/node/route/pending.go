@@ -46,6 +46,7 @@ type pendingCall struct {
 	heldBy     member.ID     // the owner that has last said to wait
 
 	began, probeAt, retryAt, lookAt time.Duration
+	askAt                           time.Duration // the neighbours, again
 	hearAt                          time.Duration // from the owner that holds it
 	attempts, failures              int
 	unanswered                      int // attempts that may yet run
@@ -66,8 +67,10 @@ type pendingCall struct {
 func (e *pendingCall) attempt() {
 	r, now := e.router, e.router.Now()
 	// A route whose nodes are all down is likelier to be old than the group is to be out.
-	if e.target = e.choose(); e.target != 0 && !r.Health.Up(e.target) && !r.Health.Isolated() && r.lookups < maxDoubts {
-		e.lookUp()
+	if e.target = e.choose(); e.target != 0 && !r.Health.Up(e.target) && !r.Health.Isolated() {
+		if e.dropGuess(); r.lookups < maxDoubts {
+			e.lookUp()
+		}
 		e.target = e.choose()
 	}
 	if e.target == 0 && !e.presumeNewborn() {
@@ -307,7 +310,7 @@ func (e *pendingCall) finish(a *Answer) {
 
 // lookUp asks the directory for the group, creating it if need be, and meanwhile asks the neighbours, who are nearer.
 func (e *pendingCall) lookUp() {
-	const neighboursAsked, flood, spacing = 6, 8, 100 * time.Millisecond
+	const spacing = 100 * time.Millisecond
 	r, group, now := e.router, e.call.Group, e.router.Now()
 	if e.looking || e.lookAt != 0 && now < e.lookAt {
 		return
@@ -320,12 +323,8 @@ func (e *pendingCall) lookUp() {
 		e.route, e.lookAt = session.Route{Voters: r.Places.Guess(group)}, now+spacing
 		return
 	}
-	if e.lookAt == 0 && !group.System() && !e.options.Bulk {
-		neighbours := r.Health.Neighbours()
-		for _, node := range neighbours[:min(len(neighbours), neighboursAsked)] {
-			// In a flood of births they will know nothing, and these would be half of all frames.
-			r.Links.Post(node, &where{group, e.call.Number}, e.call.Lazy || r.birthsInARow >= flood)
-		}
+	if e.lookAt == 0 {
+		e.askNeighbours()
 	}
 	method, request, unsure := e.question()
 	e.looking, e.lookAt, e.bearing = true, now+spacing, e.bearing || method == directory.Birth

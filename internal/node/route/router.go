@@ -212,7 +212,7 @@ func (r *Router) onHint(from frames.Sender, h *hint) {
 	if r.Learn(h.Group, h.Route); h.Number == 0 {
 		r.OnTold(h.Group)
 	}
-	if e := r.pendingCalls[h.Number]; e != nil && e.call.Group == h.Group && e.target == 0 && !slices.Contains(e.missed, h.Route.Owner) {
+	if e := r.pendingCalls[h.Number]; e != nil && e.call.Group == h.Group && (e.target == 0 || e.onDeadGuess()) && !slices.Contains(e.missed, h.Route.Owner) {
 		e.route = h.Route
 		e.attempt()
 	}

@@ -5,8 +5,9 @@ import "bytes"
 // EndWatch reads a state, and notes whether any value that it passes on has ended by Now.
 type EndWatch struct {
 	Keys
-	Now int64
-	Met bool
+	Now     int64
+	Settled int64 // ends up to this don't count
+	Met     bool
 }
 
 // Get implements Keys.
@@ -29,6 +30,6 @@ func (w *EndWatch) Scan(from, to string, visit func(key, value []byte) bool) {
 func (w *EndWatch) note(key, stored []byte) {
 	if bytes.HasPrefix(key, []byte(valueKeys)) {
 		it, _ := decodeItem(stored)
-		w.Met = w.Met || it.Ended(w.Now)
+		w.Met = w.Met || it.Ended(w.Now) && it.Expires > w.Settled
 	}
 }

@@ -1,13 +1,11 @@
 # Which answers need no quorum
 
-**The rule.** An answer that rests on absence, of a record or of a later state, needs a quorum's word from after the call arrived, or must say that the outcome is unknown. An answer that rests on something committed, which nothing takes back, needs none. A copy serves only at the level of its own header.
+**The rule.** An answer that rests on absence, of a record or of a later state, needs a quorum's word from after the call arrived, or must say that the outcome is unknown. An answer that rests on something committed, which nothing takes back, needs none. A record is no such thing: [a restore takes it back](../../bugs/backups/deposed-owner-confirms-undone-write.md). A copy serves only at the level of its own header.
 
 Several bugs broke that rule, so we read every path that answers without a quorum. These stay.
 
 | answer | why it is safe |
 | --- | --- |
-| A repeat, from its record, at an owner | The record has committed, and never changes |
-| A fenced call's refusal, and a message's fixed outcome | Likewise |
 | "Was deleted" | A delete is never undone |
 | A read that brings a voter's read ack | The two are a quorum, and the ack is from after the call arrived |
 | `out_of_turn`, an expired forward, and overload | They speak only of this attempt, which is sent again |
