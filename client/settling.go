@@ -23,7 +23,7 @@ func (op *operation) standIn(end *call.Reply) *operation {
 		if end.Err == nil || !op.curable(end.Err) {
 			return nil
 		}
-	case !op.unsettled(end.Err), end.Err != nil && end.Err.Code == RequestExpired:
+	case !op.unsettled(end.Err), mayCallOff && end.Err != nil && end.Err.Code == RequestExpired:
 		return nil
 	case known && !writes && !op.sentAsWrite:
 		return nil

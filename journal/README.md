@@ -386,6 +386,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [TypeScript and C# let go of the site of their local writes](bugs/clients/client-drops-its-site-in-the-next-cell.md)
 - [One strict call took a client from the only site that could serve its session](bugs/clients/client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](bugs/clients/client-stays-with-cut-off-entry-that-said-back.md)
+- [An expired ID ended a causal write's settling](bugs/clients/expired-id-ends-settling.md)
 - [A first call could read in one attempt and write in another](bugs/clients/first-call-reads-and-writes.md)
 - [A burst of calls locked the first release's Go client out of a causal group](bugs/clients/first-go-client-locked-out.md)
 - [Flush and close told of one lost local write, and hid the others](bugs/clients/flush-hides-lost-local-writes.md)

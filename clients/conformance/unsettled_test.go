@@ -32,7 +32,7 @@ func refusedKeptWrite(s *stage) {
 
 // A site that is cut off may hold the run of another client's call under the same ID.
 func failedRepeat(s *stage) {
-	for _, code := range []call.Code{call.FunctionError, call.Forbidden} {
+	for _, code := range []call.Code{call.FunctionError, call.Forbidden, call.RequestExpired} {
 		e := s.newEntry("a")
 		e.plays(func(a *attempt) {
 			if a.is("old") && !a.Order.GivenUp || a.is("fresh") {

@@ -332,7 +332,8 @@ namespace Tagalong
             if (Context.Closing) return false;
             if (GivenUp) return Context.Tokens.Curable(error);
             var unsettled = (doubtful > 0 && sentInLine) || (MayRepeatLocalWrite && error.Code != ErrorCode.Conflict);
-            return unsettled && error.Code != ErrorCode.RequestExpired && (sentAsWrite || Writes != false);
+            var tooOld = error.Code == ErrorCode.RequestExpired && Past.OwnerRunsWrites;
+            return unsettled && !tooOld && (sentAsWrite || Writes != false);
         }
 
         private void GiveUp()

@@ -362,7 +362,8 @@ export class Call<T> extends Operation implements Holder {
     if (this.#place?.givenUp) return tokens.curable(error);
     const unsettled =
       (this.#doubtful > 0 && this.#sentInLine) || (this.#mayRepeatLocalWrite && error.code !== "conflict");
-    return unsettled && error.code !== "request_expired" && (this.#sentAsWrite || writes.get(this.#kind) !== false);
+    const tooOld = error.code === "request_expired" && this.past.ownerRunsWrites;
+    return unsettled && !tooOld && (this.#sentAsWrite || writes.get(this.#kind) !== false);
   }
 
   #giveUp(): void {

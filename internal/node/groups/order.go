@@ -14,8 +14,8 @@ func (s *Server) wasWrite(c *route.Call) bool {
 	return s.Invoker.WasWrite(c.Group.Public(), c.Method, c.Caller)
 }
 
-// answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did. Writes says whether its method still does.
-func (s *Server) answerUnlessInTurn(g *group, c *route.Call, writes bool) bool {
+// answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did. One that was given up runs only if it still can.
+func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, c.Player(), &c.Order); {
 	case err != nil && err.Code == call.OutOfTurn:
 		s.Router.Answer(c, &route.Answer{Err: err})
@@ -24,10 +24,10 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call, writes bool) bool {
 		a := s.answer(g)
 		a.Err = refusalOf(c, err)
 		s.replyFromRecords(g, c, a)
-	case c.Order.GivenUp && !writes && !s.wasWrite(c): // a mere reader may store nothing
+	case c.Order.GivenUp && !canRun && !s.wasWrite(c): // a mere reader may store nothing
 		s.Router.Answer(c, route.Refusal(call.NoQuorum, "no version that the owner knows lets this caller write with %q", c.Method))
 	// A causal site may have run it and shown it to others, so it runs now, and that site's run becomes a repeat. A call-off waits for the sites instead.
-	case c.Order.GivenUp && (g.Header.Level != call.Causal || c.Order.CallOff || !writes):
+	case c.Order.GivenUp && (g.Header.Level != call.Causal || c.Order.CallOff || !canRun):
 		s.fence(g, c, call.Errorf(call.Timeout, "the write was given up before it ran"), 0)
 	default:
 		return false

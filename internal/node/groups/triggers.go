@@ -54,6 +54,10 @@ func (s requestTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 }
 
 func (s requestTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
+	// It is too old to run here, but a site may yet bring its run.
+	if c.Order.GivenUp && g.Header.Level == call.Causal && g.Header.Requests.TooOld(g.Keys(), c.ID) {
+		return s.answerUnlessInTurn(g, c, false)
+	}
 	return s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c, job.Write)
 }
 

@@ -100,6 +100,9 @@ func (r *Requests) CheckOrder(keys Keys, id RequestID, player string, order *Ord
 	return nil
 }
 
+// TooOld reports whether an ID has no record, and is too old to get one.
+func (r *Requests) TooOld(keys Keys, id RequestID) bool { return r.expired(id) && !r.Taken(keys, id) }
+
 func (r *Requests) ended(keys Keys, earlier Earlier, player string) bool {
 	if _, ran := r.find(keys, earlier.ID); ran {
 		return true
