@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -113,16 +114,20 @@ func patchPutsADumpBack(t *testing.T, c *localtest.Cluster) {
 		awaitFeed(t, c, "satchel", "patched-"+level)
 	}
 	for contents, cause := range map[string]string{
-		`{}`:                                     `"keys"`,
-		`{"kyes":[]}`:                            "kyes",
-		`{"keys":[{"key":"a"}]}`:                 "neither",
-		`{"keys":[{"key":"a","value":{"n":1}}]}`: "string",
-		`{"keys":[{"key":"a","count":1},{"key":"a","count":2}]}`:                        "twice",
+		`{}`: `"keys"`,
+		`{"keys":[],"timers":[{"name":"t","method":"find","at":"2030-01-01T00:00:00Z","every_ms":1}]}`: "every 100ms at most",
+		`{"keys":[],"timers":[{"method":"find","at":"2030-01-01T00:00:00Z"}]}`:                         `needs a "name"`,
+		`{"keys":[{"count":1,"key":"` + strings.Repeat("x", 2<<20) + `"}]}`:                            "over 1 MiB",
+		`{"kyes":[]}`:                                            "kyes",
+		`{"keys":[{"key":"a"}]}`:                                 "neither",
+		`{"keys":[{"key":"a","value":{"n":1}}]}`:                 "string",
+		`{"keys":[{"key":"a","count":1},{"key":"a","count":2}]}`: "twice",
 		`{"keys":[],"timers":[{"name":"t","method":"no","at":"2030-01-01T00:00:00Z"}]}`: "never run",
 		`{"keys":[{"key":"a","value":"` + strings.Repeat("x", 9<<20) + `"}]}`:           "limit",
 	} {
 		wantFailure(t, c.Run("patch", "satchel/patched-strict", localtest.WriteFile(t, "bad.json", contents), "--if-version", "5"), cause)
 	}
+	c.Must("patch", "satchel/patched-strict", localtest.WriteFile(t, "escaped.json", `{"keys":[{"key":"a","value":"`+strings.Repeat(`\u0001`, 5<<20)+`"}]}`), "--if-version", "5")
 	wantFailure(t, c.Run("patch", "satchel/patched-strict"), "--if-version")
 	wantFailure(t, c.Run("patch", "satchel/nobody", localtest.WriteFile(t, "empty.json", `{"keys":[]}`), "--if-version", "0"), "no group")
 }
@@ -215,5 +220,14 @@ func feedFollowsARestore(t *testing.T, c *localtest.Cluster) {
 	awaitFeed(t, spare, "satchel", "ann", "busy0")
 	if lines := changeLines(t, spare.Must("changes", "satchel", "--from", cursor)); !lines[0].Gap || lines[0].Group != "" || lines[1].Method != "$import" {
 		t.Errorf("the old cluster's cursor gives %+v, and then %s", lines[0], lines[1].Method)
+	}
+	for _, level := range levels { // the first cluster may have had groups of these names
+		name := "newer-" + level
+		spare.Create("e1", "satchel/"+name, level)
+		spare.MustCall("e1", "satchel/"+name, "find", "")
+		lines := slices.DeleteFunc(awaitFeed(t, spare, "satchel", name), func(line changeLine) bool { return line.Group != name })
+		if first := lines[0]; !first.Reset || first.Version < 1<<40 {
+			t.Errorf("a restored cluster begins a new group with %+v", first)
+		}
 	}
 }

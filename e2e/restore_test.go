@@ -86,7 +86,17 @@ func TestRestoredAndImportedGroupsAreMigrated(t *testing.T) {
 	wantFailure(t, c.Run("import", "presence/old", file("first.group"), "--from", "wallet"), "is causal")
 	c.Must("import", "purse/old", file("first.group"), "--from", "wallet")
 	c.Must("import", "purse/new", file("second.group"), "--from", "wallet")
+	patch := func(dump string) localtest.Result {
+		version := decode[struct{ Version uint64 }](t, c.Must("dump", "purse/old")).Version
+		return c.Run("patch", "purse/old", localtest.WriteFile(t, "dump.json", dump), "--if-version", fmt.Sprint(version))
+	}
+	unmigrated := c.Must("dump", "purse/old")
+	wantFailure(t, patch(c.Must("dump", "purse/new")), "has a migration")
+	if r := patch(unmigrated); r.Code != 0 {
+		t.Error(r)
+	}
 	wantWallet(t, c, "purse/old", "77 0>1")
+	wantFailure(t, patch(unmigrated), "has a migration")
 	wantWallet(t, c, "purse/new", "77 1>2")
 }
 

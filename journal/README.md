@@ -273,13 +273,17 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deposed owner confirmed a write that a restore had undone](bugs/backups/deposed-owner-confirms-undone-write.md)
 - [A deposed owner told a restored sender that its message had run](bugs/backups/deposed-owner-swallows-message-after-restore.md)
 - [A drained buddy and a restart made backups partial](bugs/backups/drained-buddy-spoils-backups-after-restart.md)
+- [A dump left out live keys by the operator's clock](bugs/backups/dump-drops-live-keys-by-own-clock.md)
 - [An edge passed requests to a regional that was cut off from the root](bugs/backups/edge-passes-exports-to-cut-off-regional.md)
 - [An export over HTTP that lacked saved writes answered 200](bugs/backups/export-over-http-hides-lack.md)
 - [Exports side by side took a node past its memory](bugs/backups/exports-pass-memory-budget.md)
 - [A refused import left its group created](bugs/backups/failed-import-creates-group.md)
+- [After a restore into a new cluster, the feed reused versions](bugs/backups/feed-reuses-versions-after-restore.md)
 - [A first-release backup was migrated twice](bugs/backups/first-backup-migrates-twice.md)
 - [A large group of a first-release backup was refused](bugs/backups/first-backup-of-large-group-is-refused.md)
 - [An export of the first release made a causal group of a strict function](bugs/backups/first-release-import-makes-causal-group.md)
+- [Groups ended amid a restore into a new cluster](bugs/backups/groups-end-amid-fresh-restore.md)
+- [Deleting a group with very many peers stalled backups](bugs/backups/huge-counts-block-delete-and-backups.md)
 - [A refused import advised the flag that it had been given](bugs/backups/import-advises-a-flag-that-was-given.md)
 - [After a restore, importing a later export swallowed a waiting message](bugs/backups/import-after-restore-swallows-waiting-message.md)
 - [An import dropped a message that had never run](bugs/backups/import-drops-unsent-message.md)
@@ -296,14 +300,19 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A stopped restore's delete could pass the next restore's barrier](bugs/backups/late-restore-delete-passes-barrier.md)
 - [A message from before a restore ran at a node that hadn't heard of it](bugs/backups/letter-passes-unheard-barrier.md)
 - [Beside one lost group, a restore made every function's backups partial](bugs/backups/lost-group-spoils-backups-after-restore.md)
+- [A new cluster's samples made it refuse an earlier release's backup](bugs/backups/new-samples-block-old-backup.md)
 - [The restore of another backup hid an unfinished one](bugs/backups/other-restore-hides-unfinished-one.md)
 - [A restore that another had stopped advised running it again](bugs/backups/overtaken-restore-advises-rerun.md)
 - [A restore that was overtaken as it ended its holds advised running it again](bugs/backups/overtaken-restore-still-advises-rerun.md)
 - [A backup of a half-restored cluster passed for whole](bugs/backups/partial-backup-hides-mendable-restore.md)
 - [Restoring a partial backup emptied sound groups](bugs/backups/partial-restore-empties-old-groups.md)
+- [A patch brought back a discarded timer](bugs/backups/patch-revives-discarded-timer.md)
+- [A patch took keys from across a migration after an import](bugs/backups/patch-skips-migration-check-after-import.md)
 - [A refused restore left old code on live data](bugs/backups/refused-restore-leaves-old-code.md)
 - [Finishing a restore emptied a group whose message had never run](bugs/backups/rerun-restore-empties-live-function.md)
 - [A restore that was run again kept linked groups](bugs/backups/rerun-restore-keeps-linked-group.md)
+- [A restore stopped half way in a cluster whose upgrade was unfinished](bugs/backups/restore-before-finish-stops-half-way.md)
+- [A restore took back a deleted group's gift](bugs/backups/restore-drops-deleted-senders-messages.md)
 - [A restore in place lost what ended groups had held](bugs/backups/restore-drops-ended-groups.md)
 - [An archive forgot that its group's migration was postponed](bugs/backups/restore-drops-postponed-migration.md)
 - [A restore erased the messages that its own deploy had set free](bugs/backups/restore-erases-delivered-message.md)
@@ -312,16 +321,24 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore took a busy group for unlinked](bugs/backups/restore-keeps-busy-market.md)
 - [A restore missed a link through a deleted group](bugs/backups/restore-keeps-linked-group.md)
 - [A restore lost a message whose receiver had only refused it](bugs/backups/restore-loses-failed-message.md)
+- [A restore lost a message whose receiver had come and gone](bugs/backups/restore-loses-message-to-newer-ended-group.md)
 - [No group could be restored while the login service was down](bugs/backups/restore-needs-login-service.md)
 - [After one delete a restore could not succeed, and its advice destroyed newer writes](bugs/backups/restore-never-ends-after-delete.md)
+- [The recipe for one player failed if she had traded during the backup](bugs/backups/restore-one-player-fails-after-trade.md)
 - [A restore without --overwrite replaced live groups](bugs/backups/restore-overwrites-unasked.md)
+- [A restore renumbered a function's versions](bugs/backups/restore-renumbers-versions-after-upgrade.md)
+- [A restore brought back a withdrawn login key](bugs/backups/restore-revives-withdrawn-login-key.md)
+- [A restore skipped a postponed migration](bugs/backups/restore-skips-postponed-migration.md)
 - [One edge that was out stopped a restore at a lowered bound](bugs/backups/restore-stops-at-lowered-bound.md)
 - [After a restore, a causal group that had only been read was migrated](bugs/backups/restored-empty-causal-group-migrates.md)
+- [A restored message made its deleted receiver anew](bugs/backups/restored-sendor-revives-erased-group.md)
+- [After a restore, a message that had run came back too](bugs/backups/restored-sendor-runs-and-comes-back.md)
 - [A message that came back made a restore empty its sender](bugs/backups/returned-message-empties-unlinked-group.md)
 - [A running backup cut a restore's holds short](bugs/backups/running-backup-spoils-restore.md)
 - [A second restore emptied a group that the first had kept](bugs/backups/second-restore-empties-partly-kept-function.md)
 - [A second restore left the first one's code running](bugs/backups/second-restore-keeps-first-ones-code.md)
 - [One silent shard left a partial backup empty](bugs/backups/silent-shard-empties-backup.md)
+- [Slow exports kept other groups' writes in memory](bugs/backups/slow-exports-pin-owners-memory.md)
 - [A restore that another had stopped still deployed its code](bugs/backups/stopped-restore-deploys-after-the-next.md)
 - [A message that a restore had undone ran again](bugs/backups/undone-message-runs-after-restore.md)
 - [A write that a restore had undone ran again](bugs/backups/undone-write-runs-after-restore.md)

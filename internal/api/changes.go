@@ -8,7 +8,7 @@ import (
 
 const (
 	feedPageBytes = 3 << 20
-	maxPatchBytes = 3 * call.MaxGroupBytes // of JSON
+	maxPatchBytes = 7 * call.MaxGroupBytes // of JSON, in which a byte may take six
 )
 
 func (s *Server) readFeed(x *exchange) *call.Error {

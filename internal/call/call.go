@@ -17,6 +17,7 @@ const (
 	DefaultTimeout    = 5 * time.Second
 	MaxTimeout        = time.Minute
 	MaxHold           = 24 * time.Hour // of a group's messages
+	MinTimerPeriod    = 100 * time.Millisecond
 	DefaultBound      = 2 * time.Second
 )
 

@@ -2,9 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
-	"time"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -45,11 +46,18 @@ func exportCommand() *cobra.Command {
 }
 
 func importCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "import FUNCTION/GROUP FILE|-", GroupID: groupOperate, Short: "Replace a group's state with an exported one", Args: operands(2, 2)}
+	cmd := &cobra.Command{Use: "import FUNCTION/GROUP [FILE|-]", GroupID: groupOperate, Short: "Replace a group's state with an exported one", Args: operands(1, 2)}
+	backup := cmd.Flags().String("backup", "", "take the group's state from this backup `file`, in place of an export")
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		if (*backup == "") != (len(args) == 2) {
+			return usageError(cmd, errors.New("import needs either a FILE or --backup"))
+		}
+		return nil
+	}
 	from := cmd.Flags().String("from", "", "take the state of this other `function`, whose keys the group's own understands")
 	unsure := unsureFlag(cmd)
 	cmd.RunE = targetFlags(cmd).onGroup(func(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, rest []string) error {
-		state, err := readInput(cmd, rest[0])
+		state, err := readImport(cmd, g, *backup, rest)
 		if err != nil {
 			return err
 		}
@@ -70,12 +78,24 @@ func importCommand() *cobra.Command {
 	return cmd
 }
 
+func readImport(cmd *cobra.Command, g call.Group, backup string, files []string) ([]byte, error) {
+	if backup == "" {
+		return readInput(cmd, files[0])
+	}
+	file, err := os.Open(backup)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return operate.SavedGroup(file, g)
+}
+
 func dumpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "dump FUNCTION/GROUP",
 		GroupID: groupOperate,
 		Short:   "Print a group's keys and timers as JSON",
-		Long:    "Print a group's keys and timers as JSON. It runs no code, so it neither creates the group nor migrates it.",
+		Long:    "Print a group's keys and timers as JSON. It runs no code, so it neither creates the group nor migrates it.\nA key that has just ended may still be listed, with its \"expires\".",
 		Args:    operands(1, 1),
 	}
 	jsonFlag(cmd) // as on every command that reports
@@ -91,7 +111,7 @@ func dumpCommand() *cobra.Command {
 		if lack := archive.Lack(); lack != nil {
 			cmd.PrintErrln("Warning:", printable(lack.Error()))
 		}
-		return printJSON(cmd, archive.Contents(time.Now()))
+		return printJSON(cmd, archive.Contents())
 	})
 	return cmd
 }

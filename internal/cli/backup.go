@@ -94,7 +94,9 @@ Groups of functions that the backup lacks are kept, unless messages link them to
 but if an earlier restore has kept their function, it stops and asks for --linked.
 
 --overwrite also finishes a restore that was interrupted. A group that has been deleted since the backup stays deleted.
-If its function has a life span, the restore stops before it changes anything, unless given --skip-ended.
+If its function has a life span, or its messages would be lost, the restore stops before it changes anything, unless given --skip-ended.
+
+Only a new cluster that has no login service gets the backup's.
 
 If some groups can't be restored, it restores the rest, names them, and exits 1.`,
 		Args: operands(1, 1),
@@ -150,10 +152,13 @@ func printRestored(cmd *cobra.Command, result operate.Restored) {
 		printf(cmd, "Emptied %d newer groups, and kept %d of functions that the backup lacks.\n", result.Emptied, result.Kept)
 	}
 	if result.MayHaveRun > 0 {
-		printf(cmd, "%d messages may have run since at groups that were kept, so they aren't sent unasked: see `tagalong failed`.\n", result.MayHaveRun)
+		printf(cmd, "%d messages may have run since at groups that were kept or deleted, so they aren't sent unasked: see `tagalong failed`.\n", result.MayHaveRun)
+	}
+	if result.KeptLogin {
+		printf(cmd, "The backup has another login service or other origins. The cluster's own have stayed: see `tagalong players`.\n")
 	}
 	if len(result.Deleted) > 0 {
-		printf(cmd, "%d groups have been deleted since the backup. They stay deleted, with any messages that they had yet to deliver:\n", len(result.Deleted))
+		printf(cmd, "%d groups have been deleted since the backup. They stay deleted:\n", len(result.Deleted))
 	}
 	for _, g := range result.Deleted {
 		printf(cmd, "  %s\n", printable(g.String()))

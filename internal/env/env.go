@@ -88,6 +88,8 @@ type Reader interface {
 // Snapshot is a Reader frozen in time, which one other goroutine may use.
 type Snapshot interface {
 	Reader
+	// Crowded reports whether earlier snapshots keep as many old writes in memory as they should. It is for the turn that took this one.
+	Crowded() bool
 	Close()
 }
 

@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -133,7 +134,7 @@ func (n *Node) DeployVersion(next function.Deployment, done func(function.Deploy
 		err = call.Errorf(call.BadRequest, "a function's name can't begin with $ or hold a slash: %q", name)
 	}
 	if err == nil && next.Manifest.Lifespan != 0 {
-		err = n.needsSecond("a life span")
+		err = n.needs(version.Second, "a life span")
 	}
 	if err != nil {
 		done(function.Deployment{}, err)

@@ -11,12 +11,13 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/version"
+	"tagalong/internal/wire"
 )
 
-// needsSecond refuses what a node of an earlier release would not understand.
-func (n *Node) needsSecond(what string) *call.Error {
-	if at := n.mesh.Links.Version; at < version.Second {
-		return call.Errorf(call.Conflict, "%s needs cluster version %d, and this cluster is at %d: see `tagalong upgrade`", what, version.Second, at)
+// needs refuses what a node of an earlier release would not understand.
+func (n *Node) needs(least version.Cluster, what string) *call.Error {
+	if at := n.mesh.Links.Version; at < least {
+		return call.Errorf(call.Conflict, "%s needs cluster version %d, and this cluster is at %d: see `tagalong upgrade`", what, least, at)
 	}
 	return nil
 }
@@ -25,7 +26,7 @@ func (n *Node) needsSecond(what string) *call.Error {
 func (n *Node) openFeed(next *function.Deployment, done func(*call.Error)) {
 	if !next.Manifest.Feed || slices.ContainsFunc(n.catalog.Versions(next.Name), func(d function.Deployment) bool { return d.Manifest.Feed }) {
 		done(nil)
-	} else if err := n.needsSecond("a feed"); err != nil {
+	} else if err := n.needs(version.Second, "a feed"); err != nil {
 		done(err)
 	} else {
 		feed.Send(n.send).Create(next.Name, done)
@@ -45,7 +46,11 @@ func (n *Node) ReadFeed(function string, q service.FeedQuery, done func(func() s
 
 // Patch implements service.Changes.
 func (n *Node) Patch(group call.Group, patch []byte, done func(service.Patched, *call.Error)) {
-	if err := n.needsSecond("a patch"); err != nil {
+	err := n.needs(version.Second, "a patch")
+	if p := new(state.Patch); slices.ContainsFunc(n.catalog.Versions(group.Function), function.Deployment.Migrates) && wire.Decode(patch, p) == nil && p.Foreign {
+		err = n.needs(version.Third, `a patch with "function_version": 0`)
+	}
+	if err != nil {
 		done(service.Patched{}, err)
 		return
 	}

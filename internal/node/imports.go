@@ -74,6 +74,10 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			done(new(*function.ErrMayBeMigrated))
 			return
 		}
+		if n.barrier == 0 && part.LacksMigrationAmong(n.catalog.Versions(group.Function)) {
+			done(call.Errorf(call.Conflict, "the archive has yet to get a migration that was postponed, and %q lacks it here: first deploy the code that wrote the archive, and then the code with that migration", group.Function))
+			return
+		}
 		d := n.catalog.Current(group.Function)
 		if d != nil && d.Manifest.Level != part.Level && n.barrier == 0 && n.mayBeFunctionsLevel(group.Function, part) {
 			options.Create = 0
@@ -102,7 +106,7 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			n.manage(group, &route.Call{Op: route.Touch}, route.Options{Timeout: installTimeout}, func(*route.Answer) { done(nil) })
 		})
 	}
-	if part.HandedOver || part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that level, or that code
+	if part.HandedOver || part.Postponed || part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that level, or that code
 		n.catalog.Refresh(send)
 	} else {
 		send(nil)

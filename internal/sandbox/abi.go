@@ -8,7 +8,6 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/version"
 )
 
 // The names of version 1 of the guest ABI, which docs/abi.md specifies.
@@ -61,9 +60,6 @@ var abi = map[string]hostFunction{
 	"fail":          {"ii", "", (*instance).refuse},
 	"crash":         {"iiii", "", (*instance).crash},
 }
-
-// importsSince has the imports that a cluster of the first version lacks.
-var importsSince = map[string]version.Cluster{"rank_count": version.Second, "send_or": version.Second, "request": version.Second}
 
 func (in *instance) input(a []uint64) {
 	fields := [...]string{in.inv.Code.Export, in.inv.Method, "", in.inv.Group.Function, in.inv.Group.Name, in.inv.Caller.ID}

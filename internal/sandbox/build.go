@@ -24,10 +24,7 @@ func buildImage(binary []byte, dir string) error {
 	if err != nil {
 		return err
 	}
-	m := meta{Native: hashOf(module.Encode()), TableSize: int(module.TableSize), Types: len(module.Types), TypeParts: module.TypeParts()}
-	for _, each := range module.Imports {
-		m.Needs = max(m.Needs, importsSince[each.Name])
-	}
+	m := meta{Native: hashOf(module.Encode()), TableSize: int(module.TableSize), Types: len(module.Types), TypeParts: module.TypeParts(), Needs: module.Needs()}
 	engine, err := provideNative(module, m.Native, dir)
 	if err != nil {
 		return err

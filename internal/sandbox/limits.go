@@ -17,7 +17,7 @@ const (
 	maxEffectBytes = 2 * call.MaxGroupBytes // enough to rewrite a whole group
 	maxLogBytes    = 16 << 10               // of one call; the rest is dropped
 	maxDetailBytes = 4 << 10
-	minTimerPeriod = 100 * time.Millisecond
+	minTimerPeriod = call.MinTimerPeriod
 
 	maxCompileTime  = 20 * time.Second // of CPU
 	maxCompileBytes = 768 << 20

@@ -15,7 +15,8 @@ type Contents struct {
 	Consistency call.Level `json:"consistency,omitempty"`
 	Version     uint64     `json:"version"`
 	// FunctionVersion last wrote the group. If it isn't the current one, the keys are yet to be migrated.
-	FunctionVersion uint64  `json:"function_version"`
+	// Zero is code that the cluster never had. It is nil if nothing has written the group.
+	FunctionVersion *uint64 `json:"function_version,omitempty"`
 	Keys            []Key   `json:"keys,omitzero"`
 	Timers          []Timer `json:"timers,omitzero"`
 }

@@ -161,6 +161,8 @@ func (s *snapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	s.scan(s.iter, from, to, visit)
 }
 
+func (*snapshot) Crowded() bool { return false }
+
 func (s *snapshot) Close() {
 	if _, open := s.open.LoadAndDelete(s); open {
 		s.check(errors.Join(s.iter.Close(), s.batch.Close()))

@@ -280,7 +280,9 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	}
 	current := last.Deployment
 	// An earlier release may have stored the same code without the declarations that it didn't know.
-	if stored != nil && current.Code == next.Code && bytes.Equal(toJSON(current.Manifest), toJSON(next.Manifest)) {
+	// So a backup may have the same code twice in a row, and its restore must give each version its number.
+	renews := req.Restoring != 0 && next.Version == current.Version+1
+	if stored != nil && !renews && current.Code == next.Code && bytes.Equal(toJSON(current.Manifest), toJSON(next.Manifest)) {
 		return function.Outcome{Result: toJSON(current)}
 	}
 	if next.Version != 0 && next.Version != current.Version+1 {

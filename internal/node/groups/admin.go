@@ -54,6 +54,11 @@ func (s *Server) delete(g *group, c *route.Call) {
 		s.Router.Answer(c, route.NotNow(call.Conflict, "%q has messages that are yet to be delivered; `tagalong failed` lists any that have failed", g.Group))
 		return
 	}
+	buried := state.BarrierOf(g.Keys()) == state.Barrier{Version: c.Began, Imported: true} // a restore's counts have been in a directory before
+	if !buried && !state.RemainsFit(g.Keys()) {
+		s.Router.Answer(c, route.Refusal(call.Conflict, "%q has over %d MiB of message counts, which is too much to leave in the directory. It forgets the idle ones within minutes: try again then", g.Group, state.MaxRemainsBytes>>20))
+		return
+	}
 	if !s.closedFor(g, c) {
 		return
 	}
@@ -78,6 +83,10 @@ func (s *Server) holdMessages(g *group, c *route.Call, hold *route.Holding) {
 		d.HoldMessages(0, c.Restores)
 	} else {
 		d.HoldMessages(s.Health.Time().UnixMilli()+hold.Millis, c.Restores)
+	}
+	if life, found := state.LifeOf(d); found && c.Restores && hold.Millis == 0 && state.BarrierOf(d).Imported {
+		life.Began = 0 // so it counts from now, however long the restore has taken
+		d.SetLife(life)
 	}
 	if c.Restores {
 		d.Raise(state.Barrier{Version: c.Began})

@@ -83,13 +83,14 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 		return
 	}
 	if part.Next != "" {
-		if len(s.exports) >= maxExports {
+		snapshot := s.Disk.Snapshot()
+		if len(s.exports) >= maxExports || snapshot.Crowded() {
+			snapshot.Close()
 			s.Router.Answer(c, route.NotNow(call.Overloaded, "%s is exporting as many large groups as it may", s.Links.Name(s.Self)))
 			return
 		}
 		archive.ID = s.Rand.Uint64()
 		part.ID = archive.ID
-		snapshot := s.Disk.Snapshot()
 		s.exports = append(s.exports, &export{archive, g.Slot.In(snapshot), snapshot, s.Now() + exportTimeout, v})
 	}
 	a := s.answer(g)

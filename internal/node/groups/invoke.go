@@ -128,6 +128,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	}
 	now := s.Health.Time().UnixMilli()
 	d := g.Draft()
+	s.feeder.Leap(g.Replica, d)
 	if d.Header.FunctionVersion == 0 && c.Op != route.Migrate {
 		d.KeepFormer(job.Version)
 	}

@@ -126,7 +126,7 @@ func (s *Server) mayEnd(g *group) bool {
 	}
 	now := s.Health.Time().UnixMilli()
 	end, mortal := endOf(g.Group, &g.Header, g.Keys(), versions)
-	return mortal && end != 0 && end <= now && (!state.HasWork(&g.Header, g.Keys(), now) || mutant.On("a group ends with work left"))
+	return mortal && end != 0 && end <= now && (!state.HasWork(&g.Header, g.Keys(), now) || mutant.On("a group ends with work left")) && state.RemainsFit(g.Keys())
 }
 
 // endIfDue makes a call of it, since it may have to wait for a slow write or for causal sites.

@@ -81,6 +81,7 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 	if m.Header.FunctionVersion == 0 {
 		m.KeepFormer(w.Record.FunctionVersion)
 	}
+	s.feeder.Leap(g.Replica, m.Draft)
 	m.stream.Pass(w, m.Merge(w, m.now) || m.RanAlike(w))
 	return nil
 }

@@ -25,16 +25,16 @@ func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
 	if !s.closedFor(g, c) { // or a site may hold writes that the version doesn't count yet
 		return
 	}
-	d, patched := g.Draft(), service.Patched{Version: g.Header.Version + 1}
+	d := g.Draft()
+	s.feeder.Leap(g.Replica, d)
+	patched := service.Patched{Version: d.Header.Version + 1}
 	patched.Set, patched.Deleted = d.Patch(p, s.Health.Time().UnixMilli())
 	if err := invoke.CheckSize(g.Group, &g.Header, &d.Header); err != nil {
 		s.Router.Answer(c, route.Refusal(call.TooLarge, "%s", err.Detail))
 		return
 	}
 	h := &d.Header
-	if h.Unwritten || h.FunctionVersion == 0 && g.Header.Bytes == 0 {
-		h.FunctionVersion = min(cmp.Or(p.FunctionVersion, s.VersionOf(g.Group)), s.VersionOf(g.Group))
-	}
+	h.FunctionVersion = s.writerAfter(g, p)
 	h.Version, h.Unwritten, d.Cause.Method = patched.Version, false, state.PatchMethod
 	result, _ := json.Marshal(patched) // has nothing that could fail
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
@@ -47,12 +47,8 @@ func (s *Server) checkPatch(g *group, p *state.Patch) *call.Error {
 	if h.Version != p.IfVersion && !mutant.On("a patch fits any version") {
 		return call.Errorf(call.Conflict, "%q is at version %d, not %d", g.Group, h.Version, p.IfVersion)
 	}
-	from, to := min(p.FunctionVersion, h.FunctionVersion), max(p.FunctionVersion, h.FunctionVersion)
-	for _, d := range s.Catalog.Versions(name.Function) {
-		if from != 0 && from < d.Version && d.Version <= to && d.Migrates() {
-			return call.Errorf(call.Conflict, `the keys are those of version %d of the function, %q has those of version %d, and version %d has a migration: `+
-				`bring them into the group's form, and set "function_version" to %[3]d`, p.FunctionVersion, g.Group, h.FunctionVersion, d.Version)
-		}
+	if err := s.checkForm(g, p); err != nil {
+		return err
 	}
 	for _, t := range p.Timers() {
 		if old, _ := state.TimerNamed(g.Keys(), t.Name); old.Method != t.Method {
@@ -62,4 +58,28 @@ func (s *Server) checkPatch(g *group, p *state.Patch) *call.Error {
 		}
 	}
 	return nil
+}
+
+// checkForm refuses keys from the other side of a migration. Version zero is before every deploy.
+func (s *Server) checkForm(g *group, p *state.Patch) *call.Error {
+	if p.FunctionVersion == 0 && !p.Foreign {
+		return nil
+	}
+	own := s.writerAfter(g, p)
+	from, to := min(p.FunctionVersion, own), max(p.FunctionVersion, own)
+	for _, d := range s.Catalog.Versions(g.Group.Public().Function) {
+		if from < d.Version && d.Version <= to && d.Migrates() {
+			return call.Errorf(call.Conflict, `the keys are those of version %d of the function, %q has those of version %d, and version %d has a migration: `+
+				`bring them into the group's form, and set "function_version" to %[3]d`, p.FunctionVersion, g.Group, own, d.Version)
+		}
+	}
+	return nil
+}
+
+// writerAfter is the version of the function whose keys a group counts as having after a patch. One that has had none takes the patch's.
+func (s *Server) writerAfter(g *group, p *state.Patch) uint64 {
+	if h := &g.Header; !h.Unwritten && (h.FunctionVersion != 0 || h.Bytes != 0) {
+		return h.FunctionVersion
+	}
+	return min(cmp.Or(p.FunctionVersion, s.VersionOf(g.Group)), s.VersionOf(g.Group))
 }

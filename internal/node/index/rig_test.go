@@ -151,3 +151,5 @@ func (r *rig) warm(slot state.Slot, q question) {
 func position(lat, lon float64) entry.Entry {
 	return entry.Entry{Bytes: fmt.Appendf(nil, `{"lat":%v,"lon":%v}`, lat, lon)}
 }
+
+func (*disk) Crowded() bool { return false }

@@ -82,3 +82,5 @@ type ownSnapshot struct {
 }
 
 func (s ownSnapshot) Close() { s.whole.Close() }
+
+func (s ownSnapshot) Crowded() bool { return s.whole.Crowded() }

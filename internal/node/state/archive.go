@@ -2,7 +2,9 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tagalong/internal/call"
@@ -169,6 +171,19 @@ func Remains(header *Header, keys Keys) []byte {
 	return a.Bytes()
 }
 
+// MaxRemainsBytes bounds the counts that a group may leave. They reach the directory in one call, and stay there as one value.
+const MaxRemainsBytes = 16 << 20
+
+// RemainsFit reports whether a group's counts are within that.
+func RemainsFit(keys Keys) bool {
+	size := 0
+	scanCounts(keys, "", func(key, value []byte) bool {
+		size += len(key) + len(value)
+		return size <= MaxRemainsBytes
+	})
+	return size <= MaxRemainsBytes || mutant.On("a group leaves counts of any size")
+}
+
 // LastRecordedVersion is the highest function version among the request records, or else the first.
 // In format 1 it is the only sign of what wrote the group. A later one may have, since migrations, messages and timers leave no record.
 func (a *Archive) LastRecordedVersion() uint64 {
@@ -197,4 +212,13 @@ func (a *Archive) WriterAmong(versions []function.Deployment) (version uint64) {
 		}
 	}
 	return version
+}
+
+// LacksMigrationAmong reports whether the group would miss a postponed migration under a function's versions.
+func (a *Archive) LacksMigrationAmong(versions []function.Deployment) bool {
+	if !a.Postponed || a.HandedOver || len(versions) == 0 {
+		return false
+	}
+	// State of unknown code gets only the current version's.
+	return !slices.ContainsFunc(versions[cmp.Or(a.WriterAmong(versions), uint64(len(versions)-1)):], function.Deployment.Migrates)
 }

@@ -101,13 +101,16 @@ func (a *Archive) Reconcile(group call.Group, present *Archive, kept map[call.Gr
 			unsure += d.catchUp(messages, archived(present.Keys), present.Born == a.Born, reach, now)
 		}
 	}
-	var keys []Change
+	a.Keys = d.allKeys()
+	return unsure
+}
+
+func (d *Draft) allKeys() (keys []Change) {
 	d.Scan("", EndOfKeys, func(key, value []byte) bool {
 		keys = append(keys, Change{Key: string(key), Value: bytes.Clone(value)})
 		return true
 	})
-	a.Keys = keys
-	return unsure
+	return keys
 }
 
 // catchUp is Reconcile for the messages to one receiver, at which attempts up to reach may have run.

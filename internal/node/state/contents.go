@@ -8,20 +8,22 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Contents lists the timers, and the keys that have not ended by now.
-func (a *Archive) Contents(now time.Time) service.Contents {
-	c := service.Contents{Consistency: a.Level, Version: a.Version, FunctionVersion: a.WriterVersion, Keys: []service.Key{}, Timers: []service.Timer{}}
+// Contents lists the timers and the stored keys. Some of those may have ended, which only the group's own time can tell.
+func (a *Archive) Contents() service.Contents {
+	c := service.Contents{Consistency: a.Level, Version: a.Version, Keys: []service.Key{}, Timers: []service.Timer{}}
 	for _, ch := range a.Keys {
 		switch ch.Key[:1] {
 		case valueKeys:
-			if it, _ := decodeItem(ch.Value); !it.Ended(now.UnixMilli()) {
-				c.Keys = append(c.Keys, showKey(ch.Key[1:], it.shown()))
-			}
+			it, _ := decodeItem(ch.Value)
+			c.Keys = append(c.Keys, showKey(ch.Key[1:], it.shown()))
 		case timerKeys:
 			var t Timer
 			wire.MustDecode(ch.Value, &t)
 			c.Timers = append(c.Timers, service.Timer{Name: service.Text(t.Name), Method: t.Method, Argument: service.Text(t.Argument), At: ShowTime(t.At), EveryMs: t.Every})
 		}
+	}
+	if a.WriterVersion != 0 || len(c.Keys)+len(c.Timers) > 0 {
+		c.FunctionVersion = new(a.WriterVersion)
 	}
 	return c
 }

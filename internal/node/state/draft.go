@@ -9,6 +9,8 @@ type Draft struct {
 	// KeepsSteps has a draft that does nothing but merge sites' writes list each in Steps.
 	KeepsSteps bool
 	Steps      []Step
+	// Leapt, unless zero, is the version that Leap gave the state before the draft's writes.
+	Leapt uint64
 
 	base    Keys
 	began   uint64 // the base's Version
@@ -25,7 +27,7 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
-	d.Cause, d.KeepsSteps, d.Steps, d.applied = Cause{}, false, nil, false
+	d.Cause, d.KeepsSteps, d.Steps, d.Leapt, d.applied = Cause{}, false, nil, 0, false
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.

@@ -65,7 +65,7 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	h, r := &d.Header, &d.Header.Requests
 	h.Importing, h.FunctionVersion, h.SkippedTo, h.Unwritten = true, functionVersion, 0, false
 	// The group went on counting after it was saved, perhaps in a cluster that is gone, but never as fast as the clock.
-	h.Epoch, h.Version = max(h.Epoch, part.Epoch, uint64(max(now, 0)))+1, max(h.Version, part.Version, uint64(max(now, 0))*1000)+1
+	h.Epoch, h.Version = max(h.Epoch, part.Epoch, uint64(max(now, 0)))+1, max(h.Version, part.Version, versionAt(now))+1
 	r.Horizon, r.MintedHorizon = max(r.Horizon, part.Horizon), max(r.MintedHorizon, part.Horizon)
 	d.Descend(part.Lineage)
 	if d.EndMigration(); part.Postponed && !part.HandedOver && functionVersion != 0 {
@@ -73,6 +73,16 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	}
 	d.Install(now)
 	return nil
+}
+
+func versionAt(now int64) uint64 { return uint64(max(now, 0)) * 1000 }
+
+// Leap takes the version past all that an earlier group of its name can have had, as an import does, unless it has leapt before.
+func (d *Draft) Leap(now int64) {
+	const counted = 1 << 40 // no group gets this far by its writes
+	if d.Header.Version < counted && versionAt(now) >= counted {
+		d.Header.Version, d.Leapt = versionAt(now), versionAt(now)
+	}
 }
 
 // giveUpImport drops parts whose time is up.

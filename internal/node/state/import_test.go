@@ -53,3 +53,20 @@ func TestAnImportKeepsAPostponedMigrationOnlyIfItsArchiveHadOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAPostponedMigrationMustBeWhereItsArchiveGoes(t *testing.T) {
+	archive := Archive{Function: "f", Writer: function.Code{Module: "w"}, Postponed: true}
+	for modules, lacks := range map[string]bool{"wmx": false, "m": false, "x": true, "mx": true, "wx": true} {
+		var versions []function.Deployment
+		for i, module := range modules {
+			d := function.Deployment{Version: uint64(i + 1), Code: function.Code{Module: string(module)}}
+			if module == 'm' {
+				d.Manifest.Methods = map[string]function.Method{function.MigrateMethod: {}}
+			}
+			versions = append(versions, d)
+		}
+		if archive.LacksMigrationAmong(versions) != lacks {
+			t.Errorf("whether the versions %s lack it should be %v", modules, lacks)
+		}
+	}
+}

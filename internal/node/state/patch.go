@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tagalong/guest/entry"
 	"tagalong/internal/call"
@@ -16,7 +17,8 @@ import (
 // Patch is all the values that an operator wants a group to have, and perhaps all its timers.
 type Patch struct {
 	IfVersion       uint64
-	FunctionVersion uint64 // whose keys they are; zero for the group's own
+	FunctionVersion uint64 // whose keys they are; zero for the group's own, unless they are Foreign
+	Foreign         bool   // they are of code that the cluster never had, which is before every deploy. From version 7
 	HasTimers       bool
 	Keys            []Change // in order
 }
@@ -25,7 +27,7 @@ type Patch struct {
 func (p *Patch) Code(c *wire.Coder) {
 	wire.Uint(c, &p.IfVersion)
 	wire.Uint(c, &p.FunctionVersion)
-	wire.Flags(c, &p.HasTimers)
+	wire.Flags(c, &p.HasTimers, &p.Foreign)
 	wire.Slice(c, &p.Keys)
 }
 
@@ -34,7 +36,10 @@ func EncodePatch(c *service.Contents, ifVersion uint64) ([]byte, error) {
 	if c.Keys == nil {
 		return nil, errors.New(`it must give "keys": all that the group is to have`)
 	}
-	p := Patch{IfVersion: ifVersion, FunctionVersion: c.FunctionVersion, HasTimers: c.Timers != nil}
+	p := Patch{IfVersion: ifVersion, HasTimers: c.Timers != nil}
+	if c.FunctionVersion != nil {
+		p.FunctionVersion, p.Foreign = *c.FunctionVersion, *c.FunctionVersion == 0
+	}
 	for _, k := range c.Keys {
 		if k.Deleted {
 			continue
@@ -46,8 +51,8 @@ func EncodePatch(c *service.Contents, ifVersion uint64) ([]byte, error) {
 		p.Keys = append(p.Keys, Change{Key: valueKeys + string(k.Key), Value: item{Entry: e}.encode()})
 	}
 	for _, t := range c.Timers {
-		if t.Method == "" || t.At.UnixMilli() < 0 || t.EveryMs < 0 || len(t.Argument) > call.MaxArgumentBytes {
-			return nil, fmt.Errorf(`the timer %.100q needs a "method" and an "at", and can't have a negative "every_ms" or an argument of over 1 MiB`, t.Name)
+		if err := checkTimer(&t); err != nil {
+			return nil, fmt.Errorf("the timer %.100q %w", t.Name, err)
 		}
 		timer := Timer{Name: string(t.Name), Method: t.Method, Argument: []byte(t.Argument), At: t.At.UnixMilli(), Every: t.EveryMs}
 		p.Keys = append(p.Keys, Change{Key: timerKeys + timer.Name, Value: wire.Encode(&timer)})
@@ -61,6 +66,21 @@ func EncodePatch(c *service.Contents, ifVersion uint64) ([]byte, error) {
 	return wire.Encode(&p), nil
 }
 
+// checkTimer keeps to the limits that a function has.
+func checkTimer(t *service.Timer) error {
+	switch {
+	case t.Name == "" || len(t.Name) > call.MaxNameBytes || !utf8.ValidString(string(t.Name)):
+		return fmt.Errorf(`needs a "name" of 1 to %d bytes of UTF-8`, call.MaxNameBytes)
+	case t.Method == "" || t.At.UnixMilli() < 0:
+		return errors.New(`needs a "method" and an "at"`)
+	case t.EveryMs != 0 && t.EveryMs < call.MinTimerPeriod.Milliseconds():
+		return fmt.Errorf("may repeat every %v at most", call.MinTimerPeriod)
+	case len(t.Argument) > call.MaxArgumentBytes:
+		return errors.New("has an argument of over 1 MiB")
+	}
+	return nil
+}
+
 // parseKey undoes showKey.
 func parseKey(k *service.Key) (entry.Entry, error) {
 	var expires int64
@@ -68,6 +88,8 @@ func parseKey(k *service.Key) (entry.Entry, error) {
 		expires = max(k.Expires.UnixMilli(), 1)
 	}
 	switch {
+	case len(k.Key) > call.MaxArgumentBytes:
+		return entry.Entry{}, errors.New("is over 1 MiB long")
 	case k.Value == nil && k.Count == nil:
 		return entry.Entry{}, errors.New(`has neither a "value" nor a "count"`)
 	case k.Count == nil:

@@ -128,6 +128,7 @@ func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool)
 			d.Unkeep(f.Kept)
 		} else if f.Timer != nil {
 			d.cancelTimer(f.Timer.Name)
+			d.Header.Version = d.began + 1 // or a patch from an earlier dump would set it again
 		} else if f.unsure() {
 			d.removeUnsure(f.OutboxMessage)
 		} else if !d.discardMessage(f.Key[:1], f.OutboxMessage, now) {

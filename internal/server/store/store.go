@@ -11,6 +11,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	maxUnloggedBytes = 256 << 10
 	// overrun is how many times its share a layer may take, while the disk is behind, before turns wait for the disk.
 	overrun = 3
+	// pinnedLayers is how many retired layers snapshots should keep. One snapshot keeps two at most.
+	pinnedLayers = 3
 	// minLogLife is how long a log file should last. One that fills sooner is made larger.
 	minLogLife = 30 * time.Second
 	// After largeLayerBytes, the layer is retired once under quietBytes are written in quietAfter.
@@ -263,14 +266,32 @@ func (s *Store) Close() error {
 
 // Snapshot freezes the store as it is, in mid-turn.
 func (s *Store) Snapshot() env.Snapshot {
-	frozen := &snapshot{s.newView(append([]moment{s.upToDate().layers[0].seal()}, s.layers[1:]...)...), &s.snapshots}
+	frozen := &snapshot{s.newView(append([]moment{s.upToDate().layers[0].seal()}, s.layers[1:]...)...), &s.snapshots, s.layerBytes}
 	s.snapshots.Store(frozen, nil)
 	return frozen
 }
 
 type snapshot struct {
 	view
-	open *sync.Map
+	open       *sync.Map
+	layerBytes int
+}
+
+// Crowded weighs the layers that other snapshots keep in memory beyond this one's.
+func (s *snapshot) Crowded() bool {
+	bytes := 0
+	var seen []*layer
+	for _, m := range s.layers {
+		seen = append(seen, m.layer)
+	}
+	for frozen := range s.open.Range {
+		for _, m := range frozen.(*snapshot).layers {
+			if !slices.Contains(seen, m.layer) {
+				seen, bytes = append(seen, m.layer), bytes+m.bytes
+			}
+		}
+	}
+	return bytes > pinnedLayers*s.layerBytes
 }
 
 func (s *snapshot) Close() {

@@ -15,6 +15,7 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/call"
+	"tagalong/internal/version"
 )
 
 // A backup is a tar file under zstd, whose checksum covers it. In order, it holds the manifest,
@@ -81,6 +82,11 @@ type contents struct {
 	groups  map[call.Group]int // the number of the entry that counts, from 1
 	deleted map[call.Group][]byte
 	summary Summary
+
+	// A restore's check fills these in.
+	receivers map[call.Group]bool // that messages wait for
+	postponed map[string]bool     // functions of which some group has yet to get a migration
+	needs     version.Cluster     // to store the groups
 }
 
 // readArchive visits every group entry of a backup, and fails unless the backup is whole.
@@ -91,7 +97,10 @@ func readArchive(r io.Reader, visit func(c *contents, entry int, g call.Group, s
 	}
 	defer plain.Close()
 	damaged := func(err error) error { return fmt.Errorf("the backup is damaged, or is no backup: %w", err) }
-	c, entry := &contents{modules: map[string][]byte{}, groups: map[call.Group]int{}, deleted: map[call.Group][]byte{}}, 0
+	c, entry := &contents{
+		modules: map[string][]byte{}, groups: map[call.Group]int{}, deleted: map[call.Group][]byte{},
+		receivers: map[call.Group]bool{}, postponed: map[string]bool{},
+	}, 0
 	for entries := tar.NewReader(plain); ; {
 		name, data, err := nextEntry(entries)
 		if err == io.EOF {
@@ -185,4 +194,23 @@ func IsBackup(r io.Reader) bool {
 func IsPartialBackup(r io.Reader) bool {
 	c, err := readArchive(r, func(*contents, int, call.Group, []byte) error { return nil })
 	return err == nil && len(c.summary.Failed) > 0
+}
+
+// SavedGroup gives one group's archive from a backup, which must be sound.
+func SavedGroup(r io.Reader, group call.Group) (last []byte, _ error) {
+	c, err := readArchive(r, func(_ *contents, _ int, g call.Group, state []byte) error {
+		if g == group {
+			last = state
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if _, deleted := c.deleted[group]; deleted {
+		return nil, fmt.Errorf("the backup has %q as deleted", group)
+	} else if len(last) == 0 {
+		return nil, fmt.Errorf("the backup has no group %q", group)
+	}
+	return last, nil
 }

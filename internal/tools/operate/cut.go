@@ -142,7 +142,8 @@ func (c *cut) early() []call.Group {
 		if received > out.Sent && sender.until < receiver.since {
 			found[from] = true
 		}
-		if received < out.Delivered && receiver.until < sender.since {
+		// One that no list has named may be deleted, and a waiting message mustn't create it again.
+		if received < out.Delivered && receiver.until < sender.since || out.Sent > 0 && receiver.since == 0 {
 			found[to] = true
 		}
 	}

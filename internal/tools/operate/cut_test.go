@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -126,5 +127,21 @@ func TestSavedGroupsAgreeOnTheirMessages(t *testing.T) {
 				t.Fatalf("seed %d: %v has %+v for %v, which has received %d", seed, from, out, to, got)
 			}
 		}
+	}
+}
+
+func TestADeletedGroupIsSavedIfAMessageWaitsForIt(t *testing.T) {
+	sender := state.NewDraft(state.Header{Level: call.Strict}, noKeys{})
+	sender.Send(state.OutboxMessage{To: state.GroupOf(numbered(1)), Method: "m", Reply: "returned"}, 1)
+	w, _ := newArchiveWriter(io.Discard)
+	c := &cut{archive: w, saved: map[call.Group]*saved{}, summary: new(Summary), export: func(_ context.Context, g call.Group, _ time.Duration) ([]byte, bool, error) {
+		archive := state.NewArchive(&sender.Header)
+		if g == numbered(1) {
+			return archive.Bytes(), true, nil
+		}
+		return archive.Part(sender, "").Bytes(), false, nil
+	}}
+	if err := errors.Join(c.save(t.Context(), numbered(0), 0), c.settle(t.Context()), w.close()); err != nil || !c.of(numbered(1)).deleted {
+		t.Errorf("the receiver is saved as %+v: %v", c.of(numbered(1)), err)
 	}
 }

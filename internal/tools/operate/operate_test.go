@@ -127,12 +127,20 @@ func TestMissingVersions(t *testing.T) {
 		}
 		return versions
 	}
-	for _, test := range [][3]string{{"a migrating", "a a migrating b", "b"}, {"", "a b", "a b"}, {"a", "a b migrating", "b migrating"}, {"x", "a b", "b"}, {"a b", "a", "a"}, {"a migrating b", "a migrating", "migrating"}} {
-		if got, err := missingVersions(history(test[0]), history(test[1])); err != nil || !reflect.DeepEqual(got, history(test[2])) {
+	for _, test := range [][3]string{{"a", "a a migrating b", "a migrating b"}, {"a b a", "a", ""}, {"", "a b", "a b"}, {"a", "a b migrating", "b migrating"}, {"x", "a b", "b"}, {"a b", "a", "a"}, {"a migrating b", "a migrating", "migrating"}} {
+		steps, err := missingVersions(history(test[0]), history(test[1]), false)
+		var got []client.Deployment
+		for _, step := range steps {
+			got = append(got, step.Deployment)
+		}
+		if err != nil || !reflect.DeepEqual(got, history(test[2])) {
 			t.Errorf("%q: got %v, %v", test, got, err)
 		}
 	}
-	if _, err := missingVersions(history("x"), history("a migrating")); err == nil {
+	if _, err := missingVersions(history("x"), history("a migrating"), false); err == nil {
 		t.Error("a migrating function was renumbered")
+	}
+	if _, err := missingVersions(history("b"), history("a migrating b"), true); err == nil {
+		t.Error("a postponed migration was left out")
 	}
 }

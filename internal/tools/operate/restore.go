@@ -18,6 +18,7 @@ import (
 	"tagalong/internal/api/schema"
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 )
 
 // Restored says what a restore has done. Groups counts only those that are in place.
@@ -27,8 +28,10 @@ type Restored struct {
 	Kept    int `json:"kept"`    // groups of other functions, which have had nothing to do with the backup's
 	// Deleted are the backup's groups that have been deleted since, which is for good.
 	Deleted []call.Group `json:"deleted,omitempty"`
-	// MayHaveRun counts the backup's messages that a kept group may have taken since. Their senders keep them as failed.
+	// MayHaveRun counts the backup's messages that a kept or deleted group may have taken since. Their senders keep them as failed.
 	MayHaveRun int `json:"may_have_run,omitempty"`
+	// KeptLogin says that the cluster's login service or origins differ from the backup's, and have stayed.
+	KeptLogin bool `json:"kept_login,omitempty"`
 	// Mendable says that another run may put in place some of the groups that failed.
 	Mendable bool `json:"mendable,omitempty"`
 	// OnlyReleased says that an interrupted restore had put every group in place, so this one only ended its holds.
@@ -55,12 +58,9 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	if len(inDoubt) > 0 && options.Unsure == Unasked {
 		return Restored{}, &UnsureError{inDoubt}
 	}
-	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return Restored{}, err
-	}
 	r := &restore{
 		failures: failures{cluster: c},
-		Cluster:  c, RestoreOptions: options, name: rand.Text(), backup: backup,
+		Cluster:  c, RestoreOptions: options, name: rand.Text(), file: file, backup: backup,
 		held: map[call.Group]bool{}, emptied: map[call.Group]bool{}, undeployed: map[string]error{}, mortal: map[string]bool{},
 		result: Restored{Summary: backup.summary},
 	}
@@ -70,7 +70,7 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	if err := r.plan(ctx); err != nil {
 		return Restored{}, err
 	}
-	if err := r.run(ctx, file); client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) {
+	if err := r.run(ctx); client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) {
 		return Restored{}, fmt.Errorf("%w; this restore has stopped, and the later one takes its place", err)
 	} else if err != nil {
 		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
@@ -91,11 +91,21 @@ func byName(a, b call.Group) int { return cmp.Compare(a.String(), b.String()) }
 func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
 	doubtful := map[call.Group]bool{}
 	backup, err := readArchive(file, func(backup *contents, _ int, g call.Group, state []byte) error {
-		if archive, err := archives.Parse(state); err == nil && backup.mayMigrateAgain(g, archive) {
-			doubtful[g] = true
-		} else {
-			delete(doubtful, g)
+		delete(doubtful, g)
+		archive, err := archives.Parse(state)
+		if err != nil { // a deleted group's entry is empty, and any other fails at its import
+			return nil
 		}
+		if backup.mayMigrateAgain(g, archive) {
+			doubtful[g] = true
+		}
+		for _, to := range archive.Receivers() {
+			backup.receivers[to] = true
+		}
+		if archive.Postponed {
+			backup.postponed[g.Function] = true
+		}
+		backup.needs = max(backup.needs, archive.Needs())
 		return nil
 	})
 	return backup, slices.SortedFunc(maps.Keys(doubtful), byName), err
@@ -109,13 +119,15 @@ type restore struct {
 	RestoreOptions
 	name       string
 	barriers   int // that it has raised
+	file       io.ReadSeeker
 	backup     *contents
 	regionals  int
 	progress   client.RestoreProgress // the cluster's, and then this restore's
 	held       map[call.Group]bool
-	emptied    map[call.Group]bool // or it has tried to
-	undeployed map[string]error    // functions that can't be turned back
-	mortal     map[string]bool     // functions whose groups may end, and mustn't be left out unasked
+	emptied    map[call.Group]bool      // or it has tried to
+	undeployed map[string]error         // functions that can't be turned back
+	mortal     map[string]bool          // functions whose groups may end, and mustn't be left out unasked
+	standIns   map[string]function.Code // samples that hold the place of a function's first version
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
 	dropsTraces bool
 	resultLock  sync.Mutex // during the imports
@@ -130,7 +142,11 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	if r.onlyHoldsAreLeft() && !r.Overwrite {
 		return errors.New("this backup's restore was interrupted with every group in place: give --overwrite, which then only ends its holds")
 	}
-	if _, err = r.planDeploys(ctx, r.backup, r.Overwrite); err != nil {
+	deploys, err := r.planDeploys(ctx, r.Overwrite)
+	if err != nil {
+		return err
+	}
+	if err := r.checkVersion(ctx, deploys); err != nil {
 		return err
 	}
 	if r.regionals, err = r.countRegionals(ctx); err != nil {
@@ -145,12 +161,26 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	return r.askAboutEnded(ctx)
 }
 
+// eachSaved reads the file again, and visits the entry that counts of each group.
+func (r *restore) eachSaved(visit func(g call.Group, state []byte) error) error {
+	if _, err := r.file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	_, err := readArchive(r.file, func(_ *contents, entry int, g call.Group, state []byte) error {
+		if r.backup.groups[g] != entry {
+			return nil
+		}
+		return visit(g, state)
+	})
+	return err
+}
+
 // look gives a restore for a plan's reads, whose failures don't count.
 func (r *restore) look() *restore {
 	return &restore{Cluster: r.Cluster, failures: failures{cluster: r.Cluster}, backup: r.backup, regionals: r.regionals}
 }
 
-func (r *restore) run(ctx context.Context, file io.Reader) error {
+func (r *restore) run(ctx context.Context) error {
 	ctx, err := r.raiseBarrier(ctx)
 	if err != nil {
 		return err
@@ -169,7 +199,7 @@ func (r *restore) run(ctx context.Context, file io.Reader) error {
 		}
 		return r.release(ctx, groups)
 	}
-	deploys, err := r.planDeploys(ctx, r.backup, true) // again, since an earlier restore may have deployed too
+	deploys, err := r.planDeploys(ctx, true) // again, since an earlier restore may have deployed too
 	if err != nil {
 		return err
 	}
@@ -178,7 +208,7 @@ func (r *restore) run(ctx context.Context, file io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(r.putBack(ctx, file, deploys), endKeeping()); err != nil {
+	if err := cmp.Or(r.putBack(ctx, deploys), endKeeping()); err != nil {
 		return err
 	}
 	r.result.Mendable = r.anyMendable(ctx) // a hold that then fails to end leaves its group in place
@@ -189,7 +219,7 @@ func (r *restore) run(ctx context.Context, file io.Reader) error {
 	return r.release(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has))
 }
 
-func (r *restore) putBack(ctx context.Context, file io.Reader, deploys []client.Deployment) error {
+func (r *restore) putBack(ctx context.Context, deploys []deployStep) error {
 	for _, f := range r.backup.summary.Failed {
 		r.add(f.Group, beyondMending{errors.New("the backup could not save it: " + f.Cause)})
 	}
@@ -215,7 +245,7 @@ func (r *restore) putBack(ctx context.Context, file io.Reader, deploys []client.
 			return err
 		}
 	}
-	return r.importAll(ctx, file)
+	return r.importAll(ctx)
 }
 
 func (r *restore) release(ctx context.Context, groups []call.Group) error {

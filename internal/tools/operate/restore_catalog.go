@@ -1,32 +1,50 @@
 package operate
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
 	"tagalong/client"
 	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/tools/project"
+	"tagalong/internal/version"
+	"tagalong/samples"
 )
 
+// A deployStep makes one of the backup's versions current.
+type deployStep struct {
+	client.Deployment
+	numbered bool // it must get its number in the backup
+	repeats  bool // the code of the version before it
+}
+
 // planDeploys says what a restore must deploy, or why it can't begin. It changes nothing.
-func (c *Cluster) planDeploys(ctx context.Context, backup *contents, overwrite bool) (deploys []client.Deployment, _ error) {
-	present, err := c.Functions(ctx)
+func (r *restore) planDeploys(ctx context.Context, overwrite bool) (deploys []deployStep, _ error) {
+	present, err := r.Functions(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, f := range Latest(backup.Functions) {
-		have := versionsOf(present, f.Name)
+	r.standIns = map[string]function.Code{}
+	for _, f := range Latest(r.backup.Functions) {
+		have, want := versionsOf(present, f.Name), versionsOf(r.backup.Functions, f.Name)
 		if len(have) > 0 && !overwrite {
-			err := c.Groups(ctx, f.Name, func(name string) error {
+			err := r.Groups(ctx, f.Name, func(name string) error {
 				return fmt.Errorf("the cluster already has groups, such as %q: restore into a fresh one, or give --overwrite", f.Name+"/"+name)
 			})
 			if err != nil {
 				return nil, err
 			}
 		}
-		missing, err := missingVersions(have, versionsOf(backup.Functions, f.Name))
+		// A new cluster has its release's samples. Only the number of a version that has been replaced still matters.
+		if len(have) > 0 && len(want) > 1 && have[0].Code.Module == samples.Hash() {
+			r.standIns[f.Name], want[0].Code = have[0].Code, have[0].Code
+		}
+		missing, err := missingVersions(have, want, r.backup.postponed[f.Name])
 		if err != nil {
 			return nil, err
 		}
@@ -35,13 +53,38 @@ func (c *Cluster) planDeploys(ctx context.Context, backup *contents, overwrite b
 	return deploys, nil
 }
 
+// checkVersion refuses a cluster whose upgrade is unfinished, if it would turn down some of the backup.
+func (r *restore) checkVersion(ctx context.Context, deploys []deployStep) error {
+	needs := r.backup.needs
+	for _, d := range deploys {
+		if needs = max(needs, project.Needs(r.backup.modules[d.Code.Module])); d.Manifest.Feed || d.Manifest.Lifespan != 0 {
+			needs = max(needs, version.Second)
+		}
+		if d.repeats {
+			needs = max(needs, version.Third)
+		}
+	}
+	if needs <= version.First {
+		return nil
+	}
+	status, err := Get(ctx, r.Cluster, func(a *client.Admin) (client.ClusterStatus, error) { return a.Status(ctx, client.StatusQuery{}) })
+	if has := UpgradeOf(status).Version; err == nil && has < needs {
+		return fmt.Errorf("the backup needs a cluster at version %d, and this one is at %d, so nothing was changed: run `tagalong upgrade finish` first", needs, has)
+	}
+	return err
+}
+
 // restoreCatalog goes on past a function that the cluster refuses, as for a change of its level, or a lower bound in an outage. Its groups are left as they are.
-func (r *restore) restoreCatalog(ctx context.Context, deploys []client.Deployment) error {
+func (r *restore) restoreCatalog(ctx context.Context, deploys []deployStep) error {
 	for _, d := range deploys {
 		if r.undeployed[d.Name] != nil {
 			continue
 		}
-		if _, err := r.Deploy(ctx, d.Name, r.backup.modules[d.Code.Module], d.Code.Export); err != nil {
+		deployed, err := r.Deploy(ctx, d.Name, r.backup.modules[d.Code.Module], d.Code.Export)
+		if err == nil && d.numbered && deployed.Version != d.Version {
+			err = call.Errorf(call.Conflict, "it became version %d", deployed.Version)
+		}
+		if err != nil {
 			err = fmt.Errorf("deploy version %d of %s: %w", d.Version, d.Name, err)
 			if code := client.CodeOf(err); code != client.Conflict && code != client.NoQuorum || errors.Is(err, ErrUnknownOutcome) {
 				return err
@@ -53,7 +96,29 @@ func (r *restore) restoreCatalog(ctx context.Context, deploys []client.Deploymen
 			r.add(call.Group{Function: d.Name, Name: everyOther}, err)
 		}
 	}
-	return r.Do(ctx, func(a *client.Admin) error { return a.ReplacePlayers(ctx, r.backup.Players) })
+	return r.restorePlayers(ctx)
+}
+
+// restorePlayers turns the players' limits back. Only a new cluster that has no login service, or no origins, gets the backup's:
+// those may have been withdrawn since.
+func (r *restore) restorePlayers(ctx context.Context) error {
+	now, err := Get(ctx, r.Cluster, func(a *client.Admin) (client.Players, error) { return a.Players(ctx) })
+	if err != nil {
+		return err
+	}
+	saved, inUse := r.backup.Players, r.Overwrite && len(r.held) > 0
+	if inUse || now.JWKSURL != "" || len(now.JWKS) > 0 {
+		r.result.KeptLogin = saved.JWKSURL != now.JWKSURL || !bytes.Equal(saved.JWKS, now.JWKS) || saved.Issuer != now.Issuer || saved.Audience != now.Audience
+		saved.JWKSURL, saved.JWKS, saved.Issuer, saved.Audience = "", nil, "", ""
+	}
+	if inUse || len(now.Origins) > 0 {
+		r.result.KeptLogin, saved.Origins = r.result.KeptLogin || !slices.Equal(saved.Origins, now.Origins), nil
+	}
+	update, err := json.Marshal(saved) // which names no setting that is zero
+	if err != nil {
+		return err
+	}
+	return r.Do(ctx, func(a *client.Admin) error { return a.UpdatePlayers(ctx, update) })
 }
 
 func versionsOf(all []client.Deployment, name string) []client.Deployment {
@@ -61,19 +126,19 @@ func versionsOf(all []client.Deployment, name string) []client.Deployment {
 }
 
 // missingVersions gives what to deploy so that a function runs the backup's code, under the same version
-// numbers if it can. A function that migrates its state goes by those numbers, so for it nothing less will do.
-func missingVersions(have, want []client.Deployment) ([]client.Deployment, error) {
-	sameCode := func(a, b client.Deployment) bool { return a.Code == b.Code }
-	have, want = slices.CompactFunc(have, sameCode), slices.CompactFunc(want, sameCode) // one release makes one version of those
-	if len(have) <= len(want) && slices.EqualFunc(have, want[:len(have)], sameCode) {
-		return want[len(have):], nil
+// numbers if it can. A function that migrates its state, or has postponed that, goes by those numbers, so for it nothing less will do.
+func missingVersions(have, want []client.Deployment, postponed bool) (missing []deployStep, _ error) {
+	shared, latest := min(len(have), len(want)), want[len(want)-1]
+	agree := slices.EqualFunc(have[:shared], want[:shared], func(a, b client.Deployment) bool { return a.Code == b.Code })
+	switch {
+	case agree && len(have) <= len(want):
+		for i := len(have); i < len(want); i++ {
+			missing = append(missing, deployStep{Deployment: want[i], numbered: true, repeats: i > 0 && want[i].Code == want[i-1].Code})
+		}
+	case !agree && (latest.Migrates() || postponed):
+		return nil, fmt.Errorf("%s migrates its state by version, and this cluster has other versions of it than the backup: restore into a cluster without it", latest.Name)
+	case have[len(have)-1].Code != latest.Code: // a rollback, as a rule
+		missing = []deployStep{{Deployment: latest}}
 	}
-	latest := want[len(want)-1:]
-	if len(have) > len(want) && slices.EqualFunc(have[:len(want)], want, sameCode) {
-		return latest, nil // a rollback
-	}
-	if latest[0].Migrates() {
-		return nil, fmt.Errorf("%s migrates its state by version, and this cluster has other versions of it than the backup: restore into a cluster without it", latest[0].Name)
-	}
-	return latest, nil
+	return missing, nil
 }

@@ -16,16 +16,21 @@ import (
 // reprieve is how long groups are kept from ending, from the last look until the restore's own hold.
 const reprieve = time.Minute
 
-var errEnded = beyondMending{errors.New("it has ended, which the restore's first look didn't show, so what the backup holds of it is left out: only a fresh cluster can take it")}
+var errEnded = beyondMending{errors.New("it has ended or been deleted, which the restore's first look didn't show, so what the backup holds of it is left out: only a fresh cluster can take it")}
 
-// EndedError names the backup's groups that have a life span, and are gone. No name is used twice, so they can't come back.
+// EndedError names the backup's groups that are gone, and have a life span or owe messages. No name is used twice, so they can't come back.
 type EndedError struct {
 	Ended []call.Group `json:"ended_groups"`
+	Owed  []Debt       `json:"lost_messages,omitempty"`
 }
 
 func (e *EndedError) Error() string {
-	return fmt.Sprintf("%d of the backup's groups, such as %q, have a life span and have ended or been deleted since. This cluster can't bring them back, so nothing was changed. "+
-		"Restore into a fresh cluster, or give --skip-ended to restore the rest and lose what they held at the backup. --json names them all", len(e.Ended), e.Ended[0])
+	what := fmt.Sprintf("%d of the backup's groups, such as %q, have ended or been deleted since", len(e.Ended), e.Ended[0])
+	if len(e.Owed) > 0 {
+		what += fmt.Sprintf(", and the restore would undo messages that they can't send again, such as from %q to %q", e.Owed[0].From, e.Owed[0].To)
+	}
+	return what + ". This cluster can't bring them back, so nothing was changed. " +
+		"Restore into a fresh cluster, or give --skip-ended to restore the rest and lose what they held at the backup. --json names them all"
 }
 
 // askAboutEnded refuses a restore that would turn back a group's peers, and lose what the group held for them.
@@ -33,12 +38,19 @@ func (r *restore) askAboutEnded(ctx context.Context) error {
 	if r.SkipEnded || r.onlyHoldsAreLeft() {
 		return nil
 	}
+	debts, err := r.findDebts(ctx)
+	if err != nil {
+		return err
+	}
 	listed, unlisted, err := r.findMortal(ctx)
 	if err != nil {
 		return err
 	}
 	var lock sync.Mutex
 	ended := map[call.Group]bool{}
+	for _, debt := range debts {
+		ended[debt.From] = true
+	}
 	probe := func(hold time.Duration) step {
 		return func(ctx context.Context, _ *client.Admin, g call.Group) error {
 			_, deleted, err := r.export(ctx, g, hold)
@@ -57,7 +69,7 @@ func (r *restore) askAboutEnded(ctx context.Context) error {
 	if err != nil || len(ended) == 0 {
 		return err
 	}
-	return &EndedError{slices.SortedFunc(maps.Keys(ended), byName)}
+	return &EndedError{slices.SortedFunc(maps.Keys(ended), byName), debts}
 }
 
 // findMortal notes the functions that have ever had a life span in this cluster, and gives the backup's groups of them.
@@ -88,4 +100,9 @@ func (r *restore) findMortal(ctx context.Context) (listed, unlisted []call.Group
 		}
 	}
 	return listed, unlisted, nil
+}
+
+// mayEnd reports whether a group's function has had a life span.
+func (c *contents) mayEnd(g call.Group) bool {
+	return slices.ContainsFunc(c.Functions, func(d client.Deployment) bool { return d.Name == g.Function && d.Manifest.Lifespan != 0 })
 }

@@ -3,7 +3,6 @@ package operate
 import (
 	"cmp"
 	"context"
-	"io"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,20 +22,20 @@ type importer struct {
 	*restore
 	start       func(call.Group, step)
 	room        *semaphore.Weighted
-	quiet, busy *batches // the busy have letters or timers, and are held first
+	quiet, busy *batches // the busy have letters, timers or a life span, and are held first
 	receipts    map[call.Group]func() archives.Receipts
+	gone        map[call.Group]archives.Receipts // of the receivers that have been deleted since the backup
 }
 
-func (r *restore) importAll(ctx context.Context, file io.Reader) error {
+func (r *restore) importAll(ctx context.Context) error {
+	gone, err := r.goneReceivers(ctx)
+	if err != nil {
+		return err
+	}
 	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
-		im := &importer{restore: r, start: start, room: semaphore.NewWeighted(bytesAtOnce), receipts: map[call.Group]func() archives.Receipts{}}
+		im := &importer{restore: r, start: start, gone: gone, room: semaphore.NewWeighted(bytesAtOnce), receipts: map[call.Group]func() archives.Receipts{}}
 		im.quiet, im.busy = im.imports(ctx, 0), im.imports(ctx, call.MaxHold)
-		_, err := readArchive(file, func(_ *contents, entry int, g call.Group, state []byte) error {
-			if r.backup.groups[g] != entry {
-				return nil
-			}
-			return im.put(ctx, g, state)
-		})
+		err := r.eachSaved(func(g call.Group, state []byte) error { return im.put(ctx, g, state) })
 		for g, state := range r.backup.deleted {
 			if err == nil {
 				err = im.putDeleted(ctx, g, state)
@@ -60,8 +59,9 @@ func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
 	if err != nil {
 		return im.note(ctx, g, err)
 	}
+	im.noteUnsure(archive.Doubt(g, im.gone, time.Now().UnixMilli()))
 	item, way := client.BulkItem{Group: g, Archive: archive.Bytes()}, im.quiet
-	if archive.Info().Busy && !im.held[g] {
+	if (archive.Info().Busy || im.backup.mayEnd(g)) && !im.held[g] {
 		im.held[g], way = true, im.busy
 	}
 	if kept := im.keptReceivers(ctx, archive); len(kept) > 0 {
@@ -93,29 +93,38 @@ func (im *importer) singly(item client.BulkItem, take step) {
 		}
 		defer im.room.Release(weight)
 		err := whenThereIsRoom(ctx, func() error { return take(ctx, a, g) })
-		switch code := client.CodeOf(err); {
-		case code != client.NotFound && code != client.Conflict: // a deleted group refuses an import with one, and its creation with the other
-		case im.staysDeleted(ctx, g):
-			if im.mortal[g.Function] && im.backup.groups[g] != 0 {
-				return errEnded
-			}
-			return nil
-		case canNeverTake(ctx, a, item):
+		if code := client.CodeOf(err); code != client.NotFound && code != client.Conflict { // a deleted group refuses an import with one, and its creation with the other
+			return err
+		}
+		if remains, _ := im.remains(ctx, g); remains != nil {
+			return im.leaveDeleted(item, remains)
+		}
+		if canNeverTake(ctx, a, item) {
 			return beyondMending{err}
 		}
 		return err
 	})
 }
 
-// staysDeleted notes a group that has been deleted since the backup, and reports whether this is one.
-func (im *importer) staysDeleted(ctx context.Context, g call.Group) bool {
-	if _, deleted, err := im.export(ctx, g, 0); err != nil || !deleted {
-		return false
+// leaveDeleted notes a group that has been deleted since the backup. It fails if the plan would have refused that.
+func (im *importer) leaveDeleted(item client.BulkItem, remains *archives.Archive) error {
+	im.resultLock.Lock()
+	im.result.Deleted = append(im.result.Deleted, item.Group)
+	im.resultLock.Unlock()
+	if im.SkipEnded || im.backup.groups[item.Group] == 0 {
+		return nil
 	}
+	saved, err := archives.Parse(item.Archive)
+	if err == nil && (im.mortal[item.Function] || len(saved.Owes(remains)) > 0) {
+		return errEnded
+	}
+	return err
+}
+
+func (im *importer) noteUnsure(messages int) {
 	im.resultLock.Lock()
 	defer im.resultLock.Unlock()
-	im.result.Deleted = append(im.result.Deleted, g)
-	return true
+	im.result.MayHaveRun += messages
 }
 
 // canNeverTake reports whether a group that has refused its archive can't be created, or has another level.
@@ -143,6 +152,9 @@ func (r *restore) prepare(g call.Group, state []byte) (*archives.Archive, error)
 	}
 	if archive.NamesNoWriter() {
 		unsure.settle(archive, versionsOf(r.backup.Functions, g.Function))
+	}
+	if sample, stands := r.standIns[g.Function]; stands && archive.WriterVersion == 1 {
+		archive.Writer = sample
 	}
 	return r.exact(g, archive), nil
 }

@@ -68,9 +68,7 @@ func (im *importer) reviveBeside(kept map[call.Group]func() archives.Receipts, s
 		}
 		err := revive(reconciled, hold)(ctx, a, g)
 		if err == nil {
-			im.resultLock.Lock()
-			defer im.resultLock.Unlock()
-			im.result.MayHaveRun += unsure
+			im.noteUnsure(unsure)
 		}
 		return err
 	}

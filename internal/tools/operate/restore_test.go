@@ -12,8 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"tagalong/client"
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/node/state"
 )
 
@@ -62,5 +64,47 @@ func TestAMoveIsAwaitedForAsLongAsItsGroupMayTake(t *testing.T) {
 			t.Errorf("with %d records: %v", records, err)
 		}
 		node.Close()
+	}
+}
+
+func TestARestoreChangesNothingInAClusterWhoseVersionIsTooLow(t *testing.T) {
+	sender := state.NewDraft(state.Header{Level: call.Strict}, noKeys{})
+	plain := new(state.NewArchive(&sender.Header)).Part(sender, "").Bytes()
+	sender.Send(state.OutboxMessage{To: "f/bob", Method: "m", Reply: "returned"}, 1)
+	for feed, group := range map[bool][]byte{true: plain, false: new(state.NewArchive(&sender.Header)).Part(sender, "").Bytes()} {
+		var file bytes.Buffer
+		w, _ := newArchiveWriter(&file)
+		functions := []client.Deployment{{Name: "f", Version: 1, Manifest: function.Manifest{Level: call.Strict, Feed: feed}}}
+		if err := errors.Join(w.putJSON(manifestEntry, manifest{Format: backupFormat, Functions: functions}), w.putGroup(groupsPrefix, numbered(1), group),
+			w.putJSON(summaryEntry, Summary{Ended: time.Now(), Groups: 1}), w.close()); err != nil {
+			t.Fatal(err)
+		}
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodGet {
+				t.Errorf("the restore sends %s %s", r.Method, r.URL.Path)
+			}
+			_, _ = io.WriteString(w, `{"for_ms":600000,"nodes":[{"status":{"cluster_version":5}}]}`)
+		}))
+		_, err := Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true})
+		if node.Close(); err == nil || !strings.Contains(err.Error(), "version 6, and this one is at 5") {
+			t.Errorf("it gives %v", err)
+		}
+	}
+}
+
+func TestOneGroupOfABackupIsItsLastEntry(t *testing.T) {
+	var file bytes.Buffer
+	w, _ := newArchiveWriter(&file)
+	if err := errors.Join(w.putJSON(manifestEntry, manifest{Format: backupFormat}),
+		w.putGroup(groupsPrefix, numbered(0), []byte("early")), w.putGroup(groupsPrefix, numbered(1), []byte("early")),
+		w.putGroup(groupsPrefix, numbered(0), []byte("late")), w.putGroup(deletedPrefix, numbered(1), nil), w.putGroup(groupsPrefix, numbered(1), nil),
+		w.putJSON(summaryEntry, Summary{Ended: time.Now(), Groups: 1}), w.close()); err != nil {
+		t.Fatal(err)
+	}
+	for n, want := range []string{"late <nil>", "as deleted", "no group"} {
+		state, err := SavedGroup(bytes.NewReader(file.Bytes()), numbered(n))
+		if got := fmt.Sprintf("%s %v", state, err); !strings.Contains(got, want) {
+			t.Errorf("group %d gives %s", n, got)
+		}
 	}
 }

@@ -140,3 +140,5 @@ func (d *disk) afterCrash(turns int) *disk {
 
 // DiskBirth is part of env.Host.
 func (d *disk) DiskBirth() uint64 { return d.birth }
+
+func (*diskSnapshot) Crowded() bool { return false }

@@ -39,8 +39,9 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	}
 	switch {
 	case feeds && d.Header.Deleted:
+		f.Leap(r, d)
 		d.Header.Version++
-		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Reset: true}, nil, true)
+		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header) || d.Leapt != 0, Reset: true}, nil, true)
 	case feeds && hasRoom(b):
 		w.report(r)
 	case raised || d.Cause.Method == state.ImportMethod:
@@ -60,6 +61,14 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 		d.SleepUntil(w.now+linger.Milliseconds(), w.now)
 	}
 	g.wait()
+}
+
+// Leap comes before a draft's first write. After a restore, readers may have had changes under the group's name from a cluster that is gone,
+// and they tell repeats by the version alone.
+func (f *Feeder) Leap(r *core.Replica, d *state.Draft) {
+	if f.Feeds(r) && f.Catalog.Barrier() != 0 && len(d.Steps) == 0 {
+		d.Leap(f.Health.Time().UnixMilli())
+	}
 }
 
 // missed reports whether a group has had writes that its feed knows nothing of.
@@ -84,8 +93,8 @@ func (w recording) report(r *core.Replica) {
 		}
 		return
 	}
-	if h.Backlog.Whole = true; missed(was) {
-		w.copyValues(head{Version: was.Version, FunctionVersion: was.FunctionVersion, Cause: copying, Gap: true, Reset: true}, r.Keys(), "")
+	if h.Backlog.Whole = true; missed(was) || w.Leapt != 0 {
+		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: true, Reset: true}, r.Keys(), "")
 	}
 	for _, step := range w.Steps {
 		w.add(head{Version: step.Version, FunctionVersion: step.FunctionVersion, Cause: step.Cause}, step.Values, false)
