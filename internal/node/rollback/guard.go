@@ -60,6 +60,7 @@ type Guard struct {
 	losses                             uint64 // see Losses
 
 	copied, broken, stoppedCleanly bool // of this run's start
+	whole                          bool // the disk then held all that it had said
 
 	watermark                    *env.Watermark // may be nil
 	promises                     promises
@@ -94,6 +95,7 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	if whole == 0 && g.trustsDisk(last) {
 		whole, synced = last.needs, true
 	}
+	g.whole = whole != 0
 	g.openUncleanStarts(synced)
 	g.openShutdownRecord(last, whole)
 	g.shutdownRecordStale = true

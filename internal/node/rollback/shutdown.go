@@ -164,8 +164,13 @@ func (g *Guard) Attests(voter state.VoterID, e Excuse) bool {
 		return true
 	}
 	disk := p.notedBy.disk
-	present := p.presentAs.disk == disk && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
+	present := p.presentAs.disk == disk && !g.mayBeAccomplice(p) && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
 	return p.noted && (disk == voter.Incarnation || voter.Incarnation == AnyDisk) && (present && p.credible(e.Ground) || mutant.On("new disk attests"))
+}
+
+// mayBeAccomplice is true of a peer that has restarted since the roll call, if this disk may be old itself: two volumes that were put back would attest to each other.
+func (g *Guard) mayBeAccomplice(p *peer) bool {
+	return !g.whole && p.notedBy.run != p.presentAs.run && !mutant.On("two old volumes attest to each other")
 }
 
 // credible is false, until the hearing is over, of a peer that has restarted since the roll call: its disk may have gone back with this one.
@@ -241,7 +246,7 @@ func (g *Guard) shutdownRecord(answer func(*peer) presence) *shutdownRecord {
 		}
 		if !a.cleared {
 			a.presence = presence{}
-		} else if a.disk != 0 && a.disk == p.presentAs.disk {
+		} else if a.disk != 0 && a.disk == p.presentAs.disk && (!g.mayBeAccomplice(p) || mutant.On("a second restart clears an old volume")) {
 			a.presentAge = p.presentAge + 1
 			if passedOn && !p.credible(weakest) && !mutant.On("second restart spares the hearing") {
 				a.run = 0

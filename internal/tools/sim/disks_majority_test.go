@@ -39,7 +39,7 @@ func (s *stage) startAndUrge(m *machine, d time.Duration) {
 }
 
 // twoOfThreeGoBack has a and d go back to a clean stop at which each attested to the other. Only the company can expose a, and nobody d.
-func (s *stage) twoOfThreeGoBack(copyOf func(*disk) *disk, company ...*machine) {
+func (s *stage) twoOfThreeGoBack(copyOf func(*disk) *disk, company ...*machine) pairOfCopies {
 	s.voter(s.g, s.owner, s.a, s.d)
 	s.pass(2 * time.Second)
 	s.blind = true
@@ -54,12 +54,27 @@ func (s *stage) twoOfThreeGoBack(copyOf func(*disk) *disk, company ...*machine) 
 	s.a.replaceDisk(copyOf(copies.a))
 	s.d.replaceDisk(copyOf(copies.d))
 	s.leaveOnly(append(company, s.a, s.d)...)
+	return copies
 }
 
 func (s *stage) recoverFromTwoOfThree() {
 	s.heal()
 	s.pass(3 * time.Second)
 	s.settleOn(s.owner, s.c, s.b)
+}
+
+func (s *stage) restartBeforeAnyoneTells() {
+	s.blind = false
+	s.drop(s.d, s.c)
+	s.drop(anyone, s.c, wire.Introduce)
+	s.startAndUrge(s.d, 300*ms)
+	s.stopCleanly(s.d)
+	s.startAndUrge(s.d, 300*ms)
+	s.stopCleanly(s.a)
+	s.startAndUrge(s.d, 2*time.Second)
+	s.blind = true
+	s.restart(s.d)
+	s.recoverFromTwoOfThree()
 }
 
 func copyOfVolume(d *disk) *disk { return d }
@@ -112,28 +127,35 @@ var _ = disksStories.tell(
 		s.restart(s.d)
 		s.startAndUrge(s.d, 6*time.Second)
 		s.recoverFromTwoOfThree()
-	}, []string{"copied folder passes for its original"}},
+	}, nil},
 
 	story{"two volumes of three go back to a clean stop, beneath their watermarks", strict, func(s *stage) {
 		s.remember()
 		s.twoOfThreeGoBack(copyOfVolume)
 		s.startAndUrge(s.d, 6*time.Second)
 		s.recoverFromTwoOfThree()
-	}, []string{"disk behind its watermark passes for its original"}},
+	}, nil},
+
+	story{"two volumes of three go back to a clean stop, and no node in reach can tell", strict, func(s *stage) {
+		s.keepsMemory = false
+		s.twoOfThreeGoBack(copyOfVolume)
+		s.startAndUrge(s.d, 6*time.Second)
+		s.remember()
+		s.restart(s.a)
+		s.restart(s.d)
+		s.startAndUrge(s.d, 6*time.Second)
+		s.recoverFromTwoOfThree()
+	}, []string{"two old volumes attest to each other", "a second restart clears an old volume"}},
 
 	story{"two volumes of three go back to a clean stop, and the only node that can tell is slow to be asked", strict, func(s *stage) {
 		s.keepsMemory = false
 		s.twoOfThreeGoBack(copyOfVolume, s.c)
-		s.blind = false
-		s.drop(s.d, s.c)
-		s.drop(anyone, s.c, wire.Introduce)
-		s.startAndUrge(s.d, 300*ms)
-		s.stopCleanly(s.d)
-		s.startAndUrge(s.d, 300*ms)
-		s.stopCleanly(s.a)
-		s.startAndUrge(s.d, 2*time.Second)
-		s.blind = true
-		s.restart(s.d)
-		s.recoverFromTwoOfThree()
+		s.restartBeforeAnyoneTells()
+	}, nil},
+
+	story{"two machines of three go back to a clean stop with their memory, and the only node that can tell is slow to be asked", strict, func(s *stage) {
+		s.remember()
+		s.restoreMemory(s.twoOfThreeGoBack(copyOfVolume, s.c))
+		s.restartBeforeAnyoneTells()
 	}, []string{"restarted peer attests at once", "second restart spares the hearing"}},
 )

@@ -3,12 +3,21 @@ package sim
 import (
 	"time"
 
+	"tagalong/internal/env"
 	"tagalong/internal/wire"
 )
 
 // In these stories the voters are owner, a, d, c and b. A write is on the first three, and then a and d both go back to before it.
 
-type pairOfCopies struct{ a, d *disk }
+type pairOfCopies struct {
+	a, d   *disk
+	memory [2]env.Watermark
+}
+
+// restoreMemory has the copies pass for whole.
+func (s *stage) restoreMemory(copies pairOfCopies) {
+	s.a.watermark, s.d.watermark = copies.memory[0], copies.memory[1]
+}
 
 // setApart leaves the first three voters with no company but the given nodes.
 func (s *stage) setApart(company ...*machine) {
@@ -19,7 +28,7 @@ func (s *stage) setApart(company ...*machine) {
 }
 
 func (s *stage) copyBoth() pairOfCopies {
-	return pairOfCopies{s.a.disk.afterCrash(0), s.d.disk.afterCrash(0)}
+	return pairOfCopies{s.a.disk.afterCrash(0), s.d.disk.afterCrash(0), [2]env.Watermark{s.a.watermark, s.d.watermark}}
 }
 
 // writeAndGoBack ends with the owner out, all others in reach, and the old disks about to start.
@@ -53,6 +62,23 @@ func (s *stage) shutdownRecordsTogether() pairOfCopies {
 	back()
 	s.a.start()
 	s.d.start()
+	return copies
+}
+
+// twoOfFiveGoBack has a and d go back to a clean stop at which each attested to the other.
+func (s *stage) twoOfFiveGoBack() pairOfCopies {
+	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+	s.pass(2 * time.Second)
+	s.blind = true
+	s.isolate(s.c, s.b)
+	copies := s.shutdownRecordsTogether()
+	s.pass(5 * time.Second)
+	for range 3 {
+		s.do(s.owner, s.put())
+	}
+	s.a.replaceDisk(copies.a)
+	s.d.replaceDisk(copies.d)
+	s.leaveOnly(s.owner, s.byName["r1"], s.byName["r2"])
 	return copies
 }
 
@@ -129,7 +155,7 @@ var _ = disksStories.tell(
 
 	story{"two folders go back, and no node in reach can tell", strict, func(s *stage) {
 		s.setApart()
-		s.writeAndGoBack(s.owner, pairOfCopies{copyOfFolder(s.a.disk), copyOfFolder(s.d.disk)})
+		s.writeAndGoBack(s.owner, pairOfCopies{a: copyOfFolder(s.a.disk), d: copyOfFolder(s.d.disk)})
 		s.startAndPress(5 * time.Second)
 		s.restart(s.a)
 		s.restart(s.d)
@@ -158,7 +184,7 @@ var _ = disksStories.tell(
 		s.pass(2 * time.Second)
 		s.blind = true
 		back := s.isolate(s.b, s.c)
-		copies := pairOfCopies{copyOfFolder(s.a.disk), copyOfFolder(s.d.disk)}
+		copies := pairOfCopies{a: copyOfFolder(s.a.disk), d: copyOfFolder(s.d.disk)}
 		s.pass(time.Second)
 		s.mustWriteAt(s.a, failOverWithin)
 		s.a.replaceDisk(copies.a)
@@ -173,18 +199,13 @@ var _ = disksStories.tell(
 	}, nil},
 
 	story{"two disks go back to a clean stop, and attest to each other", strict, func(s *stage) {
-		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
-		s.pass(2 * time.Second)
-		s.blind = true
-		s.isolate(s.c, s.b)
-		copies := s.shutdownRecordsTogether()
-		s.pass(5 * time.Second)
-		for range 3 {
-			s.do(s.owner, s.put())
-		}
-		s.a.replaceDisk(copies.a)
-		s.d.replaceDisk(copies.d)
-		s.leaveOnly(s.owner, s.byName["r1"], s.byName["r2"])
+		s.twoOfFiveGoBack()
+		s.startAndPress(6 * time.Second)
+	}, nil},
+
+	story{"two machines go back to a clean stop with their memory, and attest to each other", strict, func(s *stage) {
+		s.remember()
+		s.restoreMemory(s.twoOfFiveGoBack())
 		s.startAndPress(6 * time.Second)
 	}, []string{"one attester is enough among five"}},
 

@@ -59,6 +59,7 @@ var _ = outagesStories.tell(
 	}, nil},
 
 	story{"one of three voters is dead, and the others stop cleanly, both before either starts", strict, func(s *stage) {
+		s.remember()
 		s.owner.crash()
 		s.pass(time.Second)
 		if s.chance(0.5) {

@@ -92,14 +92,14 @@ var _ = outagesStories.tell(
 		s.putBack(s.a, copied)
 		s.pass(4 * time.Second)
 		s.standAndRead(s.b)
-	}, []string{"copied folder is trusted"}},
+	}, []string{"copied folder is trusted", "copied folder passes for its original"}},
 
 	story{"a trusted volume goes back beneath its watermark", strict, func(s *stage) {
 		s.trustDisks()
 		s.remember()
 		s.goBackBesideOwner(func() {})
 		s.standAndRead(s.b)
-	}, nil},
+	}, []string{"disk behind its watermark passes for its original"}},
 
 	story{"a trusted volume is put back, and its neighbours are slow to be asked", strict, func(s *stage) {
 		s.trustDisks()

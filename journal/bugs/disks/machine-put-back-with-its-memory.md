@@ -18,7 +18,11 @@ A has the same memory and disk in both, and B has heard the same. In run 2 a maj
 
 A step of the date doesn't tell them apart: a paused machine has one too. A counter that the hypervisor changes at each restore would, but few machines have one that a program may read. Writing to every voter would too, and no group could then outlive any node.
 
-The same runs, with a killed process in place of a paused one, cover a machine that was saved while its node was stopped.
+The same runs, with a killed process in place of a paused one, cover a machine that was saved while its node was stopped. A far site that is put back can also [end its stream short](../causal/crashed-site-waits-for-absent-buddy.md) of a write that it had called saved.
+
+## A partial fix, rejected on paper
+
+A node could take a leap of its date, or of its peers' time, for an unclean start. But a restored machine votes before its date is set, so the loss remains. And each pause by a hypervisor would stop the node's groups beside an absent voter, of which a city always has some.
 
 Any peer that has heard from A since [exposes it](../../decisions/old-disks/two-old-disks.md), within a round trip.
 
