@@ -525,7 +525,9 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A clean stop beside an outage stops a group, if the third voter is slow](bugs/disks/missed-roll-call-stops-group.md)
 - [A move just after two boots needs the directory](bugs/disks/move-after-boots-needs-directory.md)
 - [A move stopped a group whose voter had restarted beside an outage](bugs/disks/move-after-restart-stops-group.md)
+- [A group was lost with the two edges that it was moving to](bugs/disks/move-to-dying-edges-loses-group.md)
 - [An old folder went on with a sealed stream, and lost local writes](bugs/disks/old-folder-at-its-own-path-resumes-sealed-stream.md)
+- [Two volumes that were put back excused the third voter](bugs/disks/old-volumes-outvote-absent-voter.md)
 - [A node renewed its promises on a disk that it had just condemned](bugs/disks/promises-renewed-on-a-condemned-disk.md)
 - [A restarted node awaited an absent voter that it had never met](bugs/disks/restart-awaits-voter-never-met.md)
 - [A box that was killed at the wrong moment ran on its retired disk](bugs/disks/retired-disk-runs-after-a-kill.md)

@@ -195,7 +195,7 @@ func (r *Replica) win() {
 		t.Listener.Doubt(r)
 		return
 	}
-	r.assert(winnerIsAhead, r.Header.Config.Quorum(func(voter state.VoterID) bool {
+	r.assert(winnerIsAhead, r.electorate().Quorum(func(voter state.VoterID) bool {
 		a, answered := c.answer(voter)
 		return voter == r.ID || answered && !r.Header.Position.Less(a.Position)
 	}))
@@ -203,9 +203,14 @@ func (r *Replica) win() {
 		r.winBid(false)
 		return
 	}
+	header := r.inherited()
+	r.settleRevocation(&header)
 	r.campaign = nil
 	t.countTakeover(c.cause)
-	r.takeLead(c.ballot, r.inherited(), nil)
+	revoked := header.Config.Number != r.Header.Config.Number
+	if r.takeLead(c.ballot, header, nil); revoked {
+		r.relink()
+	}
 	r.linkAnswers(c)
 }
 

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // changeTimeout is how long a change of voters may go without progress.
@@ -194,7 +195,7 @@ func (t *Table) absent(voter state.VoterID) bool {
 }
 
 // strands reports whether the next voters could leave a restarted voter unable to vote: they keep the absent one that it excuses,
-// but too few of those that attest to the excuse. A joint config can't be taken back, so the group would stop.
+// but too few of those that attest to the excuse. The joint config could then neither commit nor be taken back, so the group would stop.
 func (r *Replica) strands(next []state.VoterID) bool {
 	t, config := r.table, &r.Header.Config
 	stays := func(voter state.VoterID) bool { return config.Has(voter) && t.Live(voter) }
@@ -254,20 +255,27 @@ func (r *Replica) setConfig(voters, next []state.VoterID) {
 	if mutant.On("no joint config") && next != nil {
 		voters, next = next, nil
 	}
-	r.assert(oneChange, r.ConfigCommitted())
+	r.assert(oneChange, r.ConfigCommitted() || r.Header.Revocable && next == nil && slices.Equal(voters, r.Header.Config.Voters))
 	header := r.Header
-	header.Config = state.Config{Number: header.Config.Number + 1, Voters: voters, Next: next}
-	for _, voter := range r.Header.Config.AllVoters() {
-		if !header.Config.Has(voter) && !r.table.Retired(voter) && !slices.Contains(header.FormerNodes(), voter.Node) {
-			header.Former = new(append(slices.Clip(header.FormerNodes()), voter.Node))
-		}
-	}
+	r.table.configure(&header, voters, next)
 	r.Write(header, nil, nil)
 	r.lead.configSeq = r.Header.Position.Seq
 	if c := r.lead.change; c != nil {
 		c.progressAt = r.table.Now()
 	}
 	r.relink()
+}
+
+// configure gives a header its next config.
+func (t *Table) configure(header *state.Header, voters, next []state.VoterID) {
+	last := header.Config
+	header.Config = state.Config{Number: last.Number + 1, Voters: voters, Next: next}
+	header.Revocable = header.Config.Joint() && t.Links.Version() >= version.Third
+	for _, voter := range last.AllVoters() {
+		if !header.Config.Has(voter) && !t.Retired(voter) && !slices.Contains(header.FormerNodes(), voter.Node) {
+			header.Former = new(append(slices.Clip(header.FormerNodes()), voter.Node))
+		}
+	}
 }
 
 // Renumber commits the same voters under the next number. That tells a learner, enlisted in vain under this one, that it may go.

@@ -144,7 +144,7 @@ func (r *Replica) Hear(b state.Ballot) {
 func (t *Table) Live(voter state.VoterID) bool { return t.Health.Up(voter.Node) && !t.Retired(voter) }
 
 // QuorumInReach reports whether enough voters are believed able to answer.
-func (r *Replica) QuorumInReach() bool { return r.Header.Config.Quorum(r.table.Live) }
+func (r *Replica) QuorumInReach() bool { return r.electorate().Quorum(r.table.Live) }
 
 // save stores the voter at the end of the turn, together with the keys that the turn has changed.
 func (r *Replica) save() {
@@ -212,6 +212,10 @@ func (r *Replica) tick() (more bool) {
 	}
 	if r.campaign != nil {
 		r.tickCampaign()
+	}
+	if r.Owns() && r.mustRevoke() {
+		r.endChange(r.lead)
+		r.setConfig(r.Header.Config.Voters, nil)
 	}
 	if r.lead != nil {
 		r.tickLead()

@@ -23,9 +23,11 @@ func (r *Replica) elector() paxos.Voter {
 }
 
 // outcome tallies the voter's campaign.
-func (r *Replica) outcome() paxos.Outcome {
+func (r *Replica) outcome() paxos.Outcome { return r.outcomeAmong(r.electorate()) }
+
+func (r *Replica) outcomeAmong(electorate *state.Config) paxos.Outcome {
 	c, all := paxos.Candidate{Voter: r.elector(), ID: r.ID}, r.allPromised()
-	outcome := c.Tally(&r.Header.Config, func(voter state.VoterID) (paxos.Promise, bool) {
+	outcome := c.Tally(electorate, func(voter state.VoterID) (paxos.Promise, bool) {
 		if a, answered := r.campaign.answer(voter); answered && (all || !a.Wary || a.Verdict != holds) {
 			return paxos.Promise{Verdict: a.Verdict, Position: a.Position}, true
 		}

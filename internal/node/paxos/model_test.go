@@ -109,18 +109,21 @@ func (m *model) write(s *voter) {
 	})
 }
 
-func (m *model) count(s *voter) {
-	state, held := s.written[m.config.Agreed(func(id state.VoterID) uint64 {
+// count gives the Seq that has committed.
+func (m *model) count(s *voter) uint64 {
+	seq := m.config.Agreed(func(id state.VoterID) uint64 {
 		if id == s.id {
 			return s.Position.Seq
 		}
 		return s.progress[id].Match
-	})]
+	})
+	state, held := s.written[seq]
 	if shared := min(len(state), len(m.committed)); !slices.Equal(state[:shared], m.committed[:shared]) {
 		m.failure = fmt.Sprintf("%v commits after %v", state, m.committed)
 	} else if held && len(state) > len(m.committed) {
 		m.committed, m.commits = state, m.commits+1
 	}
+	return seq
 }
 
 func (m *model) handOff(s, to *voter) {
@@ -147,16 +150,20 @@ func run(seed uint64) *model {
 		case action == 4 && s.leads() && other != s:
 			m.handOff(s, other)
 		case len(m.inFlight) > 0:
-			// Mostly a recent message, so that ballots get somewhere.
-			i := len(m.inFlight) - 1 - m.rand.IntN(min(len(m.inFlight), []int{4, 8, 64}[m.rand.IntN(3)]))
-			deliver := m.inFlight[i]
-			if m.rand.IntN(8) > 0 {
-				m.inFlight = slices.Delete(m.inFlight, i, i+1)
-			}
-			deliver()
+			m.deliverOne()
 		}
 	}
 	return m
+}
+
+// deliverOne mostly takes a recent message, so that ballots get somewhere.
+func (m *model) deliverOne() {
+	i := len(m.inFlight) - 1 - m.rand.IntN(min(len(m.inFlight), []int{4, 8, 64}[m.rand.IntN(3)]))
+	deliver := m.inFlight[i]
+	if m.rand.IntN(8) > 0 {
+		m.inFlight = slices.Delete(m.inFlight, i, i+1)
+	}
+	deliver()
 }
 
 func TestNoCommittedWriteIsLost(t *testing.T) {

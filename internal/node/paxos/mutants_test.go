@@ -8,6 +8,16 @@ import (
 	"tagalong/internal/node/mutant"
 )
 
+func TestTheModelOfMovesCatchesItsMutant(t *testing.T) {
+	defer mutant.Set("")
+	mutant.Set("a move is taken back without its owner")
+	for seed := uint64(0); runMoves(seed).failure == ""; seed++ {
+		if seed == 100000 {
+			t.Fatal("it survives")
+		}
+	}
+}
+
 func TestTheModelCatchesMutants(t *testing.T) {
 	defer mutant.Set("")
 	for _, name := range []string{

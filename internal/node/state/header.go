@@ -31,6 +31,7 @@ type Header struct {
 	Unwritten bool      // FunctionVersion is only that of its sites: no call has written it
 	Moves     uint32
 	SkippedTo uint32 // a later version than FunctionVersion, which takes the keys though they have missed a migration. Zero before version.Third
+	Revocable bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
 
 	Epoch, Version  uint64
 	TakenAt         int64 // Unix milliseconds, like all wall times here
@@ -65,7 +66,7 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
 	fed, skipped := h.Backlog != Backlog{}, h.SkippedTo != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped)
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable)
 	if skipped {
 		wire.Uint(c, &h.SkippedTo)
 	} else {

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -60,8 +61,11 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 }
 
 // loseNextVoters gives up two of a move's three next voters, once its joint config has reached the owner and each follower that isn't deaf.
-// The deaf are then cut off, or they would take over at once.
+// The deaf are then cut off, or they would take over at once. The cluster has a version at which no move is revocable.
 func (s *stage) loseNextVoters(deaf ...*machine) {
+	for _, m := range s.machines {
+		m.Versions.Latest = version.Second
+	}
 	s.found()
 	s.g = s.addGroup("kv", call.Strict)
 	s.owner, s.a, s.b, s.c, s.d = s.byName["e4"], s.byName["e3"], s.byName["r4"], s.byName["e1"], s.byName["e2"]

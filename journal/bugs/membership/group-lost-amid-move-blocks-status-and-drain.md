@@ -15,6 +15,6 @@ A node asks if its own config has no quorum, or if a repair has stalled and the 
 
 **Tests.** `TestAGroupThatIsLostAmidAMoveHoldsNothingUp`, which was expected to fail, and `…HoldsUpNoVoterThatMissedIt`. The two `TestAGroupIsNotLost…` guard against a false finding. It was checked in the simulator only.
 
-**What it doesn't do.** The group stays lost, though its data may be whole on its old voters. While one of them is out, it counts as being repaired.
+**What it doesn't do.** The group stays lost, unless its old voters can [take the move back](../disks/move-to-dying-edges-loses-group.md). While one of them is out, it counts as being repaired.
 
 **Cost.** A question to each voter, for a seat or a causal stream that is in doubt. A stalled repair also asks the directory once more for each silent group. No call waits for either.

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"time"
+
+	"tagalong/internal/wire"
+)
+
+// moveUntilJoint begins a move, and returns once a machine has stored its joint config.
+func (s *stage) moveUntilJoint(holder *machine, next ...*machine) {
+	s.pass(2 * time.Second)
+	s.voter(s.g, next...)
+	if !s.within(3*time.Second, func() bool { return holder.disk.voterOf(s.g.Group).Header.Config.Joint() }) {
+		s.failf("the move has no joint config")
+	}
+}
+
+// endMoveUnseen has the owner write the config of itself, c and d, of which a and b hear nothing.
+func (s *stage) endMoveUnseen() {
+	s.moveUntilJoint(s.owner, s.owner, s.c, s.d)
+	s.within(3*time.Second, func() bool { return !s.owner.disk.voterOf(s.g.Group).Header.Config.Joint() })
+}
+
+func (s *stage) writeOnBothSides() {
+	s.isolate(s.owner, s.c, s.d)
+	for range 4 {
+		s.do(s.owner, s.put())
+		s.standAndRead(s.a)
+		s.standAndRead(s.b)
+	}
+}
+
+var _ = movesStories.tell(
+	story{"most of a move's next voters go out as its joint config is written", strict, func(s *stage) {
+		s.moveUntilJoint(s.owner, s.c, s.d, pick(s.rand, s.owner, s.byName["r1"]))
+		s.isolate(s.c, s.d)
+		s.mustWriteAt(s.a, 2*failOverWithin)
+	}, []string{"a move is never taken back"}},
+
+	story{"the owner goes out too, once the old voters have the joint config", strict, func(s *stage) {
+		s.moveUntilJoint(s.b, s.c, s.d, s.byName["r1"])
+		s.isolate(s.c, s.d)
+		s.isolate(s.owner)
+		s.mustWriteAt(s.a, 2*failOverWithin)
+	}, nil},
+
+	story{"most of a move's next voters are destroyed as it is handed to one of them", strict, func(s *stage) {
+		s.delay(s.owner, s.c, wire.Handoff, func() { s.moveUntilJoint(s.owner, s.c, s.d, s.byName["r1"]) })
+		s.destroy(s.c)
+		s.destroy(s.d)
+		s.mustWriteAt(s.a, 2*failOverWithin)
+	}, nil},
+
+	story{"an owner ends a move, unseen by the other old voters", strict, func(s *stage) {
+		s.endMoveUnseen()
+		s.writeOnBothSides()
+	}, []string{"a move is taken back without its owner"}},
+
+	story{"an owner ends a move unseen, and an old voter takes over with promises alone from the next ones", strict, func(s *stage) {
+		s.endMoveUnseen()
+		lifts := []func(){s.isolate(s.owner), s.drop(anyone, s.c, wire.Update), s.drop(anyone, s.d, wire.Update)}
+		s.a.campaign(s.g)
+		s.pass(200 * ms)
+		for _, lift := range lifts {
+			lift()
+		}
+		s.writeOnBothSides()
+	}, []string{"a move stays revocable past any takeover"}},
+)
