@@ -45,9 +45,7 @@ func TestUpgradeProof(t *testing.T) {
 	})
 	t.Run("with", func(t *testing.T) {
 		run := g.begin(t)
-		if run.upgrade(); time.Since(run.began) > g.lasts {
-			t.Errorf("the upgrade outlasted the game")
-		}
+		run.upgradeAmidGame()
 		with = run.end()
 		with.wantAllAnswered(t)
 		run.bringBack()
@@ -67,6 +65,20 @@ func TestAClusterIsUpgradedDuringAGame(t *testing.T) {
 	}.begin(t)
 	run.upgrade()
 	run.end()
+	run.bringBack()
+}
+
+// No call may fail here, so it needs cores of its own. CI runs it alone, from the last release.
+func TestAnEarlierReleaseIsUpgradedWithNoFailedCall(t *testing.T) {
+	if *upgradeFrom == "" {
+		t.Skip("needs -upgrade-from")
+	}
+	run := upgradedGame{
+		old: otherRelease(t, *upgradeFrom), next: localtest.Binary(t),
+		city: "far-15-dense-2ms", scenario: "steady", players: 1000, rate: 250, lasts: *upgradeLasts,
+	}.begin(t)
+	run.upgradeAmidGame()
+	run.end().wantAllAnswered(t)
 	run.bringBack()
 }
 
@@ -145,6 +157,12 @@ func (r *gameRun) upgrade() {
 	r.restart(r.next, fickle.Name)
 	c.Must("upgrade", "finish", "--bar-silent")
 	r.t.Logf("%5.1f s: finished", time.Since(r.began).Seconds())
+}
+
+func (r *gameRun) upgradeAmidGame() {
+	if r.upgrade(); time.Since(r.began) > r.lasts {
+		r.t.Errorf("the upgrade outlasted the game")
+	}
 }
 
 func (r *gameRun) restart(release string, nodes ...string) {
