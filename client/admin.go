@@ -155,6 +155,11 @@ func (a *Admin) Rollback(ctx context.Context, name string, version uint64) (Depl
 	return exchange[Deployment](ctx, a.web, http.MethodPost, a.functionURL(name)+"/rollback", schema.Rollback{Version: version})
 }
 
+// RollbackAs is Rollback, but a Conflict if the code would become another version than next. So a delayed request undoes no later deploy.
+func (a *Admin) RollbackAs(ctx context.Context, name string, version, next uint64) (Deployment, error) {
+	return exchange[Deployment](ctx, a.web, http.MethodPost, a.functionURL(name)+"/rollback?version="+strconv.FormatUint(next, 10), schema.Rollback{Version: version})
+}
+
 // Module gives the code with a hash.
 func (a *Admin) Module(ctx context.Context, hash string) ([]byte, error) {
 	return exchange[[]byte](ctx, a.web, http.MethodGet, join(a.url+"/v1/modules", hash), nil)

@@ -93,6 +93,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Deploys
 
+- [How long a node goes by a catalog that it can't check](decisions/deploys/leases-on-the-catalog.md)
 - [Which life span holds for a group](decisions/deploys/which-life-span-holds.md)
 - [Which migration a state owes](decisions/deploys/which-migration-is-owed.md)
 
@@ -474,6 +475,8 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Deploys
 
 - [A barred node with an empty or old disk shows as silent](bugs/deploys/barred-empty-node-shows-as-silent.md)
+- [A group that only a cut-off site has read misses a hook that is then dropped](bugs/deploys/call-at-cut-off-site-owes-no-migration.md)
+- [A deploy claimed to have closed a method that cut-off edges still served](bugs/deploys/closed-method-stays-open-in-cut.md)
 - [A cut-off site refused a group that had been idle through four deploys](bugs/deploys/cut-off-site-drops-old-code.md)
 - [A cut-off site that lacks a deploy's module refuses its calls](bugs/deploys/cut-off-site-lacks-new-module.md)
 - [After a deploy, a cut-off site refused even reads](bugs/deploys/cut-off-site-refuses-all-after-deploy.md)
@@ -488,7 +491,10 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A feed kept an overdue group alive for as long as it was written](bugs/deploys/feed-puts-off-life-span.md)
 - [A node that couldn't load a function kept its groups](bugs/deploys/full-disk-strands-groups-after-deploy.md)
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
+- [A rollback that had been given up undid a later deploy](bugs/deploys/late-rollback-undoes-later-deploy.md)
 - [A change of level is refused while one first seat is out (open)](bugs/deploys/level-change-waits-for-every-first-seat.md)
+- [A lower bound was deployed while a cut-off owner's copies kept the old one](bugs/deploys/lowered-bound-misses-cut-off-owner.md)
+- [Edges that were cut off from the regionals kept a bound that had been lowered](bugs/deploys/lowered-bound-misses-edges-in-a-cut.md)
 - [A migration committed twice](bugs/deploys/migration-commits-twice.md)
 - [The next deploy's hook replaced a postponed migration](bugs/deploys/next-hook-replaces-postponed-migration.md)
 - [No node could join after many deploys](bugs/deploys/no-node-can-join-after-many-deploys.md)

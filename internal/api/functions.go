@@ -41,6 +41,10 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 	if err := x.decode(&body); err != nil {
 		return err
 	}
+	var becomes uint64
+	if err := x.query("version", &becomes); err != nil {
+		return err
+	}
 	name := x.names[0]
 	return x.send(Ask(x.Context(), s, func(n service.Node, done func(function.Deployment, *call.Error)) {
 		next, err := findVersion(n.Functions(), name, body.Version)
@@ -48,8 +52,12 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 			done(next, err)
 			return
 		}
-		if next.Version = 0; body.Version == 0 { // after another deploy, "the one before" would be another
+		if next.Version = becomes; body.Version == 0 { // after another deploy, "the one before" would be another
 			next.Version = nextVersion(n.Functions(), name)
+		}
+		if becomes != 0 && becomes != next.Version {
+			done(function.Deployment{}, call.Errorf(call.Conflict, "%q is at version %d here, not %d", name, next.Version-1, becomes-1))
+			return
 		}
 		n.DeployVersion(next, done)
 	}))

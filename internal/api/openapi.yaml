@@ -370,6 +370,7 @@ paths:
       summary: Deploy an earlier version's code as the next version.
       parameters:
         - $ref: "#/components/parameters/function"
+        - {name: version, in: query, schema: {$ref: "#/components/schemas/Count"}, description: "The version that it is to become. If it would be another, the answer is 409."}
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}}
       responses:
         "200": {$ref: "#/components/responses/Deployment"}
@@ -831,6 +832,7 @@ components:
         name: {type: string}
         version: {$ref: "#/components/schemas/Count"}
         recent: {type: boolean, description: Absent from a version that the first or the second release deployed.}
+        unaware: {$ref: "#/components/schemas/Names", description: "In the answer to a deploy that narrows access, the nodes that may not have heard of it."}
         code: {type: object, required: [module, export], properties: {module: {type: string}, export: {type: string}}}
         manifest:
           type: object

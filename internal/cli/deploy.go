@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -37,20 +38,25 @@ after another.`,
 		if err != nil {
 			return err
 		}
-		report := func(d client.Deployment) error { return printDeployment(cmd, d, *asJSON) }
+		var shipped []client.Deployment
+		report := func(d client.Deployment) error {
+			shipped = append(shipped, d)
+			return printDeployment(cmd, d, *asJSON)
+		}
 		if *name != "" || *export != "" {
 			deployed, err := cluster.Deploy(cmd.Context(), cmp.Or(*name, built.Name), built.Module, *export)
 			if err != nil {
 				return err
 			}
-			return report(deployed)
+			return cmp.Or(report(deployed), checkAware(cmd, deployed))
 		}
 		cache, err := os.MkdirTemp("", "tagalong-deploy-")
 		if err != nil {
 			return err
 		}
 		defer func() { _ = os.RemoveAll(cache) }()
-		return shipper{cluster, cache, *all, report}.ship(cmd.Context(), built)
+		err = shipper{cluster, cache, *all, report}.ship(cmd.Context(), built)
+		return errors.Join(err, checkAware(cmd, shipped...))
 	})
 	return cmd
 }

@@ -59,16 +59,11 @@ func rollbackCommand() *cobra.Command {
 				return usageError(cmd, fmt.Errorf("%q is not a version: they count from 1", args[1]))
 			}
 		}
-		// Once only: a second rollback would undo the first.
-		var deployed client.Deployment
-		err = cluster.ChangeOnce(cmd.Context(), func(a *client.Admin) (err error) {
-			deployed, err = a.Rollback(cmd.Context(), args[0], version)
-			return err
-		})
+		deployed, err := cluster.Rollback(cmd.Context(), args[0], version)
 		if err != nil {
 			return err
 		}
-		return printDeployment(cmd, deployed, *asJSON)
+		return cmp.Or(printDeployment(cmd, deployed, *asJSON), checkAware(cmd, deployed))
 	})
 	return cmd
 }

@@ -67,6 +67,8 @@ type Deployment struct {
 	Manifest Manifest `json:"manifest"`
 	// Recent is false of a version that the first or the second release deployed.
 	Recent bool `json:"recent,omitempty"`
+	// Unaware, in the answer to a deploy that narrows access, names the nodes that may not have heard of it.
+	Unaware []string `json:"unaware,omitempty"`
 	// Barrier is that of the restore that asks for it, if one does. It isn't kept.
 	Barrier uint64 `json:"-"`
 	// rollsBackTo is the first version that had the same code, or zero. Append sets it.
@@ -189,6 +191,16 @@ type Runner interface {
 func (m Manifest) Opens(caller call.Caller, group string) bool {
 	for _, method := range m.Methods {
 		if method.Access.Allows(caller, group) {
+			return true
+		}
+	}
+	return false
+}
+
+// Narrows reports whether some player may no longer make a call that an earlier manifest allowed.
+func (m Manifest) Narrows(earlier Manifest) bool {
+	for name, method := range earlier.Methods {
+		if name != MigrateMethod && m.Methods[name].Access < method.Access {
 			return true
 		}
 	}

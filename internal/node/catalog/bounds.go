@@ -2,8 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -13,10 +11,12 @@ import (
 )
 
 // A node that is cut off goes by the bound that it last heard of. So a lower one is first announced for the present version,
-// and deployed only once every node has heard of that, or the old bound has run out. The root takes the deploy only while the notice stands.
+// and deployed only once every node has heard of that, or the old bound has run out, with its lease if need be.
+// The root takes the deploy only while the notice stands.
 const (
 	boundNotices = "bound/"
 	boundWait    = 5 * time.Second // the longest that one deploy waits for either
+	leastWait    = 2 * time.Second // for the nodes in reach to answer
 	// boundGrace is how long a notice outlasts the old bound, for a deploy that was refused to be repeated.
 	boundGrace = 10 * time.Minute
 )
@@ -115,15 +115,17 @@ func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, 
 func (k *Catalog) awaitBound(current *function.Deployment, n boundNotice, done func(*call.Error)) {
 	old := k.highestBound(current)
 	left := time.UnixMilli(n.At).Add(old).Sub(k.Health.Time())
-	b := k.broadcast("")
-	b.toAll, b.deadline = true, k.Now()+min(left, boundWait)
-	b.done = func() {
-		if len(b.awaited) == 0 || left <= boundWait {
+	wait := min(max(left, leastWait), boundWait, left+boundLease)
+	k.rollCall(wait, func(silent []string) {
+		var lease time.Duration
+		if len(silent) > 1 { // they may be a group's quorum, which goes on giving proofs
+			lease = boundLease
+		}
+		if len(silent) == 0 || left+lease <= wait {
 			done(nil)
 			return
 		}
-		silent := k.Links.Name(slices.Min(slices.Collect(maps.Keys(b.awaited))))
 		done(call.Errorf(call.NoQuorum, "%s is out of reach, and may answer reads of %q by its bound of %v for %v more: bring it back, or deploy the lower bound again "+
-			"within %v after that; until then the other nodes keep to the lower bound", silent, current.Name, old, (left - boundWait).Round(time.Second), boundGrace))
-	}
+			"within %v after that; until then the other nodes keep to the lower bound", silent[0], current.Name, old, (left + lease - wait).Round(time.Second), boundGrace-lease))
+	})
 }

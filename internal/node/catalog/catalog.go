@@ -105,6 +105,7 @@ type Catalog struct {
 	era             era
 	mintings        []*minting
 	withdrawing     map[string]bool // notices
+	lease           lease
 	sealing
 	membership
 	loader
@@ -119,6 +120,7 @@ func Open(m *mesh.Mesh, send Router, self member.Profile, seeds []member.Profile
 		versions: map[string]uint64{}, early: map[string]uint64{}, heldBounds: map[string]heldBound{},
 		withdrawing: map[string]bool{}, conditions: call.UsualConditions,
 	}
+	k.lease.currentAt = k.Now()
 	if err := k.openIdentity(); err != nil {
 		return nil, err
 	}
@@ -250,6 +252,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 	k.refreshing = true
 	k.refreshes++
 	k.shown, k.Links.NewestCatalog = k.newestShown(), 0
+	began := k.Now()
 	c := &route.Call{Group: directory.Root, Method: sinceMethod, Argument: toJSON(k.received())}
 	k.send(c, route.Options{Timeout: 2 * time.Second}, func(a *route.Answer) {
 		m := new(changes)
@@ -261,6 +264,9 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 		morePages := k.Links.CatalogVersion < m.Head
 		if a.Err == nil && !morePages && !k.rootIsAlone && !mutant.On("a version that was shown is awaited for ever") {
 			k.shown = 0
+		}
+		if a.Err == nil && !morePages {
+			k.lease.wasRead, k.lease.currentAt = true, began
 		}
 		if !morePages {
 			k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })
@@ -304,6 +310,9 @@ func (k *Catalog) Tick() {
 		k.pollAt = now + pollEvery
 		k.Refresh(nil)
 		k.withdrawLapsedBounds()
+	}
+	if k.Now()-k.lease.currentAt > edgePollEvery {
+		k.renewLease()
 	}
 }
 

@@ -56,7 +56,11 @@ func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call
 			if err == nil && json.Unmarshal(result, &deployed) != nil {
 				err = &call.Error{Code: call.Timeout, Detail: "the root's answer was unreadable", MaybeApplied: true}
 			}
-			done(deployed, err)
+			if err != nil || req.Restoring != 0 {
+				done(deployed, err)
+			} else {
+				k.findUnaware(deployed, func(d function.Deployment) { done(d, nil) })
+			}
 		})
 	})
 }

@@ -115,6 +115,21 @@ func (k *Catalog) spread(module string, done func()) {
 	k.broadcast(module).done = done
 }
 
+// rollCall gives done the names of the members, in reach or not, that don't say within a time that they have this node's version of the catalog.
+func (k *Catalog) rollCall(within time.Duration, done func(silent []string)) {
+	b := k.broadcast("")
+	b.toAll, b.deadline = true, k.Now()+within
+	b.done = func() {
+		var silent []string
+		for _, m := range k.Members() {
+			if b.awaited[m.ID] {
+				silent = append(silent, m.Name)
+			}
+		}
+		done(silent)
+	}
+}
+
 func (k *Catalog) broadcast(module string) *broadcast {
 	b := &broadcast{preload: preload{k.Rand.Uint64(), k.Links.CatalogVersion, module}, awaited: map[member.ID]bool{}, deadline: k.Now() + preloadTimeout}
 	for _, m := range k.Members() {

@@ -50,7 +50,8 @@ func (r *replica) serveBounded(q *Request) {
 	k := r.keeper
 	r.readUntil, r.wantedUntil = k.Now()+keepRead, k.Now()+keepUnused
 	job, _ := k.invoker.Prepare(q.Call, &r.Header)
-	if job == nil || job.Doubtful || job.Write || !r.fresh(k.Health.MaxAge(job.Bound, q.Call.Sent)) && (!r.proved.valid || !mutant.On("proof never runs out")) {
+	behind := r.newestCatalog > k.Links.CatalogVersion() // what it lacks may have lowered the bound
+	if job == nil || job.Doubtful || job.Write || behind || !r.fresh(k.Health.MaxAge(job.Bound, q.Call.Sent)) && (!r.proved.valid || !mutant.On("proof never runs out")) {
 		// No renewal would satisfy a caller whose own clock is far ahead.
 		if !r.fresh(k.Health.MaxAge(r.lifetime(), 0)) || job == nil || job.Doubtful {
 			r.renew(false)

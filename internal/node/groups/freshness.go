@@ -22,6 +22,7 @@ func (s *Server) freshnessFor(g *group, c *route.Call, job *invoke.Job) core.Fre
 		return core.Committed
 	case g.Header.Level == call.Causal:
 		return s.causalFreshness(g, c, job)
+	case s.Catalog.Shown() > s.Links.CatalogVersion(): // what this node lacks may have lowered the bound
 	case boundedRead && !job.MeetsEnds && (!c.Latest || mutant.On("a deposed owner refuses a repeat")):
 		return core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))
 	}

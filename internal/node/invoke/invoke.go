@@ -128,7 +128,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 		return nil, refusal
 	}
 	if job.Code, job.Version = d.Code, d.Version; header.Level == call.Bounded {
-		job.Bound = iv.Catalog.Bound(d)
+		job.Bound = iv.Catalog.LeasedBound(d)
 	}
 	if c.Op == route.Migrate {
 		job.Method, job.Write = function.MigrateMethod, true

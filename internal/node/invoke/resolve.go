@@ -26,7 +26,11 @@ func CheckName(group call.Group) *call.Error {
 // Allows reports whether Resolve would agree at once.
 func (iv *Invoker) Allows(group call.Group, method string, caller call.Caller) bool {
 	_, err := Check(iv.Catalog.Current(group.Function), group, method, caller)
-	return err == nil && CheckName(group) == nil
+	return err == nil && CheckName(group) == nil && iv.mayJudge(caller)
+}
+
+func (iv *Invoker) mayJudge(caller call.Caller) bool {
+	return caller.Kind != call.Player || iv.Catalog.KnowsAccess()
 }
 
 // WasWrite reports whether any version of the function has let a caller use a method as a write.
@@ -59,6 +63,9 @@ func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, 
 			return nil
 		}
 		_, err := Check(d, group, method, caller)
+		if err == nil && !iv.mayJudge(caller) {
+			return call.Errorf(call.NoQuorum, "the access rules of %q are over a day old", group.Function)
+		}
 		return err
 	}
 	if err := CheckName(group); err != nil || check() == nil {

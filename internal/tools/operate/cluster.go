@@ -166,20 +166,39 @@ func (c *Cluster) Functions(ctx context.Context) ([]client.Deployment, error) {
 }
 
 // Deploy makes a module's export a function's current version. Deploying the current code changes nothing.
-// Each attempt names the version that it is to become, so one that was given up can't undo a later deploy.
 func (c *Cluster) Deploy(ctx context.Context, name string, module []byte, export string) (deployed client.Deployment, err error) {
+	err = c.asNextVersion(ctx, name, func(next uint64) error {
+		return c.Change(ctx, func(a *client.Admin) (err error) {
+			deployed, err = a.DeployVersion(ctx, name, next, module, export)
+			return err
+		})
+	})
+	return deployed, err
+}
+
+// Rollback deploys an earlier version's code again. Zero means the one before the current.
+func (c *Cluster) Rollback(ctx context.Context, name string, version uint64) (deployed client.Deployment, err error) {
+	var last error
+	err = c.asNextVersion(ctx, name, func(next uint64) error {
+		if last == nil || version != 0 { // after a rival's deploy, the one before would be another
+			deployed, last = GetOnce(ctx, c, func(a *client.Admin) (client.Deployment, error) { return a.RollbackAs(ctx, name, version, next) })
+		}
+		return last
+	})
+	return deployed, err
+}
+
+// asNextVersion tells each attempt at a deploy the version that it is to become, so that one which was given up can't undo a later deploy.
+func (c *Cluster) asNextVersion(ctx context.Context, name string, attempt func(next uint64) error) (err error) {
 	for tried := uint64(0); tried == 0 || client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome); {
 		all, unread := c.Functions(ctx)
 		next := uint64(len(versionsOf(all, name))) + 1
 		if unread != nil || next == tried { // or the conflict was with a rival's deploy
-			return deployed, cmp.Or(err, unread)
+			return cmp.Or(err, unread)
 		}
-		tried, err = next, c.Change(ctx, func(a *client.Admin) error {
-			deployed, err = a.DeployVersion(ctx, name, next, module, export)
-			return err
-		})
+		tried, err = next, attempt(next)
 	}
-	return deployed, err
+	return err
 }
 
 // Latest keeps each function's current version.

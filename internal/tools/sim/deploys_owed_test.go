@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"strings"
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -207,3 +208,20 @@ var _ = deploysStories.tell(
 		s.owner.cantLoad = false
 	}, nil},
 )
+
+func TestAGroupThatIsReadAtACutOffSiteGetsADroppedHook(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g := s.oldWallAt(s.c)
+		back := s.isolate(s.c)
+		s.deployWall("moving wall", 1)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		s.deployWall("new wall", 1)
+		back()
+		s.pass(10 * time.Second)
+		if got := s.callAt(s.owner, invoking(g.Group, "count", `{}`, "")).Result; !strings.Contains(string(got), `"count":1`) {
+			return fmt.Errorf("the new code finds %s", got)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"time"
+
+	"tagalong/internal/function"
+)
+
+// A deploy can't wait for every node, since some are always out. So a node goes by what a deploy may have narrowed only for a time
+// after its last read of the root. See journal/decisions/deploys/leases-on-the-catalog.md.
+const (
+	boundLease  = time.Minute // beyond the bound itself
+	accessLease = 24 * time.Hour
+
+	renewBoundsAfter = boundLease / 3 // while bounded reads come
+	edgePollEvery    = time.Hour
+)
+
+// lease dates this copy.
+type lease struct {
+	wasRead   bool          // in this run
+	currentAt time.Duration // when the last whole read of the root began, or else the run
+	renewAt   time.Duration // before which no renewal is tried
+}
+
+func (k *Catalog) renewLease() {
+	if now := k.Now(); now >= k.lease.renewAt {
+		k.lease.renewAt = now + pollEvery
+		k.Refresh(nil)
+	}
+}
+
+// LeasedBound is Bound, or zero if a deploy may have lowered that without this node. A quorum must then confirm each read.
+func (v *View) LeasedBound(d *function.Deployment) time.Duration {
+	l, now, bound := &v.catalog.lease, v.lane.Now(), v.Bound(d)
+	age := now - l.currentAt
+	if (!l.wasRead || age > renewBoundsAfter) && now >= l.renewAt {
+		v.lane.Outside(v.catalog.renewLease)
+	}
+	if !l.wasRead || age > (bound+boundLease)/8*7 { // a clock may be slow by an eighth
+		return 0
+	}
+	return bound
+}
+
+// KnowsAccess reports whether this copy's access rules are recent enough to let a player in.
+func (v *View) KnowsAccess() bool { return v.lane.Now()-v.catalog.lease.currentAt < accessLease }
+
+// Shown is the latest version of the catalog that a peer has named, which this copy may lack.
+func (v *View) Shown() uint64 { return v.catalog.newestShown() }
+
+// findUnaware completes a deploy's answer. If it has narrowed access, that names the nodes which may still go by the wider rules.
+func (k *Catalog) findUnaware(deployed function.Deployment, done func(function.Deployment)) {
+	versions := k.Versions(deployed.Name)
+	if deployed.Version < 2 || uint64(len(versions)) < deployed.Version || !deployed.Manifest.Narrows(versions[deployed.Version-2].Manifest) {
+		done(deployed)
+		return
+	}
+	k.rollCall(leastWait, func(silent []string) {
+		deployed.Unaware = silent
+		done(deployed)
+	})
+}

@@ -1,0 +1,19 @@
+# How long a node goes by a catalog that it can't check
+
+A deploy may lower a bound or close a method. It can't wait for every node, since 2% of edges are always out. So a node's copy of those rules lapses, some time after the start of its last read of the root.
+
+| rule | lasts | then | renewed |
+| --- | --- | --- | --- |
+| A bound | that bound and a minute, less an eighth for a slow clock | A quorum confirms each read, as for a strict group | every 20 s, while the node runs bounded reads |
+| Players' access | a day | The entry answers players with 503 | every hour |
+
+Regionals read the root every 2 s anyway. By arithmetic, 1,200 busy edges add 60 reads a second, which have no news and so aren't signed. No message changes.
+
+| option | against it |
+| --- | --- |
+| Refuse a lower bound while the silent nodes could be a quorum | In a large cluster they always could |
+| Fall back to the default bound, and not to none | A bound of 200 ms could then never be promised beside two silent nodes |
+| Have regionals pass the root's word on to edges | A change of protocol, to spare 60 reads a second |
+| Let access lapse within minutes | An outage of two regionals would stop every player in the city, and cut-off sites would stop serving |
+
+The day counts from a node's start if it has not read the root since. Nothing of this is stored.
