@@ -15,9 +15,11 @@ func TestAWatchingLinkSleepsThroughItsRestUnlessACallIsSent(t *testing.T) {
 			want := time.Now().Add(rest)
 			_ = l.send(&attempt{watching: true})
 			time.Sleep(time.Second)
-			if synctest.Wait(); !l.lifeline.dozing {
+			synctest.Wait()
+			if l.mu.Lock(); !l.lifeline.dozing {
 				t.Error("it keeps waking")
 			}
+			l.mu.Unlock()
 			if calls {
 				want, _ = time.Now().Add(soundEvery), l.send(new(attempt))
 			}

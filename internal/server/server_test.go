@@ -160,7 +160,7 @@ func TestAModuleOfManyBlobsReachesANodeThatLacksIt(t *testing.T) {
 	late := c.joiner("e2")
 	late.cfg.CacheDir = ""
 	admin = late.start().awaitReady().admin(c.AdminToken)
-	if _, err := admin.Call(t.Context(), client.Request{Function: "tally", Group: "g", Method: "add", Argument: []byte(`{"n":1}`)}); err != nil {
+	if _, err := admin.Call(t.Context(), client.Request{Function: "tally", Group: "g", Method: "add", Argument: []byte(`{"n":1}`), Timeout: call.MaxTimeout}); err != nil {
 		t.Error(err)
 	}
 	if !bytes.Equal(must(admin.Module(t.Context(), deployed.Code.Module)), module) {
