@@ -24,6 +24,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Old code's causal writes go through the migration](decisions/bounded-and-causal/late-writes.md)
 - [A causal write is saved or refused, and a session is told what it has lost](decisions/bounded-and-causal/lost-writes.md)
 - [A resent write stands in for the first](decisions/bounded-and-causal/resent-writes.md)
+- [Retaining expired values for late writes](decisions/bounded-and-causal/retained-values.md)
 - [Bounded reads when the monotonic clock misses time](decisions/bounded-and-causal/stopped-clocks.md)
 - [A sum past 64 bits](decisions/bounded-and-causal/wide-counters.md)
 - [A wrong wall clock expired keys](decisions/bounded-and-causal/wrong-clocks.md)
@@ -350,12 +351,13 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An add was lost from a counter that was renewed in time](bugs/causal/add-to-renewed-counter-is-lost.md)
 - [An `AddFor` was dropped, and its counter never ended](bugs/causal/addfor-lost-counter-stays.md)
 - [A far site confirmed a result that wasn't stored](bugs/causal/blind-run-goes-by-map-order.md)
-- [A very busy group refuses a local write that is sent again](bugs/causal/busy-group-refuses-resent-local-write.md)
+- [A very busy group refused a local write that was sent again](bugs/causal/busy-group-refuses-resent-local-write.md)
 - [Sixty causal writes jammed an edge's link](bugs/causal/causal-burst-jams-link.md)
 - [Presence traffic held strict calls in a domain that was cut off](bugs/causal/causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](bugs/causal/causal-limits.md)
 - [A causal session saw a key again after it had ended](bugs/causal/causal-session-sees-ended-key-again.md)
 - [A crashed site with an absent buddy held up backups, deletes and migrations](bugs/causal/crashed-site-waits-for-absent-buddy.md)
+- [A site that is cut off between two streams takes no local writes](bugs/causal/cut-between-streams-stops-local-writes.md)
 - [A cut-off node kept a longer bound after a deploy had lowered it](bugs/causal/cut-off-copy-keeps-longer-bound.md)
 - [A cut-off node threw away its copy after two idle minutes](bugs/causal/cut-off-node-drops-idle-causal-group.md)
 - [A cut-off owner closed its own site](bugs/causal/cut-off-owner-closes-its-own-site.md)
@@ -366,6 +368,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deposed owner refused the repeat of a saved causal write](bugs/causal/deposed-owner-refuses-applied-causal-write.md)
 - [A deposed owner showed old causal state long after healing](bugs/causal/deposed-owner-shows-old-causal-state.md)
 - [A drained buddy never looked empty](bugs/causal/drained-buddy-never-looks-empty.md)
+- [A far site applies a second call under a used ID](bugs/causal/far-site-applies-two-calls-under-one-id.md)
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
 - [Held reads kept no causal site](bugs/causal/held-reads-keep-no-causal-site.md)
 - [A kept write counted as saved once a deploy had made its method a read](bugs/causal/kept-write-counts-as-saved-when-read.md)
@@ -373,15 +376,21 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A late add brought back a count that was deleted](bugs/causal/late-add-brings-back-deleted-count.md)
 - [A late delete took a counter twice](bugs/causal/late-delete-takes-counter-twice.md)
 - [A late local answer made TypeScript keep a write that was saved](bugs/causal/late-local-answer-brings-write-back.md)
+- [A counter that was prolonged in a cut lost a saved add](bugs/causal/late-renewal-drops-saved-add.md)
 - [A late write was applied in part](bugs/causal/late-write-is-applied-in-part.md)
 - [One late write undid saved writes to other keys](bugs/causal/late-write-undoes-writes-to-other-keys.md)
 - [After a cut and a deploy, sites took minutes to agree](bugs/causal/late-writes-take-minutes-to-merge.md)
 - [One cut-off entry reversed two writes of a client](bugs/causal/local-write-jumps-the-line.md)
+- [A group that has outlasted a site refuses its write when that is sent again](bugs/causal/long-absent-site-loses-resent-write.md)
 - [One cut link held each causal call for 2 s](bugs/causal/one-cut-link-holds-causal-calls.md)
 - [Another call under a used ID was saved, and then dropped](bugs/causal/other-call-under-used-id-is-dropped.md)
 - [A reader went back to a value that it had seen replaced](bugs/causal/reader-goes-back-beside-a-retried-put.md)
 - [A client goes back to a replaced value, with the owner in reach](bugs/causal/reader-goes-back-with-owner-in-reach.md)
+- [A refused delete left sites unable to take local writes](bugs/causal/refused-delete-closes-sites.md)
+- [A session wasn't told that its write had been set aside](bugs/causal/refused-write-goes-untold.md)
 - [`remove` discarded saved causal writes](bugs/causal/remove-discards-saved-causal-writes.md)
+- [A write's second run missed keys that had expired since its first](bugs/causal/rerun-misses-keys-that-expired-since.md)
+- [A resend ran a kept write after its client's later ones](bugs/causal/resend-of-set-aside-write-lands-last.md)
 - [A resent local write was overwritten by an earlier one](bugs/causal/resent-write-loses-to-earlier-write.md)
 - [A site that restarted while cut off refused reads](bugs/causal/restarted-cut-off-site-refuses-reads.md)
 - [A site that restarted in a cut-off domain let its first calls hang](bugs/causal/restarted-site-forwards-instead-of-waiting.md)

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // The two occasions on which a site runs a write.
@@ -18,6 +19,7 @@ const early, alone occasion = true, false
 type run struct {
 	job     *invoke.Job
 	outcome function.Outcome
+	when    occasion
 	// How far the copy held the stream, and its age, when the run began.
 	base uint64
 	age  int64
@@ -44,7 +46,7 @@ func (r *replica) write(q *Request, job *invoke.Job, when occasion) {
 	iv, s := r.keeper.invoker, r.site
 	job.Stream = s.pendingLog.Stream
 	view, _ := r.viewFor(true)
-	ran := &run{job: job, base: s.pendingLog.base(), age: r.Header.Requests.Age}
+	ran := &run{job: job, when: when, base: s.pendingLog.base(), age: r.Header.Requests.Age}
 	finish := r.finishAlone
 	if when == early {
 		finish = r.finishEarly
@@ -73,7 +75,7 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 		Age: ran.age, Digest: state.Digest(q.Call.Method, q.Call.Argument), Player: q.Call.Player(),
 		Node: r.keeper.Self, Epoch: a.Epoch, Version: a.Version + 1, FunctionVersion: ran.job.Version, Result: ran.outcome.Result,
 	}}
-	w.Run.Blind = ran.outcome.Blind
+	w.Run.Blind, w.Run.Local = ran.outcome.Blind, ran.when == alone && r.keeper.Links.Version() >= version.Third
 	latest, _ := r.viewFor(true)
 	before := latest.Header
 	latest.Merge(&w, 0)

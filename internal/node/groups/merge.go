@@ -71,6 +71,9 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 			s.cutShort(g, g.Draft(), &m.stream, p, "its site was out for so long that the group had to forget requests which the site had not seen")
 			s.serveNext(c)
 		}
+	case m.Conflicts(w):
+		s.logKept(g, w, m.MergeRefusal(&m.stream, w, "its site was cut off, and another call has used its request ID", m.now))
+		return nil
 	case s.Invoker.Crosses(g.Group, &m.Header, m.Draft, w):
 		return func() { s.mergeLate(g, c, p, p.Writes[i:]) }
 	case s.Invoker.Overtaken(g.Group, &m.Header, w) && !m.Repeats(w):

@@ -128,7 +128,7 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 	if standing == state.Lost {
 		a := s.answer(g)
 		a.Token.Past = g.Header.Surviving(&c.Past, g.Keys())
-		a.Err = call.Errorf(call.SessionLost, "this session has made or seen a write to %q that was lost with a disk, or undone by a restore; "+
+		a.Err = call.Errorf(call.SessionLost, "this session has made or seen a write to %q that was lost with a disk, kept for an operator, or undone by a restore; "+
 			"go on with the token of this reply, and send the writes that were saved only locally again", g.Group)
 		s.replyAfterRead(g, c, core.Linearizable, a)
 		return false

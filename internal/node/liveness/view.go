@@ -104,5 +104,8 @@ func (v *View) Verdicts() uint64 { return v.detector.Verdicts }
 // Neighbours lists this node's, nearest first.
 func (v *View) Neighbours() []member.ID { return v.detector.Geography.Neighbours() }
 
+// Audience lists the nodes that are likeliest to share groups with one, nearest first. It fills a shared cache, so a lane calls it from Outside.
+func (v *View) Audience(of member.ID) []member.ID { return v.detector.Geography.Audience(of) }
+
 // Between is the expected round trip between two nodes.
 func (v *View) Between(a, b member.ID) time.Duration { return v.detector.Geography.RoundTrip(a, b) }

@@ -53,23 +53,29 @@ func (e *pendingCall) dropGuess() {
 	if !e.onDeadGuess() {
 		return
 	}
-	if known := e.router.Route(e.call.Group); known.Known() {
+	r, number, guessed := e.router, e.call.Number, e.route.Voters[0]
+	if known := r.Route(e.call.Group); known.Known() {
 		e.route = known
-	} else {
-		e.askNeighbours()
-	}
-}
-
-// askNeighbours has those that are voters of the group send its route.
-func (e *pendingCall) askNeighbours() {
-	const asked, flood = 6, 8
-	r := e.router
-	if e.call.Group.System() || e.options.Bulk || r.Now() < e.askAt {
 		return
 	}
-	e.askAt = r.Now() + leastRepeat
-	neighbours := r.Health.Neighbours()
-	for _, node := range neighbours[:min(len(neighbours), asked)] {
+	r.Outside(func() {
+		around := r.Health.Audience(guessed)
+		r.Later(func() {
+			if e := r.pendingCalls[number]; e != nil {
+				e.askAround(around)
+			}
+		})
+	})
+}
+
+// askAround has the first few of some nodes send the group's route, if they are its voters.
+func (e *pendingCall) askAround(nodes []member.ID) {
+	const asked, flood = 6, 8
+	r := e.router
+	if e.call.Group.System() || e.options.Bulk {
+		return
+	}
+	for _, node := range nodes[:min(len(nodes), asked)] {
 		// In a flood of births they will know nothing, and these would be half of all frames.
 		r.Links.Post(node, &where{e.call.Group, e.call.Number}, e.call.Lazy || r.birthsInARow >= flood)
 	}

@@ -46,7 +46,6 @@ type pendingCall struct {
 	heldBy     member.ID     // the owner that has last said to wait
 
 	began, probeAt, retryAt, lookAt time.Duration
-	askAt                           time.Duration // the neighbours, again
 	hearAt                          time.Duration // from the owner that holds it
 	attempts, failures              int
 	unanswered                      int // attempts that may yet run
@@ -324,7 +323,7 @@ func (e *pendingCall) lookUp() {
 		return
 	}
 	if e.lookAt == 0 {
-		e.askNeighbours()
+		e.askAround(r.Health.Neighbours())
 	}
 	method, request, unsure := e.question()
 	e.looking, e.lookAt, e.bearing = true, now+spacing, e.bearing || method == directory.Birth

@@ -10,7 +10,10 @@ const (
 	lineageKey    = streamKeys + "l"
 	migrationKeys = streamKeys + "m" // a function's version
 	postponedKey  = streamKeys + "p"
+	refusalKeys   = streamKeys + "r" // a stream's ID
 	formerKeys    = streamKeys + "v" // a function's version, and then a value's key
+	resendsKey    = streamKeys + "w"
+	// retained.go has "x" to "z".
 )
 
 // wellFormedCausal is wellFormed for those keys.
@@ -32,6 +35,12 @@ func wellFormedCausal(key string, value []byte) bool {
 		return wire.Decode(value, &m) == nil && key == m.key()
 	case postponedKey:
 		return wire.Decode(value, new(Postponement)) == nil && key == postponedKey
+	case refusalKeys:
+		return wire.Decode(value, new(refusals)) == nil && len(key) == len(refusalsKey(0))
+	case resendsKey:
+		return wire.Decode(value, new(resends)) == nil && key == resendsKey
+	case latestRetainedKey, retainedKeys, retainedAgeKeys:
+		return wellFormedRetained(key, value)
 	case formerKeys:
 		former := key[min(len(formerKeys)+8, len(key)):]
 		return former != "" && former[:1] == valueKeys && wellFormed(former, value)

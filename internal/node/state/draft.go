@@ -1,6 +1,9 @@
 package state
 
-import "tagalong/internal/wire"
+import (
+	"tagalong/internal/version"
+	"tagalong/internal/wire"
+)
 
 // Draft is a state plus changes that have not been made yet.
 type Draft struct {
@@ -11,6 +14,8 @@ type Draft struct {
 	Steps      []Step
 	// Leapt, unless zero, is the version that Leap gave the state before the draft's writes.
 	Leapt uint64
+	// Cluster is the version whose formats an owner's draft may use.
+	Cluster version.Cluster
 
 	base    Keys
 	began   uint64 // the base's Version
@@ -32,6 +37,9 @@ func (d *Draft) Reset(header *Header, base Keys) {
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.
 func (d *Draft) Fork(base Keys) *Draft {
+	if past, ok := d.base.(*asOf); ok {
+		base = &asOf{past.present.Fork(base), past.now, past.age}
+	}
 	return &Draft{Header: d.Header, base: base, began: d.began, changes: d.changes.clone()}
 }
 

@@ -160,9 +160,10 @@ func (d *Draft) Expire(now int64) (timers []string) {
 		case at > now:
 			d.schedule(at, key)
 		default:
-			d.remove(key)
+			d.expireValue(key)
 		}
 	}
+	d.releaseSeen()
 	if behind && len(timers) == 0 {
 		timers = d.dueTimers(now, expiryBatch)
 	}

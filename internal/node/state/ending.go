@@ -28,7 +28,7 @@ func endKey(stream uint64) string { return endKeys + bigEndian(stream) }
 // SealShort ends a stream of which no disk is left that could bring more.
 func (d *Draft) SealShort(s *Stream) {
 	d.setEnding(s, "")
-	d.Header.Requests.awaitResends()
+	d.awaitResends(s)
 	d.Seal(s.ID)
 }
 

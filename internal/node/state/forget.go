@@ -1,8 +1,12 @@
 package state
 
 import (
+	"math"
+
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
+	"tagalong/internal/wire"
 )
 
 // A look for old records costs each replica a seek of its disk, which is as dear as a call. So a group looks only when it can expect
@@ -47,13 +51,40 @@ func (d *Draft) Forget(now int64) {
 			d.SetStream(&stream)
 		}
 	}
+	d.releaseSeen()
 	longest := max(keepAtLeast, keepUsually*smallBatch/int64(max(r.Count, smallBatch)))
 	r.ForgetAt = r.Age + min(max(l.wait, forgetPace), longest)
 }
 
 // awaitResends keeps the horizon where a lost site had pinned it. That site's clients hold the only copies of its local writes,
 // and send them again under their old IDs once they hear of the loss.
-func (r *Requests) awaitResends() { r.ForgetAt = r.Age + keepUsually }
+func (d *Draft) awaitResends(lost *Stream) {
+	r := &d.Header.Requests
+	if r.ForgetAt = r.Age + keepUsually; d.Cluster >= version.Third && !d.Header.outlasts(lost) {
+		d.set(resendsKey, wire.Encode(&resends{seen: min(lost.Seen, d.pinnedForResends()), until: r.ForgetAt}))
+	}
+}
+
+// resends is the pin that lost sites have left, by Ages. A group with many records doesn't heed ForgetAt.
+type resends struct{ seen, until int64 }
+
+func (r *resends) Code(c *wire.Coder) {
+	wire.Int(c, &r.seen)
+	wire.Int(c, &r.until)
+}
+
+// pinnedForResends gives way well before the records would have the group refuse writes.
+func (d *Draft) pinnedForResends() int64 {
+	if pin, r := new(resends), &d.Header.Requests; load(d, resendsKey, pin) && r.Age < pin.until && r.Count < MaxRecords/2 {
+		return pin.seen
+	}
+	return math.MaxInt64
+}
+
+// outlasts reports whether a stream's site has been out for too many writes to pin anything.
+func (h *Header) outlasts(s *Stream) bool {
+	return h.Requests.Count > MaxPinned && h.Version-s.Heard > MaxPinned && !mutant.On("absent site pins every record")
+}
 
 // look goes through records in the order of their IDs, and counts those that may be forgotten out of a header.
 type look struct {
@@ -121,8 +152,9 @@ func (d *Draft) pinned() (from int64, absent []Stream) {
 	if from = h.Requests.Age - keepAtLeast; h.Level != call.Causal || mutant.On("forget what a site may hold") {
 		return from, nil
 	}
+	from = min(from, d.pinnedForResends())
 	for _, stream := range Streams(d) {
-		if h.Requests.Count > MaxPinned && h.Version-stream.Heard > MaxPinned && !mutant.On("absent site pins every record") {
+		if h.outlasts(&stream) {
 			absent = append(absent, stream)
 		} else {
 			from = min(from, stream.Seen)

@@ -4,7 +4,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tagalong/internal/call"
 	"tagalong/internal/knownbug"
+	"tagalong/internal/version"
 )
 
 type countedScans struct {
@@ -59,27 +61,46 @@ func TestAGroupKeepsLittleMoreThanTenMinutesOfRecordsAndForgetsThemInBatches(t *
 	}
 }
 
+// resendAfterLoss has a group that is written every few milliseconds lose a site, whose client sends its write again two minutes later.
+func resendAfterLoss(every, lostAt int64) (d *Draft, refusal error) {
+	r, site := rand.New(rand.NewPCG(8, 8)), &Stream{ID: 1}
+	d = NewDraft(Header{Level: call.Causal}, stored{})
+	d.Cluster = version.Third
+	d.SetStream(site)
+	requests, local := &d.Header.Requests, NewRequestID(year2030, r)
+	for ; requests.Age < lostAt+120_000; requests.Age += every {
+		if requests.Age == lostAt {
+			d.SealShort(site)
+		}
+		d.Header.Version++
+		d.Forget(year2030 + requests.Age)
+		d.Record(NewRequestID(year2030+requests.Age, r), Record{})
+	}
+	if _, err := requests.Admit(d, local, 0, ""); err != nil {
+		return d, err
+	}
+	return d, nil
+}
+
 func TestAVeryBusyGroupTakesALocalWriteThatIsSentAgain(t *testing.T) {
-	const lostAt, resentAt = 60_000, 180_000
-	resend := func(every int64) error {
-		r, d := rand.New(rand.NewPCG(8, 8)), NewDraft(Header{}, stored{})
-		requests, local := &d.Header.Requests, NewRequestID(year2030, r)
-		for ; requests.Age < resentAt; requests.Age += every {
-			if requests.Age == lostAt {
-				d.SealShort(&Stream{ID: 1})
-			}
-			d.Forget(year2030 + requests.Age)
-			d.Record(NewRequestID(year2030+requests.Age, r), Record{})
+	for _, every := range []int64{20, 3} {
+		d, err := resendAfterLoss(every, 60_000)
+		before := d.Header.Requests.Count
+		if err != nil {
+			t.Fatalf("with %d records: %v", before, err)
 		}
-		if _, err := requests.Admit(d, local, 0, ""); err != nil {
-			return err
+		d.Header.Requests.Age += keepUsually
+		if d.Forget(year2030 + d.Header.Requests.Age); d.Header.Requests.Count == before {
+			t.Errorf("ten minutes on, the group forgets none of its %d records", before)
 		}
-		return nil
 	}
-	if err := resend(20); err != nil {
-		t.Fatal("with 9,000 records:", err)
-	}
-	knownbug.Shows(t, "busy-group-refuses-resent-local-write", func() error { return resend(3) })
+}
+
+func TestAGroupThatHasOutlastedASiteTakesALocalWriteThatIsSentAgain(t *testing.T) {
+	knownbug.Shows(t, "long-absent-site-loses-resent-write", func() error {
+		_, err := resendAfterLoss(1, MaxPinned+20_000)
+		return err
+	})
 }
 
 // A site that is out leaves one.

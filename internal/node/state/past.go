@@ -53,9 +53,9 @@ func (h *Header) Judge(p *Past, group Group, keys Keys, shown StreamPosition) (_
 	}
 	reach := func(id uint64) uint64 {
 		if stream, open := StreamByID(keys, id); open {
-			return stream.Position
+			return min(stream.Position, intactThrough(keys, id, p.Seq))
 		}
-		return endOf(keys, id)
+		return limitOf(keys, id, p)
 	}
 	for i, seen := range p.Pending {
 		if holds(p, seen, shown, reach) {
@@ -91,15 +91,20 @@ func holds(p *Past, seen, shown StreamPosition, reach func(stream uint64) uint64
 
 // gone reports whether no state to come can hold a position.
 func gone(p *Past, seen StreamPosition, keys Keys) bool {
-	return !holds(p, seen, StreamPosition{}, func(id uint64) uint64 { return endOf(keys, id) })
+	return !holds(p, seen, StreamPosition{}, func(id uint64) uint64 { return limitOf(keys, id, p) })
+}
+
+// limitOf gives the last position of a stream that a past can ever find.
+func limitOf(keys Keys, stream uint64, p *Past) uint64 {
+	return min(endOf(keys, stream), intactThrough(keys, stream, p.Seq))
 }
 
 // Surviving gives what a session goes on with after a loss: the state, and the writes that it has seen which may yet commit.
 func (h *Header) Surviving(p *Past, keys Keys) Past {
 	rest := h.Past()
 	if p.Born == h.Born {
-		rest.Pending = slices.DeleteFunc(slices.Clone(p.Pending), func(seen StreamPosition) bool { return gone(p, seen, keys) })
 		rest.Reruns = p.Reruns
+		rest.Pending = slices.DeleteFunc(slices.Clone(p.Pending), func(seen StreamPosition) bool { return gone(&rest, seen, keys) })
 	}
 	return rest
 }

@@ -221,8 +221,12 @@ func (r *Requests) Taken(keys Keys, id RequestID) bool {
 // Admit decides on a write: it gives the record of a repeat, or an error, or neither if the write may run.
 func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) (*Record, *call.Error) {
 	if record, ok := r.find(keys, id); ok {
+		refused := record.isOf(refusedDigest(digest), player)
 		if !record.isOf(digest, player) {
 			record, ok = r.find(keys, id.beside(digest, player))
+		}
+		if !ok && refused {
+			return nil, call.Errorf(call.FunctionError, "a cut-off site took this write, but the function refused it on the group's true state; it is kept for an operator")
 		}
 		if !ok {
 			return nil, call.Errorf(call.Conflict, "this request ID was used with another method, argument or caller")

@@ -40,16 +40,19 @@ func (w *Write) sawOf(key string) *function.Seen {
 	return nil
 }
 
-// ViewFor gives the state that a stream's write runs again on, which for nil is the draft. The counters that its site took from lack
-// the adds that the site had not seen: nobody would be told if the second run took those.
+// ViewFor gives the state that a stream's write runs again on, which for nil is the draft. It has the values that have expired since the first run.
+// The counters that its site took from lack the adds that the site had not seen: nobody would be told if the second run took those.
 func (d *Draft) ViewFor(w *Write) *Draft {
 	if w == nil {
 		return d
 	}
 	view := d.Fork(d.base)
+	if past := view.asOf(w); past.differs() {
+		view = NewDraft(d.Header, past)
+	}
 	for i := range w.Effects {
 		e := &w.Effects[i]
-		old := d.open(valueKeys + e.Key)
+		old := view.open(valueKeys + e.Key)
 		if len(old.tally) == 0 || w.sawOf(e.Key) != &e.Seen {
 			continue
 		}
@@ -78,15 +81,18 @@ func (d *Draft) MergeRerun(s *Stream, w, rerun *Write, now int64) {
 	}
 	undone := only(w.Effects, func(e function.Effect) bool { return rerun.sawOf(e.Key) == nil })
 	d.noteHidden(undone, d.Header.Version+1)
+	rerun.Run.Now, rerun.Record.Age = w.Run.Now, w.Record.Age
 	d.Merge(rerun, now)
 	s.Pass(w, false)
 }
 
-// MergeRefusal keeps a stream's next write, which the owner's run has refused. It gives what Keep does.
+// MergeRefusal keeps a stream's next write, which the owner has refused. It gives what Keep does.
 func (d *Draft) MergeRefusal(s *Stream, w *Write, cause string, now int64) *Failure {
 	d.Header.Version++ // the site's view changes
 	d.noteHidden(w.Effects, d.Header.Version)
 	d.endStep(&Write{Record: Record{FunctionVersion: d.Header.FunctionVersion}})
 	s.Pass(w, false)
+	d.noteRefusal(StreamPosition{Stream: s.ID, At: w.Position})
+	d.recordRefusal(w)
 	return d.Keep(s.ID, s.Nonce, w, cause, now)
 }

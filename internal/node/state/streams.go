@@ -90,6 +90,7 @@ func (d *Draft) Seal(id uint64) {
 	d.delete(streamKeys + bigEndian(id))
 	d.endStall(StreamPosition{Stream: id, At: whole})
 	d.ForgetFormer()
+	d.releaseSeen()
 	if d.Header.unwritten() && len(Streams(d)) == 0 { // it is new again, and has nothing to migrate
 		d.Header.FunctionVersion, d.Header.SkippedTo = 0, 0
 		d.endPostponement()

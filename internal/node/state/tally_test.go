@@ -10,6 +10,7 @@ import (
 	"tagalong/guest/entry"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type causalGroup struct {
 	sites         []*testSite
 	now           int64
 	streams, sent uint64
+	cluster       version.Cluster
 }
 
 type testSite struct {
@@ -39,6 +41,7 @@ func newCausalGroup(sites int) *causalGroup {
 
 func (g *causalGroup) change(edit func(*Draft)) {
 	d := g.draft()
+	d.Cluster = g.cluster
 	edit(d)
 	g.commit(d)
 }

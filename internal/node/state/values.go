@@ -227,9 +227,9 @@ func (d *Draft) Apply(effects []function.Effect, now int64) {
 	for i := range effects {
 		switch e := &effects[i]; e.Op {
 		case function.Put, function.Delete:
-			d.overwrite(d.open(valueKeys+e.Key), e, now)
+			d.overwrite(d.openAt(valueKeys+e.Key, now), e, now)
 		case function.Add, function.AddFor:
-			d.add(d.open(valueKeys+e.Key), e, now)
+			d.add(d.openAt(valueKeys+e.Key, now), e, now)
 		case function.Send:
 			d.Send(OutboxMessage{To: GroupOf(e.To), Method: e.Method, Argument: e.Value, Reply: e.Key}, now)
 		case function.SetTimer:

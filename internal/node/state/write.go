@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type Run struct {
 	Seed     uint64
 	// Blind says that it read no key, and asked for neither time nor randomness, so all its runs are alike.
 	Blind bool
+	// Local says that its site was cut off, and didn't call it saved.
+	Local bool
 	// Base is how far the site's copy held its stream. The writes between that and this one were pending beneath it.
 	Base uint64
 
@@ -44,7 +47,7 @@ func (r *Run) Code(c *wire.Coder) {
 	wire.Int(c, &r.Now)
 	wire.Fixed64(c, &r.Seed)
 	shares := r.shared != 0
-	wire.Flags(c, &r.Blind, &shares)
+	wire.Flags(c, &r.Blind, &shares, &r.Local)
 	if wire.Uint(c, &r.Base); shares {
 		wire.Uint(c, &r.shared)
 		wire.Uint(c, &r.offset)
@@ -105,12 +108,18 @@ func (w *Write) Size() int {
 // Merge applies a site's write, unless its request has been applied already, and reports whether it did.
 func (d *Draft) Merge(w *Write, now int64) (applied bool) {
 	id, first := d.recordOf(w)
+	backdated := d.backdate(w, now)
 	if first != nil && !mutant.On("merge counts a repeat twice") {
-		d.noteHidden(w.Effects, first.Version)
-		d.noteRepeat(w.Effects, &first.Origin)
+		d.skip(w.Effects, first)
+		for _, b := range backdated {
+			d.skipBackdated(b, first)
+		}
 		return false
 	}
 	d.Apply(w.Effects, now)
+	for _, b := range backdated {
+		d.applyBackdated(b, w.Run.Now, now)
+	}
 	d.Header.Version++
 	record := w.Record
 	record.Version, record.Origin = d.Header.Version, d.OriginOf(w.Effects)
@@ -120,6 +129,21 @@ func (d *Draft) Merge(w *Write, now int64) (applied bool) {
 	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
 	d.endStep(w)
 	return true
+}
+
+// skip tells the counters of a site's run that doesn't count.
+func (d *Draft) skip(effects []function.Effect, first *Record) {
+	d.noteHidden(effects, first.Version)
+	d.noteRepeat(effects, &first.Origin)
+}
+
+// Conflicts reports whether another call has taken the ID of a write that was answered "local", and so may yet be refused.
+func (d *Draft) Conflicts(w *Write) bool {
+	if !w.Run.Local || d.Cluster < version.Third || mutant.On("two calls under one ID both count") {
+		return false
+	}
+	id, first := d.recordOf(w)
+	return id != w.ID && first == nil
 }
 
 // Repeats reports whether a write's request has been applied.

@@ -141,19 +141,6 @@ func TestAWriteThatIsSentAgainAfterALossComesWithItsCauses(t *testing.T) {
 	})
 }
 
-func TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite(t *testing.T) {
-	t.Parallel()
-	shows(t, "other-call-under-used-id-gets-no-409", func(s *stage) error {
-		g := s.asideAt(s.c)
-		s.isolate(s.c)
-		s.mustWork(g.callWith("", s.owner, "put", putCause, "used").Err)
-		if reply := g.callWith("", s.c, "put", putEffect, "used"); reply.Err == nil {
-			return fmt.Errorf("the second call gives %s", reply.Result)
-		}
-		return nil
-	})
-}
-
 // repeatMuchLater gives the answer to a write's repeat, once its group has had time and cause to forget it.
 func (g aside) repeatMuchLater() call.Reply {
 	id := g.timedID(0)

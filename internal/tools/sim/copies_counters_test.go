@@ -19,7 +19,8 @@ func init() {
 			c.emit(function.Effect{Op: function.AddFor, Key: key, N: c.arg.N, At: c.Now.UnixMilli() + c.arg.Lat})
 			return object{}
 		}},
-		"hit": {true, func(c *invocation) object { return object{"count": c.add(key, c.arg.N)} }},
+		"hit":  {true, func(c *invocation) object { return object{"count": c.add(key, c.arg.N)} }},
+		"bank": {true, func(c *invocation) object { return object{"count": c.add("c/bank", c.count(key))} }},
 		"jot": {true, func(c *invocation) object {
 			c.put(key, "a lantern")
 			return object{}

@@ -200,9 +200,11 @@ var _ = copiesStories.tell(
 	}, []string{"write that can't be merged is dropped"}},
 
 	story{"a client sends a kept write again", causal, func(s *stage) {
-		g, _ := s.refuseASpend()
-		g.fillBank()
-		s.expect(s.owner.Name, invoking(g.Group, "spend", `{"key":"bank","n":1}`, "spend"), `{"count":4}`)
+		g, back := s.cutOffPurse()
+		g.writeLocally("add", `{"key":"n","n":10}`, "add")
+		g.replaceBox(back)()
+		g.awaitKept(1, "retired")
+		s.expect(s.owner.Name, invoking(g.Group, "add", `{"key":"n","n":10}`, "add"), `{"count":11}`)
 		g.awaitKept(0, "")
 	}, []string{"kept write outlives its request's commit"}},
 

@@ -52,13 +52,4 @@ var _ = copiesStories.tell(
 			}
 		}
 	}, []string{"copy ends a key that may have been renewed"}},
-
-	story{"two sites take different calls under one ID", causal, func(s *stage) {
-		g := s.asideAt(s.c, s.d)
-		back := s.isolate(s.c)
-		g.mustBeLocal(g.callWith("", s.c, "add", `{"key":"n","n":20}`, "taken"))
-		s.mustWork(g.callWith("", s.d, "add", `{"key":"n","n":300}`, "taken").Err)
-		back()
-		g.mustCount(321)
-	}, []string{"any call under a used ID is a repeat"}},
 )

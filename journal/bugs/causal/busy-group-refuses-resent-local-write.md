@@ -1,17 +1,13 @@
-# A very busy group refuses a local write that is sent again
+# A very busy group refused a local write that was sent again
 
-**Open. Found by** a tester, as what [the fix for short-lived records](../serving/short-lived-records-refuse-late-calls.md) left. The third release has it too.
+**Found by** a tester (a model), as what [the fix for short-lived records](../serving/short-lived-records-refuse-late-calls.md) left.
 
-**How it shows.** A cut-off site takes a `local` write, and then loses its disk. The client hears `session_lost` some time later, and sends the write again under its old ID.
-If the group has over 50,000 request records, which takes about 85 writes a second, it may answer 410 `request_expired`. The write is then gone.
+**How it showed.** A cut-off site took a `local` write, and then lost its disk. The client sent the write again under its old ID. A group with over 50,000 request records, which takes about 85 writes a second, answered 410 `request_expired`, and the write was gone.
 
-**Cause.** A group can't tell a forgotten ID from one that it has never seen. So once it has sealed a lost site's stream, it forgets nothing for ten minutes.
-But one with over 50,000 records waits only 8.5 s, and then forgets its oldest, down to that number or to an age of 68 s.
+**Cause.** A group can't tell a forgotten ID from one that it has never seen. So once it has sealed a lost site's stream, it puts off forgetting for ten minutes. One with over 50,000 records cut that to 8.5 s.
 
-| option | verdict |
-| --- | --- |
-| Wait ten minutes whatever the count | Not built. A hot group would reach its limit on records, and refuse all writes |
-| Wait up to the 200,000 records that an absent site may pin | Not built. It would narrow the bug to busier groups |
-| Keep a digest of each forgotten ID | Not built. It is a new format, on which at-most-once would rest |
+**Fix.** The seal stores the lost site's pin, which holds for ten minutes, or until the group has 2,000,000 records. That is half the count at which it begins to refuse IDs.
 
-**Test.** `TestAVeryBusyGroupTakesALocalWriteThatIsSentAgain` is expected to fail. It plays the group's state alone, with no cluster.
+**Test.** `TestAVeryBusyGroupTakesALocalWriteThatIsSentAgain`. It plays the group's state alone, with no cluster.
+
+**Cost.** Cluster version 7, and ten minutes of records. A site that had [already lost its pin](long-absent-site-loses-resent-write.md) leaves none.

@@ -16,6 +16,8 @@ Without local writes, one attempt runs, at the owner and after its own causes, a
 
 With local writes in a cut no fix exists. The site must run its client's attempt after that client's `local` writes. The other side may commit the second client's attempt, and show it, without having heard of those. The first may then neither run again nor undo it.
 
+That assumes that the owner runs an ID which isn't marked fresh while a site is out. It could hold those instead. But every retry after an edge's failure has such an ID, and so has every plain HTTP write, so each outage of a site would stop those clients until it ended.
+
 Test: `TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen`.
 
 ## A write that is sent again after `session_lost` comes without its lost causes

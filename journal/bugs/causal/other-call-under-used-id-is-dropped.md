@@ -11,4 +11,4 @@
 **Test.** `TestTwoCallsUnderOneIDBothCountOnce` in `state`.
 
 **The 409** at first came only from a site that had seen the first call. Now a write whose ID may have been used [runs at the owner](../../decisions/bounded-and-causal/causal-writes-at-the-owner.md), which gives it (`TestByDefaultAnotherCallUnderAUsedIDNeverSucceeds`).
-With local writes in a cut there is no fix. To the cut-off site the second call looks like any first one, which it has promised to take, and it can hear nothing that tells them apart. `TestAnotherCallUnderAUsedIDIsRefusedAtACutOffSite` is expected to fail.
+A cut-off site still takes the second call, which looks like any first one. We long called that unfixable, but that assumed that the merge must apply it. A `local` result isn't promised. So since cluster version 7 the merge keeps such a write, [its session is told](refused-write-goes-untold.md), and its resend gets the 409 (the story "two sites take different calls under one ID"). A site marks those writes, since one that it has [called saved](far-site-applies-two-calls-under-one-id.md) must still be applied.

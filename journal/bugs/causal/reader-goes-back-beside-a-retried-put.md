@@ -21,6 +21,8 @@ That missed [three cases with no fault](reader-goes-back-with-owner-in-reach.md)
 
 **With local writes in a cut it has no fix.** Let Ann's and Bob's puts both run at a cut-off site, where a reader sees one and then the other. Both answers are lost, and both repeat outside, where a reader sees the same. Neither side can learn the other's order, and each must take the puts, so the orders may differ. Either final value then sends one reader back. Applying a put again only changes the victim, and applies it twice.
 
+That assumes that both sides take and show the puts. If the owner held repeats while a site is out, it would stop every client that has retried after an edge's failure. If the site hid overwrites, presence there would freeze at a player's second update. A function that prefers that declares no local writes.
+
 **Test.** The simulator's stories "a put is repeated at a site that has another pending", "a repeat overtakes…" and "a client overwrites its own pending puts…". The two `TestNoReaderGoesBack…` tests, with local writes and either site cut off, are expected to fail.
 
 **What we got wrong.** Sending repeats to the owner isn't enough: the owner's run may commit before the first site's earlier writes, and send that site's readers back. And we long looked for a rule that makes one of the two attempts pay, where it is the reader who must.

@@ -27,7 +27,7 @@ Sessions that had seen those writes get `session_lost`, and their clients send t
 | Hold the stream up, as a failing migration does | The writes stay on the site's disk, are in no backup, and the stream stops deletes and restores |
 | **Seal the stream, and keep the rest** | The last writes of a long cut wait for an operator too, though they could have been merged |
 
-A write that is refused when it runs again ends no stream. All later ones that could have read it run again too, so no effect is computed from it. But its session isn't told, and its later blind writes stand. To end the stream there would set aside a whole site's writes for one refusal, which is an ordinary result.
+A write that is refused when it runs again ends no stream. All later ones that could have read it run again too, so no effect is computed from it. Its later blind writes stand, and [its session is told](../../bugs/causal/refused-write-goes-untold.md). To end the stream there would set aside a whole site's writes for one refusal, which is an ordinary result.
 
 **A request that commits drops its kept write.** A client may send it again. We first meant to look for its record at the retry, but a record lasts ten minutes, and a kept write until somebody looks.
 A fence under the ID would also do, but would refuse the very call that mends the loss.
