@@ -13,7 +13,7 @@ var (
 	expectedFailure = regexp.MustCompile(`\b(?:knownbug\.Shows|shows|showsAt|mustShow)\(t, (?:\w+, )?"([\w-]+)"`)
 	// An entry is open while it says, in the present tense, that a test is expected to fail.
 	openEntry = regexp.MustCompile(`(?:\bis|\bare|,) expected to fail`)
-	grave     = regexp.MustCompile(`(?s)## Lost data.*## Security`)
+	grave     = regexp.MustCompile(`(?s)## Lost data.*## Groups that stop`)
 	inReadme  = regexp.MustCompile(`\[([\w-]+)\]\(journal/bugs/`)
 )
 
@@ -38,8 +38,8 @@ func TestEachKnownIssueHasAnOpenEntry(t *testing.T) {
 	mustAgree(t, matches(issueRow, 2, knownIssues(t)), open, `the entries that say of a test that it "is expected to fail"`)
 }
 
-func TestTheReadmeHasEachLossAndWrongAnswer(t *testing.T) {
-	mustAgree(t, matches(issueRow, 1, grave.FindString(knownIssues(t))), matches(inReadme, 1, read(t, "../README.md")), "the README's losses and wrong answers")
+func TestTheReadmeHasEachLossWrongAnswerAndSecurityHole(t *testing.T) {
+	mustAgree(t, matches(issueRow, 1, grave.FindString(knownIssues(t))), matches(inReadme, 1, read(t, "../README.md")), "the README's known issues")
 }
 
 func knownIssues(t *testing.T) string { return read(t, "../docs/known-issues.md") }
