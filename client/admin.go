@@ -133,6 +133,12 @@ func (a *Admin) Import(ctx context.Context, function, group string, archive []by
 	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/archive", archive)
 }
 
+// ImportUnlessOvertaken is Import, but a Conflict if the group has had another since a version that Inspect gave, or zero if it found no group.
+// So one that was given up can't undo a later one. A cluster below version 7 doesn't check that.
+func (a *Admin) ImportUnlessOvertaken(ctx context.Context, function, group string, seen uint64, archive []byte) error {
+	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/archive?seen_version="+strconv.FormatUint(seen, 10), archive)
+}
+
 // HoldMessages keeps a group's messages from leaving or arriving for a time, in place of any earlier hold. Its calls go on.
 // A restore's hold can be ended, but not shortened.
 func (a *Admin) HoldMessages(ctx context.Context, function, group string, d time.Duration) error {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -145,4 +146,61 @@ func TestNoGroupEndsAmidARestoreIntoANewCluster(t *testing.T) {
 	}
 	fresh.Must("restore", file, "--overwrite")
 	awaitEnd(t, fresh, "duel/park")
+}
+
+func TestImportsAndPatchesUndoNothingUnseen(t *testing.T) {
+	stories(t, up(t),
+		story{"a late import is refused", lateImportIsRefused},
+		story{"an undone request isn't answered as saved", undoneRequestIsRefused},
+		story{"a patch takes no keys of an undone migration", patchTakesNoUndoneForm},
+	)
+}
+
+func lateImportIsRefused(t *testing.T, c *localtest.Cluster) {
+	file := filepath.Join(t.TempDir(), "export")
+	c.MustCall("e1", "kv/late", "add", addOne)
+	c.Must("export", "kv/late", file)
+	late := make(chan func() localtest.Response, 10)
+	paused := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			body, _ := io.ReadAll(r.Body)
+			late <- func() localtest.Response { return c.Do("r1", r.Method, r.RequestURI, string(body)) }
+			http.Error(w, `{"error":"forbidden"}`, http.StatusForbidden)
+		}
+		return r.Method == http.MethodPut
+	})
+	localtest.Run(t, "import", "kv/late", file, "--url", paused, "--token", c.Token)
+	c.Must("import", "kv/late", file)
+	c.MustCall("e1", "kv/late", "add", addOne)
+	wantRefusal(t, (<-late)(), http.StatusConflict, "conflict")
+	wantJSON(t, c.MustCall("e1", "kv/late", "count", countIt), `{"count":2}`)
+}
+
+func undoneRequestIsRefused(t *testing.T, c *localtest.Cluster) {
+	dir := t.TempDir()
+	add := func(id string) localtest.Response {
+		return c.Insist("e1", "kv/undone", "add", addOne, "Idempotency-Key", id)
+	}
+	for _, id := range []string{"first", "second"} {
+		add(id)
+		c.Must("export", "kv/undone", filepath.Join(dir, id))
+	}
+	c.Must("import", "kv/undone", filepath.Join(dir, "first"))
+	wantJSON(t, add("first"), `{"count":1}`)
+	wantStatus(t, add("second"), http.StatusGone)
+	c.Must("import", "kv/undone", filepath.Join(dir, "second"))
+	wantJSON(t, add("second"), `{"count":2}`)
+	wantJSON(t, c.MustCall("e1", "kv/undone", "count", countIt), `{"count":2}`)
+}
+
+func patchTakesNoUndoneForm(t *testing.T, c *localtest.Cluster) {
+	source := walletSource(t)
+	c.Must("deploy", source, "--export", "first")
+	c.MustCall("e1", "wallet/ann", "credit", "40")
+	c.Must("deploy", source, "--export", "second")
+	c.MustCall("e1", "wallet/bob", "credit", "500")
+	migrated := localtest.WriteFile(t, "dump.json", c.Must("dump", "wallet/bob"))
+	c.Must("rollback", "wallet")
+	version := c.MustCall("e1", "wallet/ann", "credit", "0").Number("Tagalong-Version")
+	wantFailure(t, c.Run("patch", "wallet/ann", migrated, "--if-version", fmt.Sprint(version)), "has a migration")
 }

@@ -7,11 +7,23 @@ import (
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // importGroup hands the node no part before all have come and are sound, since the first creates the group.
 // An archive may be larger than the node's memory, so several parts wait in a file.
 func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
+	var seen *uint64
+	if err := x.query("seen_version", &seen); err != nil {
+		return err
+	}
+	if seen != nil {
+		if status, err := Look(x.Context(), s, service.Node.Status); err != nil {
+			return err
+		} else if status.Version < version.Third {
+			seen = nil
+		}
+	}
 	room := call.MaxArchiveBytes
 	if x.ContentLength >= 0 {
 		room = int(min(x.ContentLength, int64(room)))
@@ -24,6 +36,9 @@ func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 	hand := func(part []byte) *call.Error {
 		if err := s.lapsed(&x.who.grant); err != nil {
 			return err
+		}
+		if seen != nil {
+			part = archives.Fence(part, *seen)
 		}
 		return s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Under(barrier).Import(group, part, done) })
 	}

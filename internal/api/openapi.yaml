@@ -161,6 +161,8 @@ paths:
       operationId: importGroup
       tags: [admin]
       summary: Replace a group's state with an archive's, creating the group if need be.
+      parameters:
+        - {name: seen_version, in: query, schema: {$ref: "#/components/schemas/Count"}, description: Give 409 if the group has had another import since this version.}
       requestBody: {required: true, content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
       responses:
         "200": {$ref: "#/components/responses/Done"}

@@ -82,6 +82,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	_, _, err = admin.ListDeleted(ctx, "f", "")
 	check(true, err)
 	check(true, admin.Import(ctx, "f", "h", archive))
+	check(true, admin.ImportUnlessOvertaken(ctx, "f", "h", 7, archive))
 	check(true, admin.HoldMessages(ctx, "f", "h", time.Second))
 	items, err := admin.BulkExport(ctx, []client.BulkItem{{Group: call.Group{Function: "f", Name: "h"}}, {Group: call.Group{Function: "f", Name: "none"}}})
 	check(len(items) == 1 && bytes.Equal(items[0].Archive, archive), err)

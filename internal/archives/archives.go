@@ -65,3 +65,13 @@ func CheckPart(last Span, data []byte) (Span, error) {
 	}
 	return part.Span, nil
 }
+
+// Fence has a part refused by a group that has had an import since a version. It leaves one alone that can't be read, or is of format 1.
+func Fence(part []byte, seen uint64) []byte {
+	a, err := state.ParsePart(part)
+	if err != nil || state.OfFirstFormat(part) {
+		return part
+	}
+	a.Fenced, a.Seen = true, seen
+	return a.Bytes()
+}

@@ -72,8 +72,14 @@ func importCommand() *cobra.Command {
 			return err
 		}
 		state = archive.Bytes()
+		seen, err := operate.Get(cmd.Context(), cluster, func(a *client.Admin) (client.GroupInfo, error) { return a.Inspect(cmd.Context(), g.Function, g.Name) })
+		if err != nil && client.CodeOf(err) != client.NotFound {
+			return err
+		}
 		// Once only: a second import would undo the writes that followed the first.
-		return cluster.ChangeOnce(cmd.Context(), func(a *client.Admin) error { return a.Import(cmd.Context(), g.Function, g.Name, state) })
+		return cluster.ChangeOnce(cmd.Context(), func(a *client.Admin) error {
+			return a.ImportUnlessOvertaken(cmd.Context(), g.Function, g.Name, seen.Version, state)
+		})
 	})
 	return cmd
 }

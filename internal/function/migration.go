@@ -55,6 +55,18 @@ func FirstMigrationSince(versions []Deployment, since uint64) *Deployment {
 	return first
 }
 
+// MigrationBetween gives a migration that keys of one version have had and those of another haven't, or nil. After a rollback it may be the earlier's.
+func MigrationBetween(versions []Deployment, earlier, later uint64) *Deployment {
+	earlier, later = min(earlier, uint64(len(versions))), min(later, uint64(len(versions)))
+	if i := slices.IndexFunc(versions[earlier:later], Deployment.Migrates); i >= 0 { // it may have run, even if it was then rolled back
+		return &versions[earlier:][i]
+	}
+	if had := MigrationSince(versions[:earlier], 0); had != MigrationSince(versions[:later], 0) {
+		return cmp.Or(had, MigrationSince(versions[:later], 0))
+	}
+	return nil
+}
+
 // ErrMayBeMigrated refuses an archive whose writer is unknown.
 var ErrMayBeMigrated = call.Errorf(call.Conflict, "the first release didn't record whether this state had been migrated: "+
 	"use `tagalong import --unsure migrate` if it had not or the migration is safe to run twice, and `--unsure keep` if it had")

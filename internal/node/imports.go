@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -131,7 +132,8 @@ func (n importer) HoldMessages(group call.Group, d time.Duration, done func(*cal
 }
 
 func (n importer) hold(group call.Group, d time.Duration, options route.Options, done func(*call.Error)) {
-	c := &route.Call{Op: route.Hold, Argument: wire.Encode(&route.Holding{Millis: d.Milliseconds()}), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
+	holding := route.Holding{Millis: d.Milliseconds(), AtLeast: options.Bulk && n.barrier == 0 && n.mesh.Links.Version >= version.Third}
+	c := &route.Call{Op: route.Hold, Argument: wire.Encode(&holding), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
 	c.Began, c.Restores = n.barrier, n.barrier != 0
 	n.manage(group, c, options, func(a *route.Answer) { done(a.Err) })
 }

@@ -81,8 +81,8 @@ func (s *Server) holdMessages(g *group, c *route.Call, hold *route.Holding) {
 	d := g.Draft()
 	if hold.Millis == 0 {
 		d.HoldMessages(0, c.Restores)
-	} else {
-		d.HoldMessages(s.Health.Time().UnixMilli()+hold.Millis, c.Restores)
+	} else if until := s.Health.Time().UnixMilli() + hold.Millis; !hold.AtLeast || !state.MessagesHeld(d, until) {
+		d.HoldMessages(until, c.Restores)
 	}
 	if life, found := state.LifeOf(d); found && c.Restores && hold.Millis == 0 && state.BarrierOf(d).Imported {
 		life.Began = 0 // so it counts from now, however long the restore has taken

@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // importArchive takes one part of an archive. It applies no limit: merges, senders and requests can take a group past any.
@@ -24,10 +25,16 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		return
 	case !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil):
 		return
+	case part.Overtaken(g.Keys()):
+		s.replyAfterRead(g, c, core.Committed, route.Refusal(call.Conflict, "%q has had another import since version %d", g.Group, part.Seen))
+		return
 	case part.Next == "" && !s.closedFor(g, c):
 		return
 	}
 	d := g.Draft()
+	if part.Next == "" && s.Catalog.Version() >= version.Third {
+		d.NoteImport()
+	}
 	part.SortOutMail(g.Group, &g.Header, g.Keys())
 	if err := d.Import(part, c.FunctionVersion, s.Health.Time().UnixMilli()); err != nil {
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%v", err))

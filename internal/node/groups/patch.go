@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
@@ -66,12 +67,9 @@ func (s *Server) checkForm(g *group, p *state.Patch) *call.Error {
 		return nil
 	}
 	own := s.writerAfter(g, p)
-	from, to := min(p.FunctionVersion, own), max(p.FunctionVersion, own)
-	for _, d := range s.Catalog.Versions(g.Group.Public().Function) {
-		if from < d.Version && d.Version <= to && d.Migrates() {
-			return call.Errorf(call.Conflict, `the keys are those of version %d of the function, %q has those of version %d, and version %d has a migration: `+
-				`bring them into the group's form, and set "function_version" to %[3]d`, p.FunctionVersion, g.Group, own, d.Version)
-		}
+	if d := function.MigrationBetween(s.Catalog.Versions(g.Group.Public().Function), min(p.FunctionVersion, own), max(p.FunctionVersion, own)); d != nil {
+		return call.Errorf(call.Conflict, `the keys are those of version %d of the function, %q has those of version %d, and version %d has a migration: `+
+			`bring them into the group's form, and set "function_version" to %[3]d`, p.FunctionVersion, g.Group, own, d.Version)
 	}
 	return nil
 }

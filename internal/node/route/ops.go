@@ -83,10 +83,17 @@ func (e *Exporting) Code(c *wire.Coder) {
 }
 
 // Holding keeps a group's messages from leaving or arriving. One for no time ends that.
-type Holding struct{ Millis int64 }
+type Holding struct {
+	Millis  int64
+	AtLeast bool // it shortens no hold. From version.Third
+}
 
 // Code implements wire.Value.
-func (h *Holding) Code(c *wire.Coder) { wire.Int(c, &h.Millis) }
+func (h *Holding) Code(c *wire.Coder) {
+	if wire.Int(c, &h.Millis); wire.More(c, h.AtLeast) {
+		wire.Flags(c, &h.AtLeast)
+	}
+}
 
 // Recalling asks whether the messages to the caller, up to a number, are over and done with.
 type Recalling struct{ Through uint64 }

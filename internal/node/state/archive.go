@@ -38,7 +38,10 @@ type Archive struct {
 	Postponed bool
 	// Unheard names a node that may hold saved causal writes which the archive lacks.
 	Unheard string
-	Keys    []Change
+	// Fenced has an import refused if the group has had another since its version was Seen. It needs version.Third.
+	Fenced bool
+	Seen   uint64
+	Keys   []Change
 }
 
 // Span places a part in its archive. From is empty in the first part, and Next in the last.
@@ -73,12 +76,15 @@ func (a *Archive) Code(c *wire.Coder) {
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
 	lacking, named := a.Unheard != "", a.Source != ""
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
 		wire.String(c, &a.Source)
 		wire.Fixed64(c, &a.Born)
+	}
+	if a.Fenced {
+		wire.Uint(c, &a.Seen)
 	}
 	wire.Slice(c, &a.Keys)
 	c.Require(a.importable)

@@ -24,8 +24,11 @@ func importableMail(ch Change) bool {
 	return strings.Contains(mailKinds, ch.Key[:1]) && !toSystem
 }
 
-// Needs is the least version of a cluster that can store the archive's mail.
+// Needs is the least version of a cluster that can take the archive.
 func (a *Archive) Needs() version.Cluster {
+	if a.Fenced {
+		return version.Third
+	}
 	for _, ch := range a.Keys {
 		var sent channel
 		var l OutboxMessage

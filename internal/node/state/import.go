@@ -183,12 +183,15 @@ func (d *Draft) importKey(from *Archive, ch Change, now int64) {
 
 // adopt takes a request's record from an archive. The run that it describes was another group's, so the import stands in for it.
 func (d *Draft) adopt(id RequestID, value []byte) {
-	if _, known := d.Recorded(id); !known {
-		var record Record
-		wire.MustDecode(value, &record)
-		record.Node, record.Epoch, record.Version = d.Header.Position.Ballot.Owner, d.Header.Epoch, d.Header.Version
-		d.Record(id, record)
+	if own, known := d.Recorded(id); known && (id.Minted() || own.Version >= LastImport(d)) {
+		return
+	} else if known { // or it would count as undone
+		d.unrecord(id)
 	}
+	var record Record
+	wire.MustDecode(value, &record)
+	record.Node, record.Epoch, record.Version = d.Header.Position.Ballot.Owner, d.Header.Epoch, d.Header.Version
+	d.Record(id, record)
 }
 
 // unrecord lets a request whose effects are being undone run again. Only nodes repeat the IDs that they mint, the import's among them.

@@ -106,8 +106,8 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 func (c *Cluster) export(ctx context.Context, g call.Group, hold time.Duration) (state []byte, deleted bool, err error) {
 	for began := time.Now(); ; {
 		state, err = c.fetchArchive(ctx, func(a *client.Admin) ([]byte, error) {
-			if hold > 0 {
-				if err := a.HoldMessages(ctx, g.Function, g.Name, hold); err != nil {
+			if hold > 0 { // in bulk, which shortens no operator's hold
+				if _, err := a.BulkHold(ctx, []client.BulkItem{{Group: g}}, hold); err != nil {
 					return nil, err
 				}
 			}

@@ -51,3 +51,18 @@ var _ = outboxStories.tell(
 		s.expect(s.c.Name, invoking(payer, "look", "{}", "after"), `{"returned":false}`)
 	}, []string{"a miss in the directory means that nothing ran"}},
 )
+
+var _ = backupsStories.tell(
+	story{"a backup holds a group that the operator has held for longer", strict, func(s *stage) {
+		s.deployAs("payer", "payer", function.AnyPlayer)
+		s.deployBrief("kv", call.Strict, time.Hour)
+		payer, pot := named("payer", "ann"), named("brief", "pot")
+		s.expect(s.c.Name, firstAdd(pot), `{"count":1}`)
+		s.demand("hold", func(n *node.Node, done func(*call.Error)) { n.HoldMessages(pot, time.Hour, done) })
+		s.demand("hold", func(n *node.Node, done func(*call.Error)) { n.Under(0).BulkHold(pot, time.Second, done) })
+		s.expect(s.c.Name, invoking(payer, "pay", string(encode(argument{Key: pot.Name})), "pay"), `{}`)
+		s.pass(10 * time.Second)
+		s.expect(s.c.Name, invoking(pot, "add", `{"key":"n","n":1}`, "second"), `{"count":2}`)
+		s.demand("release", func(n *node.Node, done func(*call.Error)) { n.HoldMessages(pot, 0, done) })
+	}, nil},
+)

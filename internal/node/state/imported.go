@@ -1,0 +1,22 @@
+package state
+
+import "encoding/binary"
+
+// A plain import raises no barrier, so it keeps the records of the requests that it undoes: they stop late copies of those calls.
+// From version.Third the group stores where its last import lies among its versions. That tells those records from the rest, and fences off a late import.
+const importedKey = holdKey + "v"
+
+// LastImport is above every version that the group had before its last import, and no later one is below it. It is zero if none is known.
+func LastImport(keys Keys) uint64 {
+	value, _ := keys.Get(importedKey)
+	version, _ := binary.Uvarint(value)
+	return version
+}
+
+// NoteImport comes before the last part of an Import.
+func (d *Draft) NoteImport() { d.set(importedKey, binary.AppendUvarint(nil, d.Header.Version+1)) }
+
+// Overtaken reports whether the group has had an import that the archive's sender hadn't seen.
+func (a *Archive) Overtaken(keys Keys) bool {
+	return a.Fenced && LastImport(keys) > a.Seen
+}
