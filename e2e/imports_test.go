@@ -31,7 +31,7 @@ var layers = []layer{
 	{"client", "client api/schema api/record", "tokens contracts"},
 	{"archives", "archives", "formats contracts"},
 	{"model", "tools/city tools/trace tools/history tools/check", "contracts"},
-	{"build", "tools/project samples/internal/recipe samples/internal/generate", "sandbox guest"},
+	{"build", "tools/project samples/internal/recipe samples/internal/generate", "sandbox guest contracts"},
 	{"sandbox", "sandbox sandbox/wasm sandbox/quickjs", "crew contracts entries requests outward"},
 	{"guest", "guest samples", "entries outward"},
 	{"index", "node/index", "formats contracts entries"},

@@ -257,6 +257,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A backup amid a batch lost the messages that had failed](bugs/backups/backup-amid-batch-loses-messages.md)
 - [An incomplete backup replaced any file named `FILE.partial`](bugs/backups/backup-clobbers-partial-file.md)
 - [A backup beside a restore passed for a whole one](bugs/backups/backup-during-restore-loses-items.md)
+- [A backup ended an operator's hold](bugs/backups/backup-ends-operators-hold.md)
 - [A backup got small calls refused](bugs/backups/backup-gets-small-calls-refused.md)
 - [A command waited for ever on a paused node](bugs/backups/backup-hangs-on-paused-node.md)
 - [A backup held old settings](bugs/backups/backup-has-old-player-settings.md)
@@ -289,6 +290,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A refused import advised the flag that it had been given](bugs/backups/import-advises-a-flag-that-was-given.md)
 - [After a restore, importing a later export swallowed a waiting message](bugs/backups/import-after-restore-swallows-waiting-message.md)
 - [An import dropped a message that had never run](bugs/backups/import-drops-unsent-message.md)
+- [A request that an import had undone was answered as saved](bugs/backups/import-keeps-undone-request-ids.md)
 - [An import made a causal group of a function that had become strict](bugs/backups/import-makes-causal-group-of-strict-function.md)
 - [An import under another name swallowed a message](bugs/backups/import-swallows-waiting-message.md)
 - [A restore that was interrupted and run again at once made later restores hang](bugs/backups/interrupted-restore-blocks-all-restores.md)
@@ -297,6 +299,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A kept write hid a restore from its Go client](bugs/backups/kept-write-hides-a-restore.md)
 - [An abandoned restore's first request could stop a later restore](bugs/backups/late-first-barrier-stops-later-restore.md)
 - [A restore's hold came after its release](bugs/backups/late-hold-stops-messages.md)
+- [A late import erased the writes that had followed its repeat](bugs/backups/late-import-erases-saved-writes.md)
 - [Finishing a restore that was all but over emptied groups that it had kept](bugs/backups/late-interrupted-restore-empties-live-function.md)
 - [A finished restore's batch erased later writes](bugs/backups/late-restore-batch-erases-writes.md)
 - [A stopped restore's delete could pass the next restore's barrier](bugs/backups/late-restore-delete-passes-barrier.md)
@@ -310,9 +313,11 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Restoring a partial backup emptied sound groups](bugs/backups/partial-restore-empties-old-groups.md)
 - [A patch brought back a discarded timer](bugs/backups/patch-revives-discarded-timer.md)
 - [A patch took keys from across a migration after an import](bugs/backups/patch-skips-migration-check-after-import.md)
+- [A patch took keys from across a migration that a restore had undone](bugs/backups/patch-takes-keys-of-undone-migration.md)
 - [A refused restore left old code on live data](bugs/backups/refused-restore-leaves-old-code.md)
 - [Finishing a restore emptied a group whose message had never run](bugs/backups/rerun-restore-empties-live-function.md)
 - [A restore that was run again kept linked groups](bugs/backups/rerun-restore-keeps-linked-group.md)
+- [A resend hid that an import had undone the player's write](bugs/backups/resend-hides-write-that-import-undid.md)
 - [A restore stopped half way in a cluster whose upgrade was unfinished](bugs/backups/restore-before-finish-stops-half-way.md)
 - [A restore took back a deleted group's gift](bugs/backups/restore-drops-deleted-senders-messages.md)
 - [A restore in place lost what ended groups had held](bugs/backups/restore-drops-ended-groups.md)
