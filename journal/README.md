@@ -519,11 +519,13 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A refused deploy left its lower bound in force](bugs/deploys/refused-deploy-lowers-bound.md)
 - [`remove` threw away the writes that `failed` listed as kept](bugs/deploys/remove-loses-writes-kept-for-migration.md)
 - [The repeat of an applied write was refused after a deploy](bugs/deploys/repeat-refused-after-deploy.md)
+- [A restore had a group deleted whose life span had never begun](bugs/deploys/restore-gives-life-span-to-lasting-group.md)
 - [A restored group ran the migration that the restore had undone](bugs/deploys/restored-group-runs-undone-migration.md)
 - [A rollback shipped the wrong code](bugs/deploys/rollback-at-lagging-node-ships-wrong-code.md)
 - [A migration ran after its deploy had been rolled back](bugs/deploys/rolled-back-migration-still-runs.md)
 - [A shared watch showed a barred player a write from after the deploy](bugs/deploys/shared-watch-skips-new-access-rule.md)
 - [After a deploy shortened a life span, a move or an expiry had the group deleted](bugs/deploys/shorter-life-span-ends-unwritten-group.md)
+- [A group that always had a message on its way never ended](bugs/deploys/ticking-sender-never-ends.md)
 - [`--unsure keep` skipped a migration that can't have run](bugs/deploys/unsure-keep-skips-later-migration.md)
 - [Clean stops far apart, or by the second release, stop a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)
 - [A minted group that was only watched never ended](bugs/deploys/watched-minted-group-never-ends.md)

@@ -36,9 +36,6 @@ func (s *Server) spans(g *group, h *state.Header) (versions []function.Deploymen
 // planEnd has a write wake its group at the end of its life span.
 func (s *Server) planEnd(g *group, d *state.Draft) {
 	versions, known := s.spans(g, &d.Header)
-	if d.Cause.Method == state.ImportMethod {
-		d.ForgetLife()
-	}
 	if versions == nil && known || d.Header.Deleted {
 		return
 	}
@@ -119,14 +116,32 @@ func endOf(name state.Group, h *state.Header, keys state.Keys, versions []functi
 	return life.Began + span.Milliseconds(), span != 0
 }
 
-func (s *Server) mayEnd(g *group) bool {
+// lasts reports whether a group stays although its function has a life span, if an archive can say so.
+func (s *Server) lasts(g *group) bool {
+	versions, _ := s.spans(g, &g.Header)
+	if versions == nil || s.Catalog.Version() < version.Third {
+		return false
+	}
+	_, mortal := endOf(g.Group, &g.Header, g.Keys(), versions)
+	return !mortal
+}
+
+func (s *Server) isOverdue(g *group) bool {
 	versions, _ := s.spans(g, &g.Header)
 	if versions == nil || !s.Health.TimeKnown() {
 		return false
 	}
-	now := s.Health.Time().UnixMilli()
 	end, mortal := endOf(g.Group, &g.Header, g.Keys(), versions)
-	return mortal && end != 0 && end <= now && (!state.HasWork(&g.Header, g.Keys(), now) || mutant.On("a group ends with work left")) && state.RemainsFit(g.Keys())
+	return mortal && end != 0 && end <= s.Health.Time().UnixMilli()
+}
+
+func (s *Server) mayEnd(g *group) bool {
+	return s.isOverdue(g) && (!state.HasWork(&g.Header, g.Keys(), s.Health.Time().UnixMilli()) || mutant.On("a group ends with work left")) && state.RemainsFit(g.Keys())
+}
+
+// isAboutToEnd reports whether a group's end waits only for its messages to arrive, or for the root's word. A tick might send another message.
+func (s *Server) isAboutToEnd(g *group) bool {
+	return s.isOverdue(g) && (g.ending || state.HasMessages(g.Keys())) && !state.HasWorkBesidesMessages(&g.Header, g.Keys(), s.Health.Time().UnixMilli())
 }
 
 // endIfDue makes a call of it, since it may have to wait for a slow write or for causal sites.

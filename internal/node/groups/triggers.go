@@ -123,9 +123,9 @@ func (s messageTrigger) bounce(g *group, c *route.Call, bounce *state.Bounce) {
 // timerTrigger is a timer that has fallen due. One that can't run now stays due.
 type timerTrigger struct{ *Server }
 
-func (timerTrigger) ready(g *group, c *route.Call, now time.Time) bool {
+func (s timerTrigger) ready(g *group, c *route.Call, now time.Time) bool {
 	timer, ok := state.TimerNamed(g.Keys(), c.Caller.ID)
-	if !ok || timer.Due() > now.UnixMilli() || g.running {
+	if !ok || timer.Due() > now.UnixMilli() || g.running || s.isAboutToEnd(g) {
 		return false
 	}
 	c.Method, c.Argument, c.SkippedTicks = timer.Method, timer.Argument, mutant.Zero("skipped ticks go untold", timer.SkippedBy(now.UnixMilli()))

@@ -36,6 +36,8 @@ type Archive struct {
 	HandedOver bool
 	// Postponed says that the state has yet to get a migration, even if a later version has dropped that.
 	Postponed bool
+	// Lasting says that the function has a life span, which has not begun for this group. It is false before version.Third.
+	Lasting bool
 	// Unheard names a node that may hold saved causal writes which the archive lacks.
 	Unheard string
 	// Fenced has an import refused if the group has had another since its version was Seen. It needs version.Third.
@@ -76,7 +78,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
 	lacking, named := a.Unheard != "", a.Source != ""
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {

@@ -22,6 +22,7 @@ type Draft struct {
 	changes changeSet
 	counted []counted // see OriginOf
 	applied bool      // a run's effects
+	revived bool      // by an import, from which a life span counts
 }
 
 // NewDraft starts from a state.
@@ -32,7 +33,7 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
-	d.Cause, d.KeepsSteps, d.Steps, d.Leapt, d.applied = Cause{}, false, nil, 0, false
+	d.Cause, d.KeepsSteps, d.Steps, d.Leapt, d.applied, d.revived = Cause{}, false, nil, 0, false, false
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.

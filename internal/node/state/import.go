@@ -68,6 +68,7 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	h.Epoch, h.Version = max(h.Epoch, part.Epoch, uint64(max(now, 0)))+1, max(h.Version, part.Version, versionAt(now))+1
 	r.Horizon, r.MintedHorizon = max(r.Horizon, part.Horizon), max(r.MintedHorizon, part.Horizon)
 	d.Descend(part.Lineage)
+	d.importLife(part)
 	if d.EndMigration(); part.Postponed && !part.HandedOver && functionVersion != 0 {
 		d.Postpone(Postponement{})
 	}

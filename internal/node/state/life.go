@@ -34,8 +34,9 @@ func (d *Draft) SetLife(life Life) {
 	d.set(lifeKey, value)
 }
 
-// ForgetLife lets a life begin afresh.
-func (d *Draft) ForgetLife() {
+// importLife has a life begin afresh with an archive's last part, unless the archive's group had none, or was never written.
+func (d *Draft) importLife(part *Archive) {
+	d.revived = !part.Lasting && (part.WriterVersion != 0 || part.From != "" || len(part.Keys) > 0)
 	if _, found := d.Get(lifeKey); found {
 		d.delete(lifeKey)
 	}
@@ -43,7 +44,7 @@ func (d *Draft) ForgetLife() {
 
 // NeverWritten holds although a deploy has raised the version of a group that is watched.
 func (h *Header) NeverWritten() bool {
-	return h.Version == 0 || h.Unwritten || h.FunctionVersion == 0 && h.Bytes == 0 && h.Epoch < importedEpoch
+	return h.Version == 0 || h.Unwritten || h.FunctionVersion == 0 && h.Bytes == 0
 }
 
 // CountsAsWrite reports whether a life span begins, or a shorter one applies, with this draft. The platform's own writes don't show that a group is in use.
@@ -53,13 +54,18 @@ func (d *Draft) CountsAsWrite() bool {
 
 // ByOperator reports whether the draft is an import or a patch, which no version of the function has run.
 func (d *Draft) ByOperator() bool {
-	return d.Cause.Method == ImportMethod || d.Cause.Method == PatchMethod
+	return d.revived || d.Cause.Method == PatchMethod
 }
 
 // HasWork reports whether anything would be lost with a group besides its keys and its repeating timers, or whether a backup, a restore or an import is at it.
 func HasWork(h *Header, keys Keys, now int64) bool {
+	return HasMessages(keys) || HasWorkBesidesMessages(h, keys, now)
+}
+
+// HasWorkBesidesMessages leaves out those that are on their way.
+func HasWorkBesidesMessages(h *Header, keys Keys, now int64) bool {
 	_, found := keys.Get(importKey)
-	if found || h.Failing || HasMessages(keys) || MessagesHeld(keys, now) {
+	if found || h.Failing || MessagesHeld(keys, now) {
 		return true
 	}
 	keys.Scan(timerKeys, after(timerKeys), func(_, value []byte) bool {

@@ -4,8 +4,20 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/node/state"
 )
+
+// A chatterer is a reporter that ticks faster than its messages run.
+func init() {
+	methods := map[string]method{"report": {true, func(c *invocation) object { return functions["reporter"].methods["report"].run(c) }}}
+	methods["add"] = method{true, func(c *invocation) object {
+		c.emit(function.Effect{Op: function.SetTimer, Key: "report", Method: "report", Value: c.Argument, At: c.now() + 10, N: 10})
+		return object{}
+	}}
+	functions["chatterer"] = native{level: call.Strict, methods: methods}
+}
 
 func (s *stage) addTo(g call.Group) call.Reply {
 	return s.callAt(s.owner, invoking(g, "add", `{"key":"n","n":1}`, ""))
@@ -63,8 +75,10 @@ func (s *stage) drawLifespans() {
 		case 4:
 			s.demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(g.Group, pick(s.rand, s.a, s.c).Name, done) })
 		case 5:
-			model.span = 0
-			model.write(s.now)
+			if model.span != 0 {
+				model.span = 0
+				model.write(s.now)
+			}
 			s.mustWork(g.restore(g.export()))
 		default:
 			s.pass(4 * time.Second)
@@ -115,6 +129,31 @@ var _ = deploysStories.tell(
 		s.mustLive(written)
 		s.mustEnd(written)
 		s.mustLive(idle)
+	}, nil},
+
+	story{"groups whose life span has not begun are imported", strict, func(s *stage) {
+		s.deployBrief("kv", call.Strict, 0)
+		old, emptied := aside{s, named("brief", "old")}, aside{s, named("brief", "emptied")}
+		s.mustWork(s.addTo(old.Group).Err)
+		s.deployBrief("mended kv", call.Strict, 3*time.Second)
+		s.mustLive(old.Group) // which migrates it
+		s.mustWork(old.restore(old.export()))
+		s.mustWork(s.addTo(emptied.Group).Err)
+		s.mustWork(emptied.restore(&state.Archive{Level: call.Strict}))
+		s.pass(10 * time.Second)
+		for _, g := range []call.Group{old.Group, emptied.Group} {
+			s.mustLive(g)
+			s.mustWork(s.addTo(g).Err)
+			s.mustEnd(g)
+		}
+	}, nil},
+
+	story{"a repeating timer always has a message on its way, beyond a life span", strict, func(s *stage) {
+		s.deployBrief("chatterer", call.Strict, 3*time.Second)
+		g := named("brief", "chatting")
+		s.expect(s.owner.Name, firstAdd(g), `{}`)
+		s.slowCalls, s.slowTime = 1, 100*ms
+		s.mustEnd(g)
 	}, nil},
 
 	story{"a group with a feed is written all through a long reprieve", strict, func(s *stage) {

@@ -6,7 +6,7 @@
 
 **Cause.** A deploy raises the version of a watched group. A group with a version was taken for one that had been written before its function had a span, and those stay.
 
-**Fix.** A group counts as never written if it is empty, names no writer and was not imported.
+**Fix.** A group counts as never written if it is empty and names no writer.
 
 **Test.** The simulator's story "a minted group that nobody writes is watched through a deploy", which failed without the fix.
 

@@ -25,7 +25,7 @@ The end is now planned after the feeder.
 
 ## A tick that sends a message
 A group looked at its end only at a wake. With a period of a second or less, every wake was a tick, whose message then put the end off: an abandoned match that reports its score would live for good.
-It now also looks when its letters have gone. One that always has a message in flight still doesn't end.
+It now also looks when its letters have gone. One that always had a message in flight [still didn't end](../../bugs/deploys/ticking-sender-never-ends.md).
 
 ## Another cluster's name stopped a shard
 A shard forgets names in order, and waited at the first that the horizon didn't cover. A name from another cluster, as after a restore, holds that one's version of the catalog, which this one may never reach.
