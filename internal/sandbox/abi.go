@@ -26,7 +26,7 @@ type hostFunction struct {
 
 var abi = map[string]hostFunction{
 	"input":         {"i", "i", (*instance).input},
-	"take":          {"i", "", func(in *instance, a []uint64) { copy(in.bytes(a[0], uint64(len(in.pending))), in.pending) }},
+	"take":          {"i", "", (*instance).take},
 	"caller_kind":   {"", "i", func(in *instance, a []uint64) { a[0], in.personal = uint64(in.inv.Caller.Kind), true }},
 	"now":           {"", "I", func(in *instance, a []uint64) { a[0] = uint64(in.now().UnixMilli()) }},
 	"skipped_ticks": {"", "I", func(in *instance, a []uint64) { a[0] = uint64(in.inv.SkippedTicks) }},
@@ -87,12 +87,6 @@ func appendPair[T string | []byte](to []byte, first, second T) []byte {
 	to = binary.LittleEndian.AppendUint32(to, uint32(len(first)))
 	to = binary.LittleEndian.AppendUint32(to, uint32(len(second)))
 	return append(append(to, first...), second...)
-}
-
-// offer answers with the length of the pending bytes.
-func (in *instance) offer(a []uint64) {
-	in.charge(len(in.pending))
-	a[0] = uint64(len(in.pending))
 }
 
 func (in *instance) message(a []uint64) function.Effect {

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -16,13 +17,20 @@ func (r *run) failure(err error) (_ *call.Error, ending string) {
 		return limit, clip(limit.Detail)
 	}
 	words := string(r.lastWords)
-	for _, marker := range []string{"panic: ", "fatal error: "} {
-		if at := strings.Index(words, marker); at >= 0 {
-			return crash(firstLine(words[at:]), words[at:]), "" // Go has printed it
-		}
+	if r.panicked {
+		return crash(firstLine(words), words), "" // Go has printed it
 	}
 	trap := "the function trapped: " + err.Error()
 	return crash(firstLine(trap), clip(words)+"\n"+trap), clip(trap)
+}
+
+// noteLastWords takes one write to standard error. Go's runtime writes the heading of its report by itself, and a logger a whole line.
+func (r *run) noteLastWords(text []byte) {
+	nested := r.panicked && bytes.HasSuffix(r.lastWords, []byte("\t"))
+	if heading := string(text) == "panic: " || string(text) == "fatal error: "; heading && !nested {
+		r.lastWords, r.panicked = r.lastWords[:0], true
+	}
+	r.lastWords = appendUpTo(r.lastWords, text, 4*maxLogBytes)
 }
 
 func crash[Text string | []byte](message, trace Text) *call.Error {

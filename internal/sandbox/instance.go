@@ -165,7 +165,8 @@ type report struct {
 // execute runs the entry under the limits. It leaves the guest's memory as the guest did.
 func (in *instance) execute(r run) report {
 	spare := scratches.Get().(*scratch)
-	r.memory, r.state, r.pending, r.result = in.memory, overlay{base: r.inv.State, written: spare.written}, spare.pending[:0], spare.result[:0]
+	r.memory, r.state = in.memory, overlay{base: r.inv.State, written: spare.written}
+	r.pending, r.converted, r.result = spare.pending[:0], spare.converted[:0], spare.result[:0]
 	in.run = r
 	in.fuel.Set(sliceFuel)
 	in.stack.Set(sliceStackBytes)
@@ -201,8 +202,8 @@ func (in *instance) execute(r run) report {
 
 // scratch is space that calls pass on. Besides saving garbage, it spares a call the page faults of new memory.
 type scratch struct {
-	written         changes
-	pending, result []byte
+	written                    changes
+	pending, converted, result []byte
 }
 
 var scratches = sync.Pool{New: func() any { return &scratch{written: changes{}} }}
@@ -210,7 +211,8 @@ var scratches = sync.Pool{New: func() any { return &scratch{written: changes{}} 
 // forget drops the last call, and passes on its scratch space if that is small.
 func (in *instance) forget(spare *scratch) {
 	const mostBytes, mostKeys = 512 << 10, 8
-	if spare.pending, spare.result = in.pending, in.result; cap(in.pending)+cap(in.result) <= mostBytes && len(spare.written) <= mostKeys {
+	spare.pending, spare.converted, spare.result = in.pending, in.converted, in.result
+	if cap(in.pending)+cap(in.converted)+cap(in.result) <= mostBytes && len(spare.written) <= mostKeys {
 		clear(spare.written)
 		scratches.Put(spare)
 	}

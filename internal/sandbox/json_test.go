@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"tagalong/internal/knownbug"
 	"tagalong/internal/sandbox/testdata/odd/trials"
 )
 
@@ -98,6 +99,42 @@ func TestAGuestsJSONIsTheStandardLibrarys(t *testing.T) {
 		}
 	}
 	g.want(g.invocation(g.hash, "odd.collect", ``), ``)
+}
+
+func TestAMarshalerRunsOnceThoughTheHostDeclinesALaterPart(t *testing.T) {
+	t.Parallel()
+	g := newOddGuest(t)
+	g.want(g.invocation(g.hash, "odd.serials", ``), trials.Serials())
+}
+
+func TestWhatJSONAllocatesIsFreed(t *testing.T) {
+	t.Parallel()
+	g := newOddGuest(t)
+	g.want(g.invocation(g.hash, "odd.dropEach", ``), ``)
+	g.want(g.invocation(g.hash, "odd.dropTexts", ``), ``)
+}
+
+func TestThePartsOfOneTextAreFreedApart(t *testing.T) {
+	t.Parallel()
+	g := newOddGuest(t)
+	knownbug.Shows(t, "parts-of-one-json-text-are-freed-together", func() error {
+		if got := g.call(g.invocation(g.hash, "odd.dropParts", ``)); got.Err != nil {
+			return got.Err
+		}
+		return nil
+	})
+}
+
+func TestGoroutinesGetTheirOwnAnswers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.load(build(t, "testdata/goroutines"))
+	for _, method := range []string{"encode", "decode", "describe", "get", "mixed"} {
+		if got := r.call(r.invocation(hash, "goroutines."+method, ``)); got.Err != nil {
+			t.Errorf("%s: %v", method, got.Err)
+		}
+	}
+	r.wantFailure(r.invocation(hash, "goroutines.overtake", ``), "deploy it again")
 }
 
 // Run it on one core, as with taskset: on several, the instrumented compiler passes its time limit.

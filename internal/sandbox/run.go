@@ -24,12 +24,12 @@ type run struct {
 	turnFuel int64
 	shift    *shift
 
+	heldAnswers
 	state       overlay
 	effects     []function.Effect
 	effectBytes int
 	result      []byte
 	refusal     *call.Error
-	pending     []byte // the answer that the guest may take
 	random      *rand.ChaCha8
 	hashing     *rand.ChaCha8
 	personal    bool   // it has asked for its caller, or for randomness
@@ -38,6 +38,7 @@ type run struct {
 	ticks       uint64 // the guest's monotonic clock, in nanoseconds
 	output      []byte // log lines and standard streams
 	lastWords   []byte // standard error, where runtimes explain a crash
+	panicked    bool   // lastWords begin with Go's report of one
 
 	scanned    uint32        // keys
 	scannedAll bool          // of some prefix

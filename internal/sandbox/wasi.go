@@ -55,7 +55,7 @@ func fdWrite(in *instance, a []uint64) uint64 {
 		vector := in.bytes(a[1]+8*i, 8)
 		text := in.bytes(uint64(binary.LittleEndian.Uint32(vector)), uint64(binary.LittleEndian.Uint32(vector[4:])))
 		if in.print(text); fd == stderr {
-			in.lastWords = appendUpTo(in.lastWords, text, 4*maxLogBytes)
+			in.noteLastWords(text)
 		}
 		written += len(text)
 	}

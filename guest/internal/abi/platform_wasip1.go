@@ -9,12 +9,13 @@ import "unsafe"
 type Platform struct {
 	argument []byte // until it is first asked for
 	used     int
+	asked    int // how many answers the host has held
 	room     [32 << 10]byte
 }
 
 // Open begins a call, and says which it is.
 func (p *Platform) Open() (export, method string) {
-	export, name, argument := Pair(p.take(hostInput(Opening)))
+	export, name, argument := Pair(p.take(func() int32 { return hostInput(Opening) }))
 	p.argument = argument
 	return export, Text(name)
 }
@@ -28,12 +29,25 @@ func (p *Platform) Room(bytes int) []byte {
 	return p.room[from:to:to]
 }
 
-func (p *Platform) take(length int32) []byte {
-	b := p.Room(int(length))
-	if length > 0 {
-		hostTake(unsafe.Pointer(unsafe.SliceData(b)))
+// take copies in the answer whose length ask gives, or gives nil if there is none.
+// The host holds only one, and an allocation may start the collector, which lets other goroutines ask for theirs.
+func (p *Platform) take(ask func() int32) []byte {
+	for b := []byte{}; ; {
+		p.asked++
+		mine, length := p.asked, int(ask())
+		if length < 0 {
+			return nil
+		}
+		if length > len(b) {
+			b = p.Room(length)
+		}
+		if p.asked == mine {
+			if length > 0 {
+				hostTake(unsafe.Pointer(unsafe.SliceData(b)))
+			}
+			return b[:length:length]
+		}
 	}
-	return b
 }
 
 func (p *Platform) Input(field Field) []byte {
@@ -41,7 +55,7 @@ func (p *Platform) Input(field Field) []byte {
 		p.argument = nil // the handler may change it
 		return argument
 	}
-	return p.take(hostInput(field))
+	return p.take(func() int32 { return hostInput(field) })
 }
 
 func (*Platform) CallerKind() uint32  { return hostCallerKind() }
@@ -57,19 +71,16 @@ func (*Platform) Uint64() (n uint64) {
 func Randomize(b []byte) { hostSeed(unsafe.Pointer(unsafe.SliceData(b)), uint32(len(b))) }
 
 func (p *Platform) Get(key string) ([]byte, bool) {
-	length := hostGet(key)
-	if length < 0 {
-		return nil, false
-	}
-	return p.take(length), true
+	value := p.take(func() int32 { return hostGet(key) })
+	return value, value != nil
 }
 
 func (p *Platform) Scan(prefix, from string, limit int) Page {
-	return p.take(hostScan(prefix, from, uint32(limit)))
+	return p.take(func() int32 { return hostScan(prefix, from, uint32(limit)) })
 }
 
 func (p *Platform) ScanCounts(prefix, from string, limit int) Page {
-	return p.take(hostScanCounts(prefix, from, uint32(limit)))
+	return p.take(func() int32 { return hostScanCounts(prefix, from, uint32(limit)) })
 }
 
 func (*Platform) Count(key string) int64       { return hostCount(key) }

@@ -13,8 +13,10 @@ func (*Platform) Rank(prefix, key string, leastFirst bool) int32 {
 	return hostRank(prefix, key, leastFirst)
 }
 
-func (p *Platform) Top(prefix string, limit int32) Page { return p.take(hostTop(prefix, limit)) }
+func (p *Platform) Top(prefix string, limit int32) Page {
+	return p.take(func() int32 { return hostTop(prefix, limit) })
+}
 
 func (p *Platform) Near(prefix string, lat, lon, radius int64, limit int32) Page {
-	return p.take(hostNear(prefix, lat, lon, radius, limit))
+	return p.take(func() int32 { return hostNear(prefix, lat, lon, radius, limit) })
 }

@@ -3,6 +3,7 @@
 package json
 
 import (
+	"internal/abi"
 	"internal/bytealg"
 	"reflect"
 	"runtime"
@@ -17,6 +18,15 @@ func hostEncode(shape, at address, flags valueFlags) int32
 
 //go:wasmimport tagalong_v1 take
 func hostTake(to address)
+
+// The host holds one conversion's answer. Allocating room for it could start the collector, and so let another goroutine replace it.
+// So the goroutine is pinned from its question until it has taken the answer.
+//
+//go:linkname pin runtime.procPin
+func pin() int
+
+//go:linkname unpin runtime.unpin
+func unpin()
 
 //go:linkname newArray reflect.unsafe_NewArray
 func newArray(typ address, count int) address
@@ -33,21 +43,29 @@ var writeBarrier struct {
 	_       [15]byte
 }
 
-// retrying is set while the library repeats a conversion in which some method failed, to give its exact error and partial result.
-// The conversions within that one don't try the host again, or the work would double at each level.
-var retrying bool
+type outcome int
+
+const (
+	done     outcome = iota
+	declined         // by the host, before any method had run
+	failed           // in a part that the host left to the guest
+)
+
+// retrying counts the failed conversions that the library is repeating, to give their exact errors and partial results.
+// The conversions within those don't try the host again, or the work would double at each level.
+var retrying int
 
 func retry() func() {
-	retrying = true
-	return func() { retrying = false }
+	retrying++
+	return func() { retrying-- }
 }
 
 // Unmarshal is the library's, with the host in front.
 func Unmarshal(data []byte, v any) error {
-	done, failed := decodeInHost(data, v)
-	if done {
+	switch decodeInHost(data, v) {
+	case done:
 		return nil
-	} else if failed {
+	case failed:
 		defer retry()()
 	}
 	return unmarshalInGuest(data, v)
@@ -55,11 +73,13 @@ func Unmarshal(data []byte, v any) error {
 
 // Marshal is the library's, with the host in front.
 func Marshal(v any) ([]byte, error) {
-	if !retrying {
-		if text, ok := appendAny(nil, v, 0); ok {
+	if retrying == 0 {
+		switch text, how := appendAny(nil, v, 0); how {
+		case done:
 			return text, nil
+		case failed:
+			defer retry()()
 		}
-		defer retry()()
 	}
 	return marshalInGuest(v)
 }
@@ -67,9 +87,10 @@ func Marshal(v any) ([]byte, error) {
 // unmarshalNext serves a Decoder.
 func (d *decodeState) unmarshalNext(v any) error {
 	if !d.useNumber && !d.disallowUnknownFields {
-		if done, failed := decodeInHost(d.data, v); done {
+		switch decodeInHost(d.data, v) {
+		case done:
 			return nil
-		} else if failed {
+		case failed:
 			defer retry()()
 		}
 	}
@@ -89,55 +110,72 @@ func (e *encodeState) marshalNext(v any, opts encOpts) error {
 // appendCompact checks what a MarshalJSON has given.
 func appendCompact(to, text []byte, escapeHTML bool) ([]byte, error) {
 	if escapeHTML && len(text) > 0 {
-		if longer, ok := appendValue(to, rawShape, address(&text), 0, 0); ok {
+		if longer, how := appendValue(to, rawShape, address(&text), 0, 0); how == done {
 			return longer, nil
 		}
 	}
 	return compactInGuest(to, text, escapeHTML)
 }
 
-// decodeInHost leaves v as it was unless it is done. It has failed if a value that the host left to the guest did.
-func decodeInHost(data []byte, v any) (done, failed bool) {
+// decodeInHost leaves v as it was unless it is done.
+func decodeInHost(data []byte, v any) outcome {
 	at := (*interfaceValue)(address(&v)).data
-	if at == nil || retrying {
-		return false, false
+	if at == nil || retrying > 0 || describing > 0 {
+		return declined
 	}
 	pointer := descriptionOf(v)
 	if pointer.kind != pointerKind || pointer.foreign&inDecoding != 0 {
-		return false, false
+		return declined
 	}
 	root := (*description)(pointer.element)
-	for {
+	for wanted := []hole(nil); ; {
 		// The host's writes pass no barrier. The collector will find the spares anyway, but it would miss a pointer that is overwritten.
 		if writeBarrier.enabled && !root.valueAt(at).IsZero() {
-			return false, false
+			return declined
 		}
-		length := hostDecode(address(unsafe.SliceData(data)), uint32(len(data)), address(textShape), address(root), at)
-		if length <= 0 {
-			return length == 0, false
+		holes, ok := askToDecode(data, root, at)
+		if !ok {
+			return declined
 		}
-		holes := make([]hole, uintptr(length)/unsafe.Sizeof(hole{}))
-		if hostTake(address(&holes[0])); holes[0].at == nil {
-			for _, h := range holes {
-				(*description)(h.shape).replenish(int(h.count))
+		if len(holes) > 0 && holes[0].at == nil {
+			wanted = holes
+			for i := range wanted {
+				(*description)(wanted[i].shape).replenish(int(wanted[i].count))
 			}
 			continue
+		}
+		for i := range wanted {
+			d := (*description)(wanted[i].shape)
+			d.spares = d.next // nil if they are used up
 		}
 		for i := range holes {
 			if !holes[i].decode(data) {
 				root.valueAt(at).SetZero() // as it was, or the host would have left no such hole
-				return false, true
+				return failed
 			}
 		}
-		return true, false
+		return done
 	}
 }
 
+func askToDecode(data []byte, root *description, at address) (holes []hole, ok bool) {
+	length := hostDecode(address(unsafe.SliceData(data)), uint32(len(data)), address(textShape), address(root), at)
+	if length > 0 {
+		pin()
+		holes = make([]hole, uintptr(length)/unsafe.Sizeof(hole{}))
+		hostTake(address(&holes[0]))
+		unpin()
+	}
+	return holes, length >= 0
+}
+
 // replenish allocates spares: more each time, so that a long scan rarely decodes a value twice.
+// But conversions share no array that holds pointers, since one live value would keep alive all that the others point to.
 func (d *description) replenish(count int) {
 	const leastBytes, mostBytes = 256, 32 << 10
-	size := max(1, int(d.size))
-	count = max(count, min(max(4*d.allocated, leastBytes/size), mostBytes/size))
+	if size := max(1, int(d.size)); !(*abi.Type)(typeWord(d.typ)).Pointers() {
+		count = max(count, min(max(4*d.allocated, leastBytes/size), mostBytes/size))
+	}
 	d.spares = newArray(typeWord(d.typ), count)
 	d.next, d.spare, d.allocated = d.spares, uint32(count), count
 }
@@ -163,9 +201,11 @@ func (d *description) entry(all *mapEntries, n int) (key, value address) {
 	return unsafe.Add(all.keys, n*int((*description)(d.key).size)), unsafe.Add(all.values, n*int((*description)(d.element).size))
 }
 
-func appendAny(to []byte, v any, depth int) ([]byte, bool) {
+func appendAny(to []byte, v any, depth int) ([]byte, outcome) {
 	if v == nil {
-		return append(to, "null"...), true
+		return append(to, "null"...), done
+	} else if describing > 0 {
+		return nil, declined
 	}
 	d, at := descriptionOf(v), (*interfaceValue)(address(&v)).data
 	switch {
@@ -178,44 +218,53 @@ func appendAny(to []byte, v any, depth int) ([]byte, bool) {
 	return appendValue(to, d, at, 0, depth)
 }
 
-// appendValue fails if the host declines, if a method fails, or at what may be a cycle.
-func appendValue(to []byte, d *description, at address, flags valueFlags, depth int) (_ []byte, ok bool) {
+// appendValue also declines what may be a cycle.
+func appendValue(to []byte, d *description, at address, flags valueFlags, depth int) ([]byte, outcome) {
 	const maxDepth = 100
-	length, start := int(hostEncode(address(d), at, flags)), len(to)
-	if length < 0 || depth > maxDepth {
-		return nil, false
+	if depth > maxDepth {
+		return nil, declined
 	}
+	length, start := int(hostEncode(address(d), at, flags)), len(to)
+	if length < 0 {
+		return nil, declined
+	}
+	pin()
 	if cap(to) < start+length {
 		to = append(bytealg.MakeNoZero(2*start + length)[:0], to...)
 	}
 	answer := to[start : start+length]
 	hostTake(address(&answer[0]))
+	unpin()
 	count := int(*(*uint32)(address(&answer[length-4])))
 	textBytes := length - 4 - count*int(unsafe.Sizeof(hole{}))
 	if count == 0 {
-		return to[:start+textBytes], true
+		return to[:start+textBytes], done
 	}
 	answer = append([]byte(nil), answer...)
-	from := uint32(0)
+	from, ok := uint32(0), true
 	for _, h := range unsafe.Slice((*hole)(address(&answer[textBytes])), count) {
 		if to, ok = h.encode(append(to, answer[from:h.from]...), depth+1); !ok {
-			return nil, false
+			return nil, failed
 		}
 		from = h.from
 	}
 	runtime.KeepAlive(at) // and all that the holes point into
-	return append(to, answer[from:textBytes]...), true
+	return append(to, answer[from:textBytes]...), done
 }
 
-func (h *hole) encode(to []byte, depth int) ([]byte, bool) {
-	d := (*description)(h.shape)
+// encode gives the library only this hole if the host declines it: the methods of earlier holes have run already.
+func (h *hole) encode(to []byte, depth int) (longer []byte, ok bool) {
+	d, how := (*description)(h.shape), declined
 	switch own := d.foreign&inEncoding != 0; {
 	case !own && d.kind == unionKind:
-		return appendAny(to, *(*any)(h.at), depth)
+		longer, how = appendAny(to, *(*any)(h.at), depth)
 	case !own && d.kind == mapKind:
-		return appendValue(to, d, address(d.entries(d.valueAt(h.at))), isEntries, depth)
+		longer, how = appendValue(to, d, address(d.entries(d.valueAt(h.at))), isEntries, depth)
 	}
-	return d.appendForeign(to, h.at, h.flags&isAddressable != 0)
+	if how == declined {
+		return d.appendForeign(to, h.at, h.flags&isAddressable != 0)
+	}
+	return longer, how == done
 }
 
 func (d *description) entries(of reflect.Value) *mapEntries {

@@ -200,13 +200,18 @@ func (d *description) fields() (members []member) {
 	return members
 }
 
+// describing is above zero while some descriptions are half made. A goroutine that the collector lets run meanwhile must use the library.
+var describing int
+
 // descriptionOf describes the type of a value that isn't nil.
 func descriptionOf(v any) *description {
 	word := (*interfaceValue)(address(&v)).typ
 	if word != latest.word {
 		d := descriptions[word]
 		if d == nil {
+			describing++
 			d = describe(reflect.TypeOf(v))
+			describing--
 		}
 		latest.word, latest.description = word, d
 	}

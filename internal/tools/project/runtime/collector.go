@@ -2,6 +2,20 @@
 
 package runtime
 
+import _ "unsafe" // for linkname
+
 // A call's memory is thrown away anyway, and one collection costs it some 50 million fuel.
 // Past this size the collector keeps its usual pace, so that garbage can't fill a call's memory.
 func init() { gcController.heapMinimum = 12 << 20 }
+
+// unpin follows procPin, under which no other goroutine runs, and lets the collector catch up with what was allocated meanwhile.
+//
+//go:linkname unpin
+func unpin() {
+	procUnpin()
+	if t := (gcTrigger{kind: gcTriggerHeap}); t.test() {
+		gcStart(t)
+	} else if gp := getg(); gcBlackenEnabled != 0 && gp.gcAssistBytes < 0 {
+		gcAssistAlloc(gp)
+	}
+}
