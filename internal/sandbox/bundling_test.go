@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"tagalong/internal/knownbug"
 )
 
 // A sample is a file that exports v, and what the language makes of that.
@@ -14,13 +12,9 @@ type sample struct{ file, source, want string }
 
 const packageFile = "lib/node_modules/p/index.js"
 
-// check loads the file late, in a function of its own.
-func (f sample) check(r *rig) error {
-	r.Helper()
+// folder writes files, by their paths, into a new folder.
+func (r *rig) folder(files map[string]string) string {
 	dir := r.TempDir()
-	main := `import { define, read } from "tagalong"
-define("form", { consistency: "strict", methods: { v: read("any", () => require("./` + f.file + `").v) } })`
-	files := map[string]string{"main.ts": main, "spaces.js": `import * as own from "./spaces.js"; export const v = "toString" in own`, f.file: f.source}
 	for name, text := range files {
 		path := filepath.Join(dir, name)
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -30,6 +24,15 @@ define("form", { consistency: "strict", methods: { v: read("any", () => require(
 			r.Fatal(err)
 		}
 	}
+	return dir
+}
+
+// check loads the file late, in a function of its own.
+func (f sample) check(r *rig) error {
+	r.Helper()
+	main := `import { define, read } from "tagalong"
+define("form", { consistency: "strict", methods: { v: read("any", () => require("./` + f.file + `").v) } })`
+	dir := r.folder(map[string]string{"main.ts": main, "spaces.js": `import * as own from "./spaces.js"; export const v = "toString" in own`, f.file: f.source})
 	if outcome := r.call(r.invocation(r.loadScript(dir), "form.v", ``)); outcome.Err != nil || string(outcome.Result) != f.want {
 		return fmt.Errorf("%s gave %s, %v; want %s", f.source, outcome.Result, outcome.Err, f.want)
 	}
@@ -57,6 +60,7 @@ func TestAPackagesEvalSeesNoOtherFile(t *testing.T) {
 	r := newRig(t, Config{})
 	for _, f := range []sample{
 		{packageFile, `try { exports.v = eval("typeof host") } catch (e) { exports.v = e.name + /host/.test(e.message) }`, `"EvalErrortrue"`},
+		{packageFile, `exports.v = ["h\\u006fst", "\\u{68}ost", "eval('ho' + 'st')", "(eval)('h\\x6fst')"].map((t) => { try { return typeof eval(t) } catch (e) { return e instanceof EvalError } })`, `[true,true,true,true]`},
 		{packageFile, `var host = 2; exports.v = eval("host + Math.max(1, eval('3')) + typeof missing")`, `"5undefined"`},
 		{packageFile, `const o = { eval(x) { return x } }; exports.v = [o.eval("host"), eval(7), eval(...["1 + 1"]), eval() ?? 0, (function () { return eval("this + arguments[0]") }).call(1, 2)]`, `["host",7,2,0,3]`},
 	} {
@@ -69,7 +73,22 @@ func TestAPackagesEvalSeesNoOtherFile(t *testing.T) {
 func TestACaseMayCallAFunctionThatALaterOneDeclares(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
-	knownbug.Shows(t, "script-case-misses-function", func() error {
-		return sample{"late.js", `export let v; switch (1) { case 1: v = f(); break; case 2: function f() { return 3 } }`, `3`}.check(r)
-	})
+	for _, f := range []sample{
+		{"late.js", `export let v; switch (1) { case 1: v = f(); break; case 2: function f() { return 3 } }`, `3`},
+		{packageFile, `switch (1) {
+			case text(): exports.v = [text.name, json.name, [...log()]]; break
+			default: function text(a = {}, b = function () { return 1 }) { return b() } async function json() {} function* log() { yield 2 } }`, `["text","json",[2]]`},
+		{"late.js", `export let v; switch (1) { case 1: try { f() } catch (e) { v = e.name } break; case 2: let f = function () {} }`, `"ReferenceError"`},
+	} {
+		if err := f.check(r); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAScriptIsBuiltForProduction(t *testing.T) {
+	t.Parallel()
+	if err := (sample{packageFile, `exports.v = [process.env.NODE_ENV, typeof process]`, `["production","undefined"]`}).check(newRig(t, Config{})); err != nil {
+		t.Error(err)
+	}
 }

@@ -1,11 +1,13 @@
 package sandbox
 
 import (
+	"bytes"
 	"encoding/json"
 	"os/exec"
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"tagalong/internal/function"
 )
@@ -151,5 +153,25 @@ func TestAScriptsBuiltinsAnswerAsNodesDo(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAScriptMayDeclareTheLongestLifespan(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.loadScript(r.folder(map[string]string{"main.ts": `import { define, read } from "tagalong"
+define("pass", { consistency: "strict", lifespanMs: 3650 * 86_400_000, methods: { get: read("any", () => 1) } })`}))
+	if got := r.modules[hash].image.Functions["pass"].Lifespan; got != 3650*24*time.Hour {
+		t.Errorf("the life span is %v", got)
+	}
+}
+
+func TestAScriptSendsHalfAnEmojiAsNodeWould(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.loadScript(r.folder(map[string]string{"main.ts": `import { define, write } from "tagalong"
+define("chat", { consistency: "strict", methods: { say: write("any", (call) => call.request("push", { body: "go 😀😀".slice(0, 6) })) } })`}))
+	if sent := r.want(r.invocation(hash, "chat.say", ``), `{}`).Effects[0].Value; !bytes.Contains(sent, []byte("go 😀\ufffd")) {
+		t.Errorf("it sent %q", sent)
 	}
 }

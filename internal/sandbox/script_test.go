@@ -20,7 +20,9 @@ import (
 var scriptSeeds = flag.Int("script-seeds", 16, "how many seeds the properties of scripts try")
 
 // loadScript builds a copy of a folder.
-func (r *rig) loadScript(source string) string {
+func (r *rig) loadScript(source string) string { return r.load(r.buildScript(source)) }
+
+func (r *rig) buildScript(source string) []byte {
 	if scaffolds()["typescript"] == nil {
 		r.Skip("set TAGALONG_TEST_NPM=1 to install the JavaScript engine from npm")
 	}
@@ -28,7 +30,7 @@ func (r *rig) loadScript(source string) string {
 	if err := os.CopyFS(dir, os.DirFS(source)); err != nil {
 		r.Fatal(err)
 	}
-	return r.load(build(r, dir))
+	return build(r, dir)
 }
 
 func (r *rig) store(key, value string) {

@@ -199,7 +199,7 @@ export class Call {
     const { method = "", path = "", contentType = "", body = "", onResponse = "", context, ...others } = request;
     const [stray] = Object.keys(others);
     if (stray) throw new TypeError(`a request has no ${stray}: use method, path, contentType, body, onResponse, context`);
-    host.request(text(endpoint), text(method), text(path), text(contentType), typeof body === "string" ? body : json(body), text(onResponse), context);
+    host.request(text(endpoint), text(method), text(path), text(contentType), typeof body === "string" ? wellFormed(body) : json(body), text(onResponse), context);
   }
 
   /** Sets a durable timer that calls one of this group's writes once. It replaces any timer of the same name. */
@@ -282,6 +282,15 @@ const platform = globalThis as unknown as {
 };
 
 const host = platform.__tagalong_host;
+// Another copy may be of a release whose calls of the host meant something else.
+Object.defineProperty(platform, "__tagalong_host", {
+  get() {
+    const message = 'the script holds a second copy of the SDK: import it as "tagalong", and leave that out of any bundle of your own';
+    host.fail(message); // even if the script catches this
+    throw new Error(message);
+  },
+});
+
 const functions = new Map<string, { definition: Definition; methods: Map<string, Method> }>();
 const callerKinds = ["admin", "player", "group", "timer"] as const;
 const call = new Call();
@@ -304,6 +313,7 @@ const lossless = JSON as unknown as {
   rawJSON(text: string): unknown;
   parse<Value>(text: string, revive?: (key: string, value: unknown, found: { source: string }) => unknown): Value;
 };
+const wellFormed = (text: string) => (text as unknown as { toWellFormed(): string }).toWellFormed();
 
 function parse<Value>(text: string): Value {
   if (!host.hasLongDigits(text)) return lossless.parse(text, undefined); // not by the runtime again
@@ -437,7 +447,7 @@ platform.__tagalong_manifest = () => {
       deadline_ns: Math.round((definition.deadlineMs ?? 0) * 1e6),
       local_writes: definition.localWrites,
       feed: definition.feed,
-      lifespan_ns: Math.round((definition.lifespanMs ?? 0) * 1e6),
+      lifespan_ns: BigInt(Math.round((definition.lifespanMs ?? 0) * 1e6)), // a number past 2^53 would get an exponent
       methods: Object.fromEntries([...methods].map(declare)),
     },
   ]);

@@ -38,7 +38,10 @@ func refuseEvals(built esbuild.BuildResult) (faults []esbuild.Message) {
 var screen = strings.ReplaceAll(`
 function __tagalong_seen() { try { return [eval(arguments[0])] } catch {} }
 function __tagalong_screen(text) {
- for (const word of typeof text == "string" && text.match(/[\p{ID_Start}$_][\p{ID_Continue}$]*/gu) || []) {
+ if (typeof text != "string") return text;
+ const plain = text.replace(/\\u([\da-f]{4})|\\u\{0*((?:10|[\da-f])?[\da-f]{1,4})\}/gi, (_, a, b) => globalThis.String.fromCodePoint("0x" + (a ?? b)));
+ if (/(?<![\p{ID_Continue}$])eval(?![\p{ID_Continue}$]|\((["'])[^\\"']*\1\))/u.test(plain)) throw new globalThis.EvalError("an eval within a package's eval must be of a plain string");
+ for (const word of (text + " " + plain).match(/[\p{ID_Start}$_][\p{ID_Continue}$]*/gu) || []) {
   const here = word != "this" && word != "arguments" && __tagalong_seen(word);
   if (!here) continue;
   try { if (globalThis.Object.is(here[0], (0, eval)(word))) continue } catch {}

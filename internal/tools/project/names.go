@@ -22,6 +22,7 @@ type edit struct {
 type block struct {
 	start   int
 	cases   bool           // of a switch
+	parens  int            // that are open
 	exists  map[string]int // the place from which each function that it declares does
 	pending []string       // functions that exist once the present statement ends
 }
@@ -56,6 +57,10 @@ func restoreNames(script []byte) ([]byte, error) {
 		case t.start < helper[1]: // no function can be named sooner
 			b.start = helper[1]
 		case i > 0 && tokens[i-1].kind == js.DotToken: // a property declares nothing
+		case t.kind == js.OpenParenToken:
+			b.parens++
+		case t.kind == js.CloseParenToken:
+			b.parens--
 		case t.kind == js.SemicolonToken:
 			for _, name := range b.pending {
 				b.exists[name] = t.end
@@ -66,12 +71,26 @@ func restoreNames(script []byte) ([]byte, error) {
 		case spells(rest, "function", "*", "", "("):
 			b.exists[rest[2].text] = b.start
 		case spells(rest, "", "=", "function"), spells(rest, "", "=", "async", "function"): // as a declaration in an inner block is rewritten
-			b.pending = append(b.pending, t.text)
+			if before := tokens[i-1]; b.cases && b.parens == 0 && (before.text == "let" || before.text == ",") {
+				b.exists[t.text], edits = b.start, append(edits, redeclare(before, rest)...)
+			} else {
+				b.pending = append(b.pending, t.text)
+			}
 		case spells(rest, namer, "(", "", ",", "", ")", ";") && beginsLine(script, t.start):
 			edits = append(edits, moveNaming(blocks, rest, definer)...)
 		}
 	}
 	return apply(script, edits), nil
+}
+
+// redeclare turns `let f = function` back into a declaration. The bundler can't move it to the top of a switch, where other cases would see it.
+func redeclare(before token, definition []token) []edit {
+	head := definition[slices.IndexFunc(definition, func(t token) bool { return t.text == "function" }):]
+	end := head[0].end
+	if spells(head, "function", "*") {
+		end = head[1].end
+	}
+	return []edit{{before.start, before.end, ";"}, {definition[0].start, definition[1].end, ""}, {end, end, " " + definition[0].text}}
 }
 
 // spells reports whether tokens begin with some words. An empty word stands for any.

@@ -67,6 +67,7 @@ func bundle(dir string) ([]byte, error) {
 		Format:        esbuild.FormatIIFE,
 		Target:        esbuild.ES2023,
 		KeepNames:     true,
+		Define:        map[string]string{"process.env.NODE_ENV": `"production"`}, // which packages read unguarded
 		Outfile:       quickjs.ScriptName,
 		Sourcemap:     esbuild.SourceMapExternal,
 		Metafile:      true,
@@ -133,13 +134,19 @@ func originalText(sources *sourcemap.Consumer) func(file string, line, column in
 	}
 }
 
-// provideSDK resolves the module "tagalong" to this build's SDK, which matches its bridge. A scaffold's copy is for editors.
+// provideSDK resolves the module "tagalong" to this build's SDK, which matches its runtime. A scaffold's copy is for editors, and stands for the same.
 func provideSDK(build esbuild.PluginBuild) {
 	build.OnResolve(esbuild.OnResolveOptions{Filter: `^tagalong$`}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
 		return esbuild.OnResolveResult{Path: "tagalong.ts", Namespace: "sdk"}, nil
 	})
 	build.OnLoad(esbuild.OnLoadOptions{Filter: `.`, Namespace: "sdk"}, func(esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
 		return esbuild.OnLoadResult{Contents: &quickjs.SDK, Loader: esbuild.LoaderTS}, nil
+	})
+	build.OnLoad(esbuild.OnLoadOptions{Filter: `[/\\]` + sdkDir + `[/\\]tagalong\.ts$`, Namespace: "file"}, func(args esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
+		if text, err := os.ReadFile(args.Path); !bytes.Contains(text, []byte("__tagalong_host")) {
+			return esbuild.OnLoadResult{}, err // it only has the same name
+		}
+		return esbuild.OnLoadResult{Contents: new(`export * from "tagalong"`), Loader: esbuild.LoaderTS}, nil
 	})
 }
 

@@ -1,11 +1,13 @@
 # A script's case can't use a function that another declares
 
-**Found by** an independent tester (a model), comparing scripts with Node. It is open.
+**Found by** an independent tester (a model), comparing scripts with Node.
 
-**How it shows.** A `case` calls a function that a later one declares, and throws "f is not initialized". Node runs it.
+**How it showed.** A `case` calls a function that a later one declares, and throws "f is not initialized". Node runs it.
 
 **Cause.** The bundler turns the declaration into a `let` where it stands. In other blocks it also moves it to the top, but no statement may stand at the top of a `switch`.
 
-**Fix to try.** Define it in a first `case` that matches nothing, where [a naming may go](script-function-name-above-declaration.md). That shifts lines, on which stack traces rely. Until then, declare the function outside the `switch`.
+**Fix.** The build turns that `let` back into a declaration, where it stands, and the engine hoists it. No line moves. A `let` of the script's own is told apart by the call that names its function. It needs a new deploy.
 
-**Test.** `TestACaseMayCallAFunctionThatALaterOneDeclares` is expected to fail.
+**Test.** `TestACaseMayCallAFunctionThatALaterOneDeclares`, which was expected to fail.
+
+**Cost.** None.

@@ -12,6 +12,8 @@
 
 **Not chosen.** To refuse the build unless the argument is a harmless literal would refuse packages that spell `require` in pieces. To lift the file's wrapper out of the shared scope would be exact, but it must then be handed every helper and loader that it names.
 
-**What it doesn't do.** A word in a string or after a dot is screened too, so `eval("o.host")` throws. A name that is written with escapes, or built by an `eval` inside the text, isn't seen.
+**What it doesn't do.** A word in a string or after a dot is screened too, so `eval("o.host")` throws.
+
+**What it missed at first.** A name that was written with escapes, or built by an `eval` inside the text, passed. The screen now reads escapes, and throws at an inner `eval` unless that is of a plain string, whose words it has seen.
 
 **Test.** `TestAPackagesEvalSeesNoOtherFile`, which was expected to fail.

@@ -27,6 +27,15 @@ patch(Math, {
   },
 });
 
+// The engine takes this old vowel for a final consonant that adds nothing, and drops it. It composes with nothing.
+const [oldVowel, engineNormalize] = ["\u11a7", String.prototype.normalize];
+patch(String.prototype, {
+  normalize(this: string, ...form: [string?]) {
+    const parts = String.prototype.concat.call(this).split(oldVowel);
+    return parts.map((part) => engineNormalize.apply(part, form)).join(oldVowel);
+  },
+});
+
 // Node keeps a target until the job ends, and no memory outlasts a call. The engine would drop it at once.
 const targets: object[] = [];
 patch(globalThis, {

@@ -159,6 +159,10 @@ export const cases = {
     }
     return later.map((read) => `${read()}`);
   },
+  hangul() {
+    const texts = ["\uac00\u11a7", "\u1100\u1161\u11a7\u11a8", "\u11a7\u0301e\u0301\uac00\u11a8", ""];
+    return texts.flatMap((text) => [undefined, "NFC", "NFD", "NFKC", "NFKD"].map((form) => text.normalize(form)));
+  },
   passes() {
     const later = [];
     let outer = 0;
