@@ -71,6 +71,13 @@ func TestAStudiosBackend(t *testing.T) {
 			do("boss/park", "hit", `{"player":"ann","n":5}`)
 			do("boss/park", "hit", `{"player":"bob","n":9}`)
 			await("boss/park", "state", `{}`, `{"health":999999986,"top":[{"player":"bob","n":9},{"player":"ann","n":5}]}`)
+
+			for name, story := range backendStories {
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					story(backend{c.For(t), t, language})
+				})
+			}
 		})
 	}
 }

@@ -564,19 +564,38 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Two old volumes lost an acknowledged write](bugs/disks/two-old-volumes-lose-write.md)
 - [One wrong checksum at an owner reached every replica](bugs/disks/wrong-checksum-reaches-every-replica.md)
 
+### Examples
+
+- [The example's trade stripped items](bugs/examples/example-trade-strips-items.md)
+- [The mailbox let a player create groups without limit](bugs/examples/mailbox-passes-limit-on-new-groups.md)
+- [One player's name broke the query for owners](bugs/examples/one-player-name-breaks-owners-query.md)
+- [One empty position blinded a whole tile](bugs/examples/one-position-blinds-a-tile.md)
+- [Any player could set a team's score](bugs/examples/player-sets-any-team-score.md)
+- [Undoing a deploy erased purchases](bugs/examples/put-back-erases-paid-purchases.md)
+- [Undoing a deploy erased an operator's patch](bugs/examples/put-back-erases-patched-items.md)
+- [`put-back.js` couldn't mend a player named `..`](bugs/examples/put-back-never-mends-dot-names.md)
+- [The shop never asked the store again](bugs/examples/shop-never-asks-again.md)
+- [A trade with an erased player kept the other's stake](bugs/examples/trade-with-erased-player-keeps-stake.md)
+
 ### Functions
 
 - [A disk could change a block of a loaded module unnoticed](bugs/functions/changed-block-of-loaded-module.md)
+- [A crash showed the player a line of the log](bugs/functions/crash-shows-player-a-log-line.md)
+- [Decoded values kept each other alive](bugs/functions/decoded-json-is-not-freed.md)
 - [A restarted node's first two modules raced inside the engine](bugs/functions/first-engines-race.md)
+- [A goroutine encoded a struct as `{}`](bugs/functions/goroutine-encodes-struct-as-empty.md)
+- [One goroutine got another's JSON](bugs/functions/goroutines-get-each-others-json.md)
 - [A write within all limits passed the limit of a frame](bugs/functions/index-changes-pass-frame-limit.md)
 - [One `json_encode` froze a node, and no limit ended its call](bugs/functions/json-shape-freezes-node.md)
 - [A large board never got its index](bugs/functions/large-board-never-gets-its-index.md)
 - [A layer's addresses could overflow at a restart](bugs/functions/layer-addresses-overflow.md)
 - [A key of exactly 1 MiB failed every scan that reached it](bugs/functions/longest-key-breaks-scans.md)
+- [`MarshalJSON` ran twice, though nothing had failed](bugs/functions/marshaljson-runs-twice-without-error.md)
 - [With huge pages, a call read another call's memory](bugs/functions/memory-leaks-between-calls-on-huge-pages.md)
 - [The compiler gave wrong results for nine forms of code](bugs/functions/miscompiled-code.md)
 - [On a small edge some functions were never opened again](bugs/functions/module-starves-at-load-gate.md)
 - [`Near` placed a value by another field than its `lat`](bugs/functions/near-reads-another-field.md)
+- [The parts of one decoded text are freed together](bugs/functions/parts-of-one-json-text-are-freed-together.md)
 - [Go's `select` chose alike in every call](bugs/functions/select-chooses-alike.md)
 - [Recursion with wide frames ran far past the stack's limit](bugs/functions/wide-frames-pass-stack-limit.md)
 
@@ -670,6 +689,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Scripts
 
+- [A script with an old copy of the SDK lost every key that it put](bugs/scripts/old-sdk-copy-loses-every-put.md)
 - [An async generator left its last requests unanswered](bugs/scripts/script-async-generator-stops-halfway.md)
 - [Four of a script's built-in functions quietly differed from Node's](bugs/scripts/script-builtins-differ-quietly.md)
 - [A script's case can't use a function that another declares](bugs/scripts/script-case-misses-function.md)
@@ -692,14 +712,18 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Keeping names broke functions that were used above their declaration](bugs/scripts/script-kept-names-break-hoisted-functions.md)
 - [A script's `localeCompare` differed from Node's](bugs/scripts/script-locale-compare-differs.md)
 - [In a script, a long joined string differed from its equal](bugs/scripts/script-long-joined-strings-differ.md)
+- [A script couldn't declare a life span of 105 days](bugs/scripts/script-long-life-span-is-refused.md)
 - [What a script imported with * inherited from Object](bugs/scripts/script-namespace-inherits-object.md)
 - [In a script, a negative bigint and a negative number compared the wrong way round](bugs/scripts/script-negative-bigint-compares-backwards.md)
+- [`normalize` dropped an old Hangul vowel](bugs/scripts/script-normalize-drops-hangul-vowel.md)
 - [A script's add past 2^53 was made although it threw](bugs/scripts/script-overflow-commits-when-caught.md)
 - [A script's regular expressions misread hyphens](bugs/scripts/script-pattern-misreads-hyphen.md)
 - [A script's `put` acknowledged values that it couldn't read back](bugs/scripts/script-put-keeps-unreadable-values.md)
+- [Every script ran as in development](bugs/scripts/script-runs-as-development.md)
 - [Scripts ran in sloppy mode](bugs/scripts/script-runs-in-sloppy-mode.md)
 - [A script's scan altered keys that weren't UTF-8](bugs/scripts/script-scan-mangles-go-keys.md)
 - [A script's scan visited a key that the call had deleted](bugs/scripts/script-scan-shows-deleted-key.md)
+- [A script sent half an emoji as bytes that aren't UTF-8](bugs/scripts/script-sends-broken-utf8.md)
 - [A text that looked like a declaration stopped a deploy](bugs/scripts/script-template-line-breaks-deploy.md)
 - [A stricter `put` ran out of fuel on a large value](bugs/scripts/script-with-tojson-runs-out-of-fuel.md)
 - [A return from a loop's pattern didn't close its iterator](bugs/scripts/script-yield-in-loop-binding-skips-clean-up.md)
@@ -715,6 +739,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An ended join token was handed the authority](bugs/security/ended-join-token-gets-authority.md)
 - [A data folder that existed kept its mode](bugs/security/existing-folder-stays-open.md)
 - [Subjects that differed in a lone surrogate were one player](bugs/security/lone-surrogates-name-one-player.md)
+- [No player is charged for a group that a message creates](bugs/security/messages-create-groups-for-free.md)
 - [Nodes that missed a rotation together stayed out](bugs/security/nodes-that-miss-a-rotation-together-stay-out.md)
 - [An edge from an earlier cluster wiped a new one](bugs/security/old-clusters-edge-wipes-new-cluster.md)
 - [An old edge wiped a cluster that was founded from the same secrets](bugs/security/old-edge-wipes-cluster-refounded-from-same-secrets.md)

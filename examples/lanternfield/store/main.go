@@ -1,4 +1,4 @@
-// Command store is a mock of an app store. It confirms the receipts that begin with their player's name and a dash, as "ann-1" does.
+// Command store is a mock of an app store. It confirms the receipts that have their player's name before their last dash, as "ann-1" does.
 package main
 
 import (
@@ -13,7 +13,8 @@ import (
 
 func verify(w http.ResponseWriter, r *http.Request) {
 	var claim struct{ Receipt, Player string }
-	if json.NewDecoder(r.Body).Decode(&claim) != nil || !strings.HasPrefix(claim.Receipt, claim.Player+"-") {
+	err := json.NewDecoder(r.Body).Decode(&claim)
+	if serial, own := strings.CutPrefix(claim.Receipt, claim.Player+"-"); err != nil || !own || strings.Contains(serial, "-") {
 		http.Error(w, "no such purchase", http.StatusNotFound)
 		return
 	}

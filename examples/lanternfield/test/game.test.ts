@@ -11,7 +11,8 @@ const site = useSite(root);
 
 beforeAll(async () => {
   process.env.TAGALONG_DIR = cluster.dir;
-  for (const name of ["field", "inventory", "mailbox"]) await cluster.run("deploy", `${root}functions/${name}`);
+  for (const name of ["field", "inventory", "mailbox", "score"])
+    await cluster.run("deploy", `${root}functions/${name}`);
 });
 
 const join = async (player: string, team: string) => play(await open(site()), player, team);

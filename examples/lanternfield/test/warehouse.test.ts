@@ -35,7 +35,8 @@ async function deployBadly(): Promise<string> {
     join(folder, "main.ts"),
     `import { define, write } from "tagalong";
      const spend = write("own", (call, { item }) => { call.delete("i/" + item); call.add("i/ash", 1); return {}; });
-     define("inventory", { consistency: "strict", feed: true, methods: { spend } });`,
+     const grant = write("none", (call, { item, n }) => ({ count: call.add("i/" + item, n) }));
+     define("inventory", { consistency: "strict", feed: true, methods: { spend, grant } });`,
   );
   return /version (\d+)/.exec(await cluster.run("deploy", folder))?.[1] ?? "";
 }
@@ -72,23 +73,41 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
     await db.query(`delete from ${table} where player = 'gus' and version = 2`);
   const bad = await deployBadly();
   for (const player of [ann, "bob", "cy", "flo", "gus"]) await call(player, "spend", { item: "jade", n: 1 });
+  // Hal and Ida get goods that they have paid for, and Jo a crown from support.
+  for (const player of ["hal", "ida"]) await call(player, "grant", { item: "lantern", n: 5 });
+  for (const player of ["ida", "jo"]) await call(player, "spend", { item: "lantern", n: 1 });
+  const jo = JSON.parse(await cluster.run("dump", "inventory/jo"));
+  await cluster.admin("PUT", `groups/inventory/jo/contents?if_version=${jo.version}`, {
+    keys: [...jo.keys, { key: "i/crown", count: 1 }],
+  });
+  for (const player of ["jo", ".."]) await cluster.run("call", `inventory/${player}`, "spend", '{"item":"jade"}');
   await cluster.run("rollback", "inventory");
+  await call("e\0ve", "grant", { item: "opal", n: 1 });
   await call("bob", "grant", { item: "rose", n: 2 });
   await call("cy", "grant", { item: "jade", n: 1 });
   stream();
   await expect.poll(() => owners("jade")).toEqual({ cy: 1, di: 3 });
   await expect.poll(() => owners("rose")).toEqual({ bob: 2 });
-  await expect.poll(() => owners("ash")).toEqual({ [ann]: 1, bob: 1, cy: 1, flo: 1, gus: 1 });
+  await expect.poll(() => owners("ash")).toEqual({ "..": 1, [ann]: 1, bob: 1, cy: 1, flo: 1, gus: 1, ida: 1, jo: 2 });
+  await expect.poll(() => owners("lantern")).toEqual({ hal: 5 });
 
   const { stdout } = await promisify(execFile)(process.execPath, [`${root}warehouse/put-back.js`, bad]);
   expect(stdout.split("\n")).toEqual([
+    `".." is put back`,
     `"${ann}" is put back`,
     `"bob" is put back`,
     `"cy" has changed since`,
     `"flo" has keys that the warehouse has missed`,
     `"gus" has keys that the warehouse has missed`,
+    `"hal" has only grants or trades, which stay`,
+    `"ida" is put back, but for grants or trades, which stay`,
+    `"jo" is put back`,
     "",
   ]);
+  for (const player of ["hal", "ida"]) expect(await call(player, "list")).toEqual({ items: { lantern: 5 } });
+  expect(await call("jo", "list")).toEqual({ items: { crown: 1 } });
+  const named = async () => (await db.query("select name_of(player) from owners('opal')")).rows;
+  await expect.poll(named).toEqual([{ name_of: "e\\000ve" }]);
   expect(await call("gus", "list")).toEqual({ items: { ash: 1, shield: 1, sword: 1 } });
   expect(await call(ann, "list")).toEqual({ items: { jade: 5, [odd]: 1 } });
   expect(await call("bob", "list")).toEqual({ items: { jade: 3, rose: 2 } });

@@ -1,5 +1,9 @@
 // The cluster is at $TAGALONG_URL, with the admin token in $TAGALONG_TOKEN. PostgreSQL is found by $PGHOST and its like.
 
+import { once } from "node:events";
+import http from "node:http";
+import https from "node:https";
+import { text } from "node:stream/consumers";
 import { parse, stringify } from "lossless-json";
 import pg from "pg";
 
@@ -14,11 +18,15 @@ await db.connect();
  * @returns {Promise<{status: number, body: any}>}
  */
 export async function ask(method, path, body) {
-  const response = await fetch(`${process.env.TAGALONG_URL}/v1/${path}`, {
+  // Unlike fetch, this leaves the path as it is, even if a player is named "..".
+  const url = new URL(`${process.env.TAGALONG_URL}/v1/`);
+  const request = (url.protocol === "https:" ? https : http).request(url, {
     method,
+    path: url.pathname + path,
     headers: { Authorization: `Bearer ${process.env.TAGALONG_TOKEN}` },
-    body: stringify(body),
     signal: AbortSignal.timeout(30_000),
   });
-  return { status: response.status, body: parse(await response.text(), null, BigInt) };
+  request.on("error", () => {}); // one that comes after the response fails the reading of its body too
+  const [response] = await once(request.end(stringify(body)), "response");
+  return { status: response.statusCode, body: parse(await text(response), null, BigInt) };
 }

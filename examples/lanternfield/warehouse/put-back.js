@@ -6,6 +6,10 @@ import { ask, db } from "./connect.js";
 const bad = process.argv[2];
 if (!/^\d+$/.test(bad ?? "")) throw new Error("usage: node put-back.js VERSION");
 
+const byCode = "(method not like '$%' or method = '$migrate')";
+// The other half of a grant or a trade, such as a payment, lies elsewhere, and won't come again. So these are never undone.
+const isTransfer = "(coalesce(caller, '') like 'group:%' and method <> '$migrate' or method in ('grant', 'deposit'))";
+
 /** @type {(text: string, ...values: unknown[]) => Promise<any[]>} */
 const rows = async (text, ...values) => (await db.query(text, values)).rows;
 
@@ -29,8 +33,10 @@ async function knowsAllKeys(player, first) {
   return unbroken && !copying;
 }
 
-/** @param {{player: Buffer, first: string, last: string}} touched */
-async function putBack({ player, first, last }) {
+/** @param {{player: Buffer, undone: string[] | null, transfers: boolean}} touched */
+async function putBack({ player, undone, transfers }) {
+  const first = undone?.[0];
+  if (!first) return "has only grants or trades, which stay";
   const [{ version, broken }] = await rows(
     "select max(version) as version, bool_or(reset) as broken from changes where player = $1 and version >= $2",
     player,
@@ -38,21 +44,20 @@ async function putBack({ player, first, last }) {
   );
   if (broken) return "has changed since";
   if (!(await knowsAllKeys(player, first))) return "has keys that the warehouse has missed";
-  const spoilt = "select key from writes where player = $1 and version between $2 and $3";
-  const since = await rows(
-    `select from writes where player = $1 and version > $3 and key in (${spoilt})`,
+  const spoilt = `with spoilt as (
+    select key, min(version) as since from writes where player = $1 and version = any($2) group by key)`;
+  const others = await rows(
+    `${spoilt} select from writes join spoilt using (key) where player = $1 and version > since and version <> all($2)`,
     player,
-    first,
-    last,
+    undone,
   );
-  if (since.length > 0) return "has changed since";
+  if (others.length > 0) return "has changed since";
 
   const wanted = await rows(
-    `select * from keys_before($1, $2) where key in (${spoilt})
-     union all select * from keys_before($1, $4::bigint + 1) where key not in (${spoilt})`,
+    `${spoilt} select old.* from spoilt, keys_before($1, since) old where old.key = spoilt.key
+     union all select * from keys_before($1, $3::bigint + 1) where key not in (select key from spoilt)`,
     player,
-    first,
-    last,
+    undone,
     version,
   );
   const keys = wanted.map((k) => ({
@@ -62,16 +67,17 @@ async function putBack({ player, first, last }) {
     expires: k.expires?.toISOString(),
   }));
   // If the warehouse is behind the group, this is refused.
-  const path = `groups/inventory/${encodeURIComponent(player.toString())}/contents?if_version=${version}`;
+  const name = encodeURIComponent(player.toString()).replaceAll(".", "%2E");
+  const path = `groups/inventory/${name}/contents?if_version=${version}`;
   const { status, body } = await ask("PUT", path, { keys });
-  if (status === 200) return "is put back";
+  if (status === 200) return transfers ? "is put back, but for grants or trades, which stay" : "is put back";
   process.exitCode = 1;
   return `needs another run: ${body.detail}`;
 }
 
 const touched = await rows(
-  `select player, min(version) as first, max(version) as last from changes
-   where function_version = $1 and (method not like '$%' or method = '$migrate') group by player order by player`,
+  `select player, array_agg(version order by version) filter (where not ${isTransfer}) as undone, bool_or(${isTransfer}) as transfers
+   from changes where function_version = $1 and ${byCode} group by player order by player`,
   bad,
 );
 for (const each of touched) console.log(JSON.stringify(each.player.toString()), await putBack(each));

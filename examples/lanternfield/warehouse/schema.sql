@@ -31,3 +31,8 @@ create or replace function owners(item bytea) returns table (player bytea, count
   ) latest
   where count > 0 and not exists (select from changes c where c.player = latest.player and c.version > latest.version and reset)
 $$;
+
+-- A player's name as text, with escapes if text can't hold it.
+create or replace function name_of(player bytea) returns text language sql stable as $$
+  select case when position('\x00'::bytea in player) > 0 then encode(player, 'escape') else convert_from(player, 'UTF8') end
+$$;

@@ -13,6 +13,7 @@ var _ = guest.Define("boss", guest.Strict).
 	Write("summon", guest.NoPlayers, typed.Handler(summon)).
 	Write("hit", guest.AnyPlayer, typed.Handler(hit)).
 	Read("look", guest.AnyPlayer, typed.Handler(look)).
+	Write("drop", guest.NoPlayers, drop).
 	Write("pay", guest.NoPlayers, typed.Handler(pay))
 
 const (
@@ -66,11 +67,14 @@ func look(c *guest.Call, _ typed.None) (Boss, error) {
 func pay(c *guest.Call, _ typed.None) (typed.None, error) {
 	for key, owed := range c.ScanFrom(owedPrefix, "", paidAtOnce) {
 		coins := map[string]any{"item": "coin of " + c.Group(), "n": guest.Counter(owed)}
-		c.Send("inventory", strings.TrimPrefix(key, owedPrefix), "grant", typed.JSON(coins))
+		c.SendOr("inventory", strings.TrimPrefix(key, owedPrefix), "grant", typed.JSON(coins), "drop")
 		c.Delete(key)
 		c.After("pay", 0, "pay", nil)
 	}
 	return typed.None{}, nil
 }
+
+// drop takes back a message to an erased player.
+func drop(*guest.Call) ([]byte, error) { return nil, nil }
 
 func main() {}

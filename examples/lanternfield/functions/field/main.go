@@ -15,6 +15,7 @@ import (
 var field = guest.Define("field", guest.Strict).
 	Read("lanterns", guest.AnyPlayer, typed.Handler(lanterns)).
 	Write("take", guest.AnyPlayer, typed.Handler(take)).
+	Write("drop", guest.NoPlayers, drop).
 	Write("relight", guest.NoPlayers, typed.Handler(relight))
 
 const (
@@ -79,7 +80,7 @@ func take(c *guest.Call, claim Claim) (Lantern, error) {
 	// These four commit together, and each message arrives exactly once.
 	c.Put(takenKey(claim.Spot), nil)
 	c.After(takenKey(claim.Spot), relightAfter, "relight", typed.JSON(claim))
-	c.Send("inventory", c.Caller().ID, "grant", typed.JSON(map[string]any{"item": lantern.Colour, "n": 1}))
+	c.SendOr("inventory", c.Caller().ID, "grant", typed.JSON(map[string]any{"item": lantern.Colour, "n": 1}), "drop")
 	c.Send("score", claim.Team, "add", []byte(`{"n":1}`))
 	return lantern, nil
 }
@@ -88,5 +89,8 @@ func relight(c *guest.Call, claim Claim) (typed.None, error) {
 	c.Delete(takenKey(claim.Spot))
 	return typed.None{}, nil
 }
+
+// drop takes back a message to an erased player.
+func drop(*guest.Call) ([]byte, error) { return nil, nil }
 
 func main() {}

@@ -15,10 +15,13 @@ import (
 var mailbox = guest.Define("mailbox", guest.Strict).
 	Write("offer", guest.OwnPlayer, typed.Handler(offer)).
 	Write("post", guest.NoPlayers, typed.Handler(post)).
+	Write("drop", guest.NoPlayers, drop).
 	Read("list", guest.OwnPlayer, typed.Handler(list))
 
 const (
 	offerLasts = 5 * time.Minute
+	// A player may make so many in that time. Each may create two groups, and the platform doesn't limit those that messages create.
+	maxOffers = 25
 	// So many offers of other players are listed, and so many of each, so that one can't crowd the others out.
 	maxListed, maxFromOne = 64, 16
 )
@@ -48,9 +51,12 @@ func offer(c *guest.Call, terms Terms) (typed.None, error) {
 	if terms.To == terms.From || max(len(terms.Trade), len(terms.Give), len(terms.Want)) > 64 {
 		return typed.None{}, errors.New("a trade is with another player, and its names have 64 bytes at most")
 	}
+	if c.AddFor("offers", 1, offerLasts) > maxOffers {
+		return typed.None{}, errors.New("that is too many offers: wait a few minutes")
+	}
 	c.PutFor("mine/"+terms.Trade, []byte(terms.Trade), offerLasts)
-	c.Send("trade", terms.Trade, "offer", typed.JSON(terms))
-	c.Send(c.Function(), terms.To, "post", typed.JSON(terms.Offer))
+	c.SendOr("trade", terms.Trade, "offer", typed.JSON(terms), "drop")
+	c.SendOr(c.Function(), terms.To, "post", typed.JSON(terms.Offer), "drop")
 	return typed.None{}, nil
 }
 
@@ -78,5 +84,8 @@ func list(c *guest.Call, _ typed.None) ([]Offer, error) {
 	}
 	return offers, nil
 }
+
+// drop takes back a message to a deleted trade or an erased player.
+func drop(*guest.Call) ([]byte, error) { return nil, nil }
 
 func main() {}

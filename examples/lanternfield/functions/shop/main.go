@@ -27,12 +27,18 @@ type Goods struct {
 	N    int64  `json:"n"`
 }
 
+func paid(c *guest.Call, player string) bool {
+	claim, _ := c.Get("claim/" + player)
+	return string(claim) == "paid"
+}
+
+// redeem asks the store each time until the claim is paid, since a store may refuse a purchase that is still pending.
 func redeem(c *guest.Call, _ typed.None) (typed.None, error) {
 	claim := Claim{Receipt: c.Group(), Player: c.Caller().ID}
 	if c.Caller().Kind != guest.Player {
 		return typed.None{}, errors.New("only a player can redeem a receipt")
 	}
-	if _, claimed := c.Get("claim/" + claim.Player); !claimed {
+	if !paid(c, claim.Player) {
 		c.Put("claim/"+claim.Player, []byte("checking"))
 		c.Request(guest.Request{Endpoint: "store", Path: "/verify", Body: typed.JSON(claim), OnResponse: "checked", Context: typed.JSON(claim)})
 	}
@@ -40,6 +46,9 @@ func redeem(c *guest.Call, _ typed.None) (typed.None, error) {
 }
 
 func checked(c *guest.Call, r typed.Response[Claim]) (typed.None, error) {
+	if paid(c, r.Context.Player) {
+		return typed.None{}, nil
+	}
 	if r.Status != 200 || c.Add("confirmed", 1) > 1 {
 		c.Put("claim/"+r.Context.Player, []byte("refused"))
 		return typed.None{}, nil

@@ -45,3 +45,23 @@ func TestAPurchaseIsPaidOnceThoughTheStoreIsOut(t *testing.T) {
 		t.Errorf("two requests had %d keys", len(keys))
 	}
 }
+
+func TestAPurchaseThatTheStoreConfirmsLateIsPaidOnce(t *testing.T) {
+	world := guesttest.New(t, shop, inventory)
+	statuses := []int{http.StatusNotFound, http.StatusOK, http.StatusOK, http.StatusNotFound}
+	world.Endpoint("store", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(statuses[0])
+		statuses = statuses[1:]
+		_, _ = w.Write([]byte(`{"item":"lantern","n":5}`))
+	}))
+	for range len(statuses) {
+		_, _ = world.CallAs("ann", "shop/r1", "redeem", ``)
+		world.Hold = true // so the last three are all under way at once
+	}
+	for world.Deliver() {
+	}
+	world.Want("inventory/ann", "grant", `{"item":"lantern"}`, "5")
+	if got, _ := world.CallAs("ann", "shop/r1", "state", ``); got != `"paid"` {
+		t.Errorf("the claim is %s", got)
+	}
+}

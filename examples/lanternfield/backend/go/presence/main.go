@@ -3,6 +3,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"math"
 	"time"
 
@@ -40,6 +41,9 @@ func key(c *guest.Call, in *Position) string {
 }
 
 func update(c *guest.Call, in Position) (typed.None, error) {
+	if math.Abs(in.Lat) > 90 || math.Abs(in.Lon) > 180 {
+		return typed.None{}, errors.New("lat and lon must be a place, in degrees")
+	}
 	name := key(c, &in)
 	c.PutFor(name, typed.JSON(in), 10*time.Minute)
 	return typed.None{}, nil

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"errors"
 	"strings"
 
 	"tagalong/guest"
@@ -31,7 +32,13 @@ type Place struct {
 	Rank int `json:"rank"`
 }
 
+// add believes a player about its own points, within bounds, and about its team.
 func add(c *guest.Call, in Points) (Total, error) {
+	if caller := c.Caller(); caller.Kind == guest.Player {
+		if in.Member = caller.ID; in.N < 0 || in.N > 100 {
+			return Total{}, errors.New("a player scores from 0 to 100 at a time")
+		}
+	}
 	c.Add("points/"+in.Member, in.N)
 	return Total{c.Add("total", in.N)}, nil
 }

@@ -20,13 +20,24 @@ function material(id: string): Item {
   return { id, count: 0, name: id, kind: "material", level: 0, weight: 0, bound: false, stats, tags: [] };
 }
 
-function change(call: Call, { item: id, n }: Amount, sign: number) {
-  if (!Number.isInteger(n) || n < 0) throw new Refusal("n must be a whole number");
-  const item = call.get<Item>(`item/${id}`) ?? material(id);
-  item.count += sign * n;
-  if (item.count < 0) throw new Refusal(`not enough ${id}`);
-  call.put(`item/${id}`, item);
-  return { count: item.count };
+const find = (call: Call, id: string) => call.get<Item>(`item/${id}`);
+
+/** Finds where n of some goods belong. Only equal items stack, so a second kind of sword becomes "sword#2". */
+function stackFor(call: Call, goods: Item, n: number): Item {
+  for (let number = 2, id = goods.id; ; id = `${goods.id.split("#")[0]}#${number++}`) {
+    const held = find(call, id);
+    const stack = { ...goods, id, count: held?.count ?? 0 };
+    if (!held || (JSON.stringify(held) === JSON.stringify(stack) && Number.isSafeInteger(held.count + n))) return stack;
+  }
+}
+
+function change(call: Call, item: Item, n: number, sign: number) {
+  if (!Number.isSafeInteger(n) || n < 0) throw new Refusal("n must be a whole number");
+  const count = item.count + sign * n;
+  if (count < 0) throw new Refusal(`not enough ${item.id}`);
+  if (!Number.isSafeInteger(count)) throw new Refusal(`too many ${item.id}`);
+  call.put(`item/${item.id}`, { ...item, count });
+  return { count };
 }
 
 define("inventory", {
@@ -35,14 +46,23 @@ define("inventory", {
     stock: write("none", (call, { items }: { items: Item[] }) => {
       for (const item of items) call.put(`item/${item.id}`, item);
     }),
-    grant: write("none", (call, amount: Amount) => change(call, amount, 1)),
-    spend: write("own", (call, amount: Amount) => change(call, amount, -1)),
+    // Gives more of what is held under an ID, unless it has the goods that a trade hands on.
+    grant: write("none", (call, { item: id, n, goods }: Amount & { goods?: Item }) =>
+      change(call, goods ? stackFor(call, goods, n) : (find(call, id) ?? material(id)), n, 1),
+    ),
+    spend: write("own", (call, { item: id, n }: Amount) => {
+      const item = find(call, id);
+      if (!item) throw new Refusal(`not enough ${id}`);
+      return change(call, item, n, -1);
+    }),
     // Hands a stake to the trade that asks for it, or tells it that there is none.
-    escrow: write("none", (call, amount: Amount) => {
-      const ok = (call.get<Item>(`item/${amount.item}`)?.count ?? 0) >= amount.n;
-      if (ok) change(call, amount, -1);
+    escrow: write("none", (call, { item: id, n }: Amount) => {
+      const goods = find(call, id);
+      const ok = goods !== undefined && !goods.bound && goods.count >= n;
+      // An empty stack goes, or a later grant would bring back its like.
+      if (ok && change(call, goods, n, -1).count === 0) call.delete(`item/${id}`);
       const [trade = "", ...group] = call.caller.id.split("/");
-      call.send(trade, group.join("/"), "staked", { ok });
+      call.send(trade, group.join("/"), "staked", ok ? { ok, goods } : { ok });
     }),
     list: read("own", (call) => {
       const items: Item[] = [];

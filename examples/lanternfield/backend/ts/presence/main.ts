@@ -1,10 +1,13 @@
 // Who is where in one tile of the map.
-import { type Call, define, read, write } from "tagalong";
+import { type Call, define, Refusal, read, write } from "tagalong";
 
 type Position = { player: string; lat: number; lon: number };
 
 /** Lets a player speak only for itself. */
 const who = (call: Call, player: string) => (call.caller.kind === "player" ? call.caller.id : player);
+
+/** Types check nothing at run time, and one stored position that is no place would fail everyone's `around`. */
+const within = (degrees: unknown, most: number) => typeof degrees === "number" && Math.abs(degrees) <= most;
 
 const metresPerDegree = 111_195;
 
@@ -13,6 +16,7 @@ define("presence", {
   localWrites: true,
   methods: {
     update: write("any", (call, { player: claimed, lat, lon }: Position) => {
+      if (!within(lat, 90) || !within(lon, 180)) throw new Refusal("lat and lon must be a place, in degrees");
       const player = who(call, claimed);
       call.put(`player/${player}`, { player, lat, lon }, 600_000);
     }),

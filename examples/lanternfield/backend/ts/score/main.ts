@@ -1,13 +1,16 @@
 // A team's points, and its best members.
-import { define, read, write } from "tagalong";
+import { define, Refusal, read, write } from "tagalong";
 
 type Points = { member: string; n: number };
 
 define("score", {
   consistency: "bounded",
   methods: {
+    // Believes a player about its own points, within bounds, and about its team.
     add: write("any", (call, { member, n }: Points) => {
-      call.add(`points/${member}`, n);
+      const { kind, id } = call.caller;
+      if (kind === "player" && !(n >= 0 && n <= 100)) throw new Refusal("a player scores from 0 to 100 at a time");
+      call.add(`points/${kind === "player" ? id : member}`, n);
       return { total: call.add("total", n) };
     }),
     get: read("any", (call) => ({

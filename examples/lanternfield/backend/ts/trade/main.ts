@@ -1,9 +1,11 @@
 // One trade between two inventories. It collects each side's stake in turn, and then hands them on, or back.
-import { type Call, define, Refusal, read, write } from "tagalong";
+import { type Call, define, Refusal, type Returned, read, write } from "tagalong";
 
 type Stake = { player: string; item: string; n: number };
 type State = "offered" | "collecting" | "paying" | "done" | "refused" | "lapsed";
 type Trade = { give: Stake; want: Stake; state: State };
+/** The goods are the item with its level and all else, which only inventories look into. */
+type Verdict = { ok: boolean; goods?: unknown };
 
 function load(call: Call): Trade {
   const trade = call.get<Trade>("trade");
@@ -11,27 +13,48 @@ function load(call: Call): Trade {
   return trade;
 }
 
-function enter(call: Call, { give, want }: Trade, state: State): Trade {
+function enter(call: Call, { give, want }: Omit<Trade, "state">, state: State): Trade {
   call.put("trade", { give, want, state });
   return { give, want, state };
 }
 
 /** Sends to the inventory that is deployed beside this function. */
-function tell(call: Call, player: string, method: string, stake: Stake) {
-  call.send(call.function.replace(/trade$/, "inventory"), player, method, stake);
+function tell(call: Call, player: string, method: string, { item, n }: Stake, goods?: unknown) {
+  call.send(call.function.replace(/trade$/, "inventory"), player, method, { item, n, goods }, { ifGone: "gone" });
+}
+
+function staked(call: Call, { ok, goods }: Verdict): Trade {
+  const trade = load(call);
+  if (trade.state === "collecting" && ok) {
+    call.put("held", goods ?? null);
+    tell(call, trade.want.player, "escrow", trade.want);
+    return enter(call, trade, "paying");
+  }
+  if (trade.state === "paying") {
+    tell(call, ok ? trade.want.player : trade.give.player, "grant", trade.give, call.get("held"));
+    if (ok) tell(call, trade.give.player, "grant", trade.want, goods);
+  }
+  return enter(call, trade, ok ? "done" : "refused");
 }
 
 const speaksFor = (call: Call, player: string) => call.caller.kind !== "player" || call.caller.id === player;
-const whole = ({ n }: Stake) => Number.isInteger(n) && n >= 1;
+const isName = (name: unknown) => typeof name === "string" && /^\P{Surrogate}{1,128}$/u.test(name);
+
+/** Types check nothing at run time. This refuses now whatever could make a message fail once a stake is held. */
+function checked(stake?: Stake): Stake {
+  if (!stake || !isName(stake.player) || !isName(stake.item) || !Number.isSafeInteger(stake.n) || stake.n < 1) {
+    throw new Refusal("that can't be offered");
+  }
+  return { player: stake.player, item: stake.item, n: stake.n };
+}
 
 define("trade", {
   consistency: "strict",
   lifespanMs: 3_600_000,
   methods: {
-    offer: write("any", (call, trade: Trade) => {
-      if (call.get("trade") || !speaksFor(call, trade.give.player) || !whole(trade.give) || !whole(trade.want)) {
-        throw new Refusal("that can't be offered");
-      }
+    offer: write("any", (call, terms: Partial<Trade>) => {
+      const trade = { give: checked(terms.give), want: checked(terms.want) };
+      if (call.get("trade") || !speaksFor(call, trade.give.player)) throw new Refusal("that can't be offered");
       call.after("lapse", 300_000, "lapse");
       return enter(call, trade, "offered");
     }),
@@ -41,17 +64,10 @@ define("trade", {
       tell(call, trade.give.player, "escrow", trade.give);
       return enter(call, trade, "collecting");
     }),
-    staked: write("none", (call, { ok }: { ok: boolean }) => {
-      const trade = load(call);
-      if (trade.state === "collecting" && ok) {
-        tell(call, trade.want.player, "escrow", trade.want);
-        return enter(call, trade, "paying");
-      }
-      if (trade.state === "paying") {
-        tell(call, ok ? trade.want.player : trade.give.player, "grant", trade.give);
-        if (ok) tell(call, trade.give.player, "grant", trade.want);
-      }
-      return enter(call, trade, ok ? "done" : "refused");
+    staked: write("none", staked),
+    // Takes back a message to an erased player, who has no stake to give. What it was due is erased with it.
+    gone: write("none", (call, { method }: Returned) => {
+      if (method === "escrow") staked(call, { ok: false });
     }),
     lapse: write("none", (call) => {
       const trade = load(call);
