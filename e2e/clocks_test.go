@@ -155,4 +155,19 @@ func waitsForItsOperator(t *testing.T, binary string, setClocks func(time.Durati
 	setClocks(0)
 	succeed("time", "accept", "--back")
 	awaitTime(t, run, 0, 0)
+
+	// A long stop of every node.
+	update := []string{"call", "presence/square", "update", `{"player":"alice","lat":52,"lon":13}`}
+	succeed(update...)
+	setClocks(jump)
+	restart(0, 1, 2)
+	localtest.Eventually(t, func() error {
+		if status, r := run("status"), run(update...); !strings.Contains(status.Stdout, "refuses the calls that need the time") || !strings.Contains(r.Stderr, "tagalong time accept") {
+			return fmt.Errorf("the cluster doesn't ask for its operator: %v\n%v", status, r)
+		}
+		return nil
+	})
+	succeed("time", "accept")
+	wantPresent(false)
+	succeed(update...)
 }

@@ -249,6 +249,10 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A sync in two steps, not three](decisions/storage/sync-steps.md)
 - [Compactions for tombstones](decisions/storage/tombstones.md)
 
+### Time
+
+- [Dates go only by a time that other nodes bear out](decisions/time/a-time-that-others-bear-out.md)
+
 ## Bugs
 
 ### Backups
@@ -809,17 +813,28 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [A bounded read at the owner showed a key as expired beside its renewal](bugs/time/bounded-owner-shows-key-expired-beside-renewal.md)
 - [A bounded read showed a key as ended that was always renewed in time](bugs/time/bounded-read-shows-renewed-key-expired.md)
+- [A key that a cut-off site sets ends early if the site's time has fallen behind](bugs/time/cut-off-site-falls-behind.md)
 - [A step of the date made a killed process count as a crashed machine](bugs/time/date-step-drops-watermark.md)
+- [Edges that were back before the regionals lost the keys that they set](bugs/time/early-edges-lose-keys-after-power-cut.md)
+- [An edge that came back ahead ended keys, and a group's time then fell](bugs/time/edge-ahead-after-cut-ends-keys.md)
 - [Keys that had ended still filled their group](bugs/time/ended-keys-hold-up-timers-and-room.md)
 - [A strict key that reads had shown as expired came back](bugs/time/expired-key-comes-back.md)
 - [An expired key was alive at the next owner](bugs/time/expired-key-returns-after-move.md)
+- [A token that had been refused as expired worked again](bugs/time/expired-token-works-again.md)
+- [After every node was frozen, tokens outlived their ends](bugs/time/expired-tokens-work-after-freeze.md)
+- [A frozen copy passed its bound for a caller with a slow clock](bugs/time/frozen-copy-passes-bound.md)
+- [Keys that a frozen edge set as it woke ended at once](bugs/time/frozen-edge-ends-new-keys.md)
+- [After two regionals were frozen, keys ended when their groups moved](bugs/time/frozen-regionals-end-moved-keys.md)
 - [A node that started with a wrong clock believed it too readily](bugs/time/guesses-of-the-time-end-keys.md)
 - [Half of the regionals' clocks took the date back](bugs/time/half-the-clocks-take-the-date-back.md)
+- [A clock that has missed the same time as a frozen node hides the freeze](bugs/time/lagging-caller-hides-a-freeze.md)
 - [In a flood of reads with large results some time out](bugs/time/large-reads-time-out.md)
 - [A late delete of a key with a lifetime was lost](bugs/time/late-delete-of-expiring-key-is-lost.md)
 - [A node that booted alone with a wrong clock refused good tokens](bugs/time/lone-node-refuses-good-tokens.md)
 - [After a long cut, a node's time stayed seconds ahead of the others'](bugs/time/node-stays-ahead-after-a-cut.md)
 - [A restart beside an absent regional put a node's time an hour ahead](bugs/time/old-clock-correction-expires-keys.md)
+- [After a restart of every node, one clock ended keys everywhere](bugs/time/one-clock-ends-keys-after-restart.md)
+- [After a restart of every node, one slow clock took a strict group's time back](bugs/time/one-slow-clock-takes-now-back-after-restart.md)
 - [A strict read went back in time under a reused request ID](bugs/time/read-with-reused-id-sees-expired-key.md)
 - [A timer whose method a deploy had renamed never began the migration that mends it](bugs/time/renamed-timer-method-never-migrates.md)
 - [A bounded read with no time from its caller could be too old](bugs/time/stopped-clock-serves-stale-read.md)

@@ -22,10 +22,7 @@ type catalog struct {
 
 // learn runs at the start of each of the Server's turns.
 func (s *Server) learn(n service.Node) {
-	cluster, now := n.Time(), time.Now()
-	s.learnTime(cluster, now)
-	s.awaitsTime.Store(n.AwaitsTime())
-	s.sureOfTime.Store(n.SureOfTime())
+	now := s.learnTime(n)
 	if old := s.known.Load(); old == nil || old.version != n.CatalogVersion() {
 		c := &catalog{version: n.CatalogVersion(), members: n.Members(), manifests: map[string]function.Manifest{}}
 		for _, d := range n.Functions() {

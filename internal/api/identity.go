@@ -38,7 +38,7 @@ type identity struct {
 
 var (
 	errUnknownToken = errors.New("it is none of this cluster's, or it has been rotated or removed")
-	errUnsureOfTime = errors.New("the token is out of date by this node's clock, which it can't yet check with the rest of its cluster")
+	errUnsureOfTime = errors.New("the token may be out of date: this node lacks the cluster's time, or the clocks have left that; see `tagalong time`")
 )
 
 // recognize checks a token by what the node knows now. It never blocks.
@@ -53,10 +53,14 @@ func (s *Server) recognize(token string) (grant, error) {
 		g.role, g.Kind = scraper, call.Player
 	case strings.Count(token, ".") == 2:
 		sure := s.sureOfTime.Load() // first, since a guess may be put right meanwhile
-		pass, err := s.rules().login.Verify(token, s.now(), time.Now())
-		if !sure && players.IsUntimely(err) {
+		now := s.tokenTime()
+		pass, err := s.rules().login.Verify(token, now, time.Now())
+		if !sure && players.IsUntimely(err) || err == nil && s.mayHaveEnded(pass.Expires) {
 			return grant{}, errUnsureOfTime
 		} else if err != nil {
+			if players.IsUntimely(err) {
+				s.noteEnded(now)
+			}
 			return grant{}, err
 		}
 		g.role, g.Caller, g.expires = player, call.Caller{Kind: call.Player, ID: pass.Player}, pass.Expires
@@ -136,7 +140,7 @@ func refusalOf(err error) *call.Error {
 
 // stands reports whether a grant is good with no new check.
 func (s *Server) stands(g *grant) bool {
-	return g.role != 0 && g.generation == s.generation.Load() && (g.expires.IsZero() || s.now().Before(g.expires))
+	return g.role != 0 && g.generation == s.generation.Load() && (g.expires.IsZero() || s.tokenTime().Before(g.expires) && !s.mayHaveEnded(g.expires))
 }
 
 // lapsed says why a token that was good is so no longer, or nil. It never blocks.

@@ -979,6 +979,7 @@ components:
                 sync_us: {$ref: "#/components/schemas/Count"}
                 clock_ahead_ms: {type: integer, description: How far its clock is beyond the cluster's time. Absent within a second.}
                 unchecked: {type: boolean, description: It has yet to read all the replicas that it started with.}
+                time_doubt: {type: string, description: Why it refuses the work that needs the time. Absent if it does not.}
                 drain_awaits: {type: string}
                 stranded: {$ref: "#/components/schemas/Count"}
                 some_stranded: {type: array, items: {type: string}}

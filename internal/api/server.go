@@ -89,16 +89,14 @@ type Server struct {
 	alive   context.Context
 	stop    context.CancelFunc
 
-	known      atomic.Pointer[catalog]
-	knownAt    atomic.Int64 // when known was last found current, as time since started
-	awaitsTime atomic.Bool  // so skew is about to change
-	sureOfTime atomic.Bool  // or else skew is a guess
-	skew       atomic.Int64 // the cluster's time less this machine's, had its date never stepped since started
-	requests   budget       // for calls in flight
-	watching   budget       // for watches and held reads, which last
-	incoming   budget       // for messages that have come in part
-	answers    budget       // for those not yet written
-	idle       budget       // for open sockets
+	known   atomic.Pointer[catalog]
+	knownAt atomic.Int64 // when known was last found current, as time since started
+	clock
+	requests budget // for calls in flight
+	watching budget // for watches and held reads, which last
+	incoming budget // for messages that have come in part
+	answers  budget // for those not yet written
+	idle     budget // for open sockets
 
 	playerRules atomic.Pointer[playerRules]
 	generation  atomic.Uint64 // rises after anything but time may have ended a token

@@ -1,11 +1,26 @@
 package api
 
 import (
+	"math"
+	"sync/atomic"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/service"
 )
+
+// clock is what the node knew of the time at the Server's last turn.
+type clock struct {
+	awaitsTime atomic.Bool  // so skew is about to change
+	sureOfTime atomic.Bool  // or else skew is a guess
+	skew       atomic.Int64 // the cluster's time less this machine's, had its date never stepped since started
+	lead       atomic.Int64 // how late it may be, less this machine's date. So a step of that counts before any turn has seen it
+	endedBy    atomic.Int64 // the latest time by which a token has been refused, in Unix nanoseconds
+	lastSure   atomic.Int64 // the cluster's time, likewise
+}
+
+// unbounded is a lead that no token outlasts.
+const unbounded = math.MaxInt64
 
 // now is the cluster's time.
 func (s *Server) now() time.Time { return s.onClusterClock(time.Now()) }
@@ -15,8 +30,45 @@ func (s *Server) onClusterClock(t time.Time) time.Time {
 	return s.started.Round(0).Add(t.Sub(s.started) + time.Duration(s.skew.Load()))
 }
 
-func (s *Server) learnTime(cluster, now time.Time) {
+func (s *Server) learnTime(n service.Node) (now time.Time) {
+	cluster, latest := n.TimeByClocks()
+	now, sure := time.Now(), n.SureOfTime()
+	if !sure {
+		s.sureOfTime.Store(false)
+	} else if cluster.UnixNano() < s.lastSure.Swap(cluster.UnixNano()) { // an operator has put the time back
+		s.endedBy.Store(0)
+	}
 	s.skew.Store(cluster.UnixNano() - s.started.UnixNano() - int64(now.Sub(s.started)))
+	if latest.IsZero() {
+		s.lead.Store(unbounded)
+	} else {
+		s.lead.Store(latest.UnixNano() - now.UnixNano())
+	}
+	s.sureOfTime.Store(sure)
+	s.awaitsTime.Store(!sure && n.AwaitsTime())
+	return now
+}
+
+// tokenTime is now, which may fall a little at a turn, but never takes back a refusal.
+func (s *Server) tokenTime() time.Time {
+	return time.Unix(0, max(s.now().UnixNano(), s.endedBy.Load()))
+}
+
+func (s *Server) noteEnded(by time.Time) {
+	for old := s.endedBy.Load(); old < by.UnixNano() && !s.endedBy.CompareAndSwap(old, by.UnixNano()); {
+		old = s.endedBy.Load()
+	}
+}
+
+// mayHaveEnded reports whether clocks that the cluster's time has yet to follow have passed a token's end.
+func (s *Server) mayHaveEnded(expires time.Time) bool {
+	const sameTime = 500 * time.Millisecond
+	lead, now := s.lead.Load(), time.Now()
+	if lead == unbounded {
+		return true
+	}
+	latest := now.Round(0).Add(time.Duration(lead))
+	return !latest.Before(expires) && latest.Sub(s.onClusterClock(now)) > sameTime
 }
 
 // awaitTime blocks while the node asks its peers for the time, since its own clock might end a good token, or refuse a good request ID.

@@ -45,3 +45,40 @@ func TestNoTokenIsRefusedByAGuessOfTheTime(t *testing.T) {
 		callAs(t, n, key.sign("", claimsOf("alice", 6*time.Hour))).want(t, 200)
 	}
 }
+
+func TestNoTokenPassesThatTheClocksMayHaveEnded(t *testing.T) {
+	t.Parallel()
+	c, key := apitest.Start(t, "a"), newLoginKey("k")
+	n := c.Nodes[0]
+	short, long := key.sign("", claimsOf("alice", time.Hour)), key.sign("", claimsOf("alice", 6*time.Hour))
+	pasteKeys(t, n, key.jwk("")).want(t, 200)
+	callAs(t, n, short).want(t, 200)
+	for noClocks, status := range map[bool]int{false: 200, true: 503} {
+		c.Turn(func() { c.ClocksAhead, c.Unsure, c.NoClocks = 3*time.Hour, noClocks, noClocks })
+		pasteKeys(t, n, key.jwk("")).want(t, 200)
+		callAs(t, n, short).want(t, 503)
+		callAs(t, n, long).want(t, status)
+	}
+}
+
+func TestATokenStaysRefusedUntilAnOperatorPutsTheTimeBack(t *testing.T) {
+	t.Parallel()
+	c, key := apitest.Start(t, "a"), newLoginKey("k")
+	n, end := c.Nodes[0], time.Now().Add(time.Hour).Truncate(time.Second)
+	token := key.sign("", claimsOf("alice", time.Hour)+fmt.Sprintf(`,"exp":%d`, end.Unix()))
+	standAt := func(at time.Time) {
+		c.Turn(func() { c.StandsAt = at })
+		pasteKeys(t, n, key.jwk("")).want(t, 200)
+	}
+	// The node's time stands still, and the server's runs on between turns.
+	const short = 100 * time.Millisecond
+	standAt(end.Add(-short))
+	time.Sleep(short)
+	first := callAs(t, n, token)
+	standAt(end.Add(-short))
+	if first.StatusCode == 401 { // as it is, unless a turn came between
+		callAs(t, n, token).want(t, 401)
+	}
+	standAt(end.Add(-time.Minute))
+	callAs(t, n, token).want(t, 200)
+}

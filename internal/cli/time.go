@@ -17,7 +17,8 @@ func timeCommand() *cobra.Command {
 		Long: `Show the cluster's time, and the clocks that differ from it.
 
 Keys, timers and players' tokens go by that time. It follows most regionals' clocks while they are within 10 s of it.
-If they jump further it goes on without them, until they are put right or "tagalong time accept" is run.`,
+If they jump further it goes on without them, until they are put right or "tagalong time accept" is run.
+After every node has been stopped for over ten minutes, the calls that need the time wait for that command.`,
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, _ []string) error {
@@ -66,6 +67,9 @@ After a jump back, calls see an earlier time than before, and groups may refuse 
 
 func printClocks(cmd *cobra.Command, clocks operate.Clocks) error {
 	printf(cmd, "The cluster's time is %s. ", clocks.Time.UTC().Format(time.RFC3339))
+	if clocks.InDoubt() {
+		printf(cmd, "Some nodes doubt it, and refuse the calls that need it; `tagalong status` says why. ")
+	}
 	switch {
 	case clocks.AheadMs == nil:
 		printf(cmd, "It goes on by itself, since too few regionals answer with clocks that agree.\n")

@@ -23,6 +23,9 @@ func (n *Node) Mint(function, prefix string, count int, caller call.Caller, done
 		if err == nil && caller.Kind == call.Player && !n.catalog.Current(function).Manifest.Opens(caller, owner) {
 			err = call.Errorf(call.Forbidden, "this player may call no group of %q whose name begins %q; its own begin %q", function, prefix, caller.ID+"/")
 		}
+		if doubt := n.mesh.Health.TimeDoubt(); err == nil && doubt != "" && n.catalog.Current(function).Manifest.Lifespan > 0 { // the name has its end
+			err = n.anyLane().Invoker.Untimely(doubt).Err
+		}
 		if err != nil {
 			done(nil, err)
 			return

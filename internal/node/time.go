@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/liveness"
 )
 
 // generationSetting counts the jumps of the time that have been accepted, in decimal.
@@ -17,7 +18,24 @@ func (n *Node) Time() time.Time { return n.mesh.Health.Time() }
 func (n *Node) AwaitsTime() bool { return n.mesh.Health.AwaitsTime() }
 
 // SureOfTime implements service.Node.
-func (n *Node) SureOfTime() bool { return n.mesh.Health.SureOfTime() }
+func (n *Node) SureOfTime() bool { return n.mesh.Health.TimeKnown() }
+
+// TimeByClocks implements service.Node.
+func (n *Node) TimeByClocks() (likely, latest time.Time) { return n.mesh.Health.TimeByClocks() }
+
+// lastingDoubt is for the node's status.
+func (n *Node) lastingDoubt() string {
+	if doubt := n.mesh.Health.TimeDoubt(); doubt == liveness.NeedsOperator || !n.AwaitsTime() {
+		return string(doubt)
+	}
+	return ""
+}
+
+func (n *Node) onWitness() {
+	for _, l := range n.lanes {
+		l.Invoker.ReviewHeld()
+	}
+}
 
 // AcceptClocks implements service.Node.
 func (n *Node) AcceptClocks(done func(*call.Error)) {

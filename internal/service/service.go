@@ -135,6 +135,8 @@ type Status struct {
 
 	// ClockAheadMs is how far its wall clock is beyond the cluster's time, or zero within a second.
 	ClockAheadMs int64 `json:"clock_ahead_ms,omitempty"`
+	// TimeDoubt says why it refuses the work that needs the time, if it does.
+	TimeDoubt string `json:"time_doubt,omitempty"`
 	// Unexcused are the peers beside which it can't vote until they have vouched for its restart, or been removed.
 	Unexcused []string `json:"unexcused,omitempty"`
 	// Unchecked is true until it has read all the replicas that it started with.

@@ -13,10 +13,12 @@ const ClockReach = 10 * time.Second
 type Times interface {
 	// Time never jumps by itself, whatever the wall clocks do.
 	Time() time.Time
-	// AwaitsTime is true for a moment after a start or a long pause, while the node asks its peers. Time may then be far off.
+	// AwaitsTime is true for a moment after a start, a pause or a step of the date, while the node asks its peers. Time may then be far off.
 	AwaitsTime() bool
-	// SureOfTime is false while Time is a guess, as at a node that has started out of the others' reach.
+	// SureOfTime is false while other nodes don't bear Time out, as at a node that has started out of their reach.
 	SureOfTime() bool
+	// TimeByClocks gives Time, or a guess if the node has none; and how late it may be by the clocks that count, or zero if nothing bounds that.
+	TimeByClocks() (likely, latest time.Time)
 	// AcceptClocks has the cluster take its time anew from the regionals' clocks, be that a jump ahead or back.
 	AcceptClocks(done func(*call.Error))
 }

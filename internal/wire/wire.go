@@ -112,7 +112,7 @@ func (c *Coder) uvarint(v uint64) uint64 {
 }
 
 // Uint codes a number that is usually small.
-func Uint[T ~uint8 | ~uint32 | ~uint64](c *Coder, p *T) {
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, p *T) {
 	if v := c.uvarint(uint64(*p)); c.reading {
 		*p = T(v)
 	}

@@ -34,10 +34,13 @@ const (
 
 // A Cluster is a few scripted nodes. One lock serves as the turns of all.
 type Cluster struct {
-	Nodes    []*Node
-	Skew     time.Duration // of the cluster's clock; change it within a Turn
-	Guessing bool          // the nodes have yet to learn the time; likewise
-	Unsure   bool          // they have asked for it in vain, and go by Skew; likewise
+	Nodes       []*Node
+	Skew        time.Duration // of the cluster's clock; change it within a Turn
+	Guessing    bool          // the nodes have yet to learn the time; likewise
+	Unsure      bool          // they have asked for it in vain, and go by Skew; likewise
+	NoClocks    bool          // nor have they heard most regionals' clocks; likewise
+	ClocksAhead time.Duration // of the cluster's time, at most regionals; likewise
+	StandsAt    time.Time     // the cluster's time, unless this is zero; likewise
 
 	turn      sync.Mutex
 	tokens    sync.Map // of token, by credential
@@ -374,7 +377,20 @@ func (n inner) Functions() []function.Deployment { return n.functions }
 func (n inner) Setting(name string) []byte       { return n.settings[name] }
 func (n inner) AwaitsTime() bool                 { return n.Guessing }
 func (n inner) SureOfTime() bool                 { return !n.Guessing && !n.Unsure }
-func (n inner) Time() time.Time                  { return time.Now().Add(n.Skew) }
+
+func (n inner) Time() time.Time {
+	if !n.StandsAt.IsZero() {
+		return n.StandsAt
+	}
+	return time.Now().Add(n.Skew)
+}
+
+func (n inner) TimeByClocks() (likely, latest time.Time) {
+	if likely = n.Time(); n.NoClocks {
+		return likely, time.Time{}
+	}
+	return likely, likely.Add(n.ClocksAhead)
+}
 
 func (n inner) Status() service.Status {
 	move := service.Move{Group: call.Group{Function: "f", Name: "g"}, At: time.Unix(1, 0), From: "elsewhere", To: n.Name, Reason: "latency"}

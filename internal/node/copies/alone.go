@@ -38,7 +38,7 @@ func (r *replica) serveAlone(q *Request) {
 		return
 	}
 	job, notYet := r.prepare(q, &view.Header)
-	if notYet && (!k.outwaited(q) || k.Health.AwaitsTime() && k.Now()-q.arrived < q.Timeout) {
+	if (notYet || k.Health.AwaitsTime()) && !k.outwaited(q) {
 		r.enqueue(q)
 		return
 	}

@@ -93,6 +93,10 @@ func (r *replica) serveBesideEnds(q *Request, job *invoke.Job, keys *state.EndWa
 }
 
 func (q *Request) finishRead(outcome function.Outcome) {
+	if outcome.Err != nil && outcome.Err.Code == call.NoQuorum { // it needs the time, which the owner may have
+		q.Forward("")
+		return
+	}
 	q.answer.Result, q.answer.Err = outcome.Result, outcome.Err
 	q.Done(&q.answer)
 }

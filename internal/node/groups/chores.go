@@ -163,7 +163,7 @@ func (s *Server) runDue(g *group) {
 	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Health.TimeKnown() {
 		return
 	}
-	if g.dueInDoubt = s.doubtsClock(g); g.dueInDoubt {
+	if g.dueInDoubt = s.doubtOf(g) != ""; g.dueInDoubt {
 		s.attend(g)
 		return
 	}

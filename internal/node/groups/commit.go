@@ -13,6 +13,7 @@ import (
 func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
 	s.feeder.Record(g.Replica, d)
 	s.planEnd(g, d) // last, since the feeder may put the wake off
+	s.stampTime(g, d)
 	changes := d.Changes()
 	large, posts := largeBytes(state.Size(changes)), state.Posts(changes)
 	var ended func(ok bool)

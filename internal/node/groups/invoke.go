@@ -17,10 +17,6 @@ import (
 // What a request has already done doesn't depend on the present code. So a write is first held against the group's records
 // and its client's order, and only then against the function's methods and its migration.
 func (s *Server) invoke(g *group, c *route.Call) {
-	if s.doubtsClock(g) {
-		s.wait(g, c, forClock)
-		return
-	}
 	by, now := s.triggerOf(c), s.timeOf(g)
 	if !by.ready(g, c, now) {
 		return
@@ -92,6 +88,10 @@ func (s *Server) answerRepeat(g *group, c *route.Call, method string, argument [
 }
 
 func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
+	if job.Dropped != nil {
+		s.Router.Answer(c, new(*job.Dropped))
+		return
+	}
 	if !s.keepTime(g, c, job, outcome.Observed) {
 		return
 	}
@@ -110,6 +110,10 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 
 // conclude commits a run's effects, or answers without.
 func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	if job.Dropped != nil {
+		s.Router.Answer(c, job.Dropped)
+		return
+	}
 	if job.Then != nil {
 		job.Then(outcome)
 		return

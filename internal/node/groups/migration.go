@@ -58,7 +58,7 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 	case progress == streamsClosed:
 		if refusal := s.Invoker.LoadMigration(g.Group, &g.Header, g.Keys()); refusal != nil { // or the call would come round again for ever
 			s.Router.Answer(c, refusal)
-		} else if s.mayWrite(g, c) {
+		} else if s.mayWrite(g, c) && s.hasTime(g, c) {
 			s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
 			s.serveNext(c)
 		}

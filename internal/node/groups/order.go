@@ -38,7 +38,9 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 // fence refuses a call for good, so that the next of its client can run. Observed is as in a function.Outcome.
 func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64) {
 	d, now := g.Draft(), s.Health.Time().UnixMilli()
-	d.Reach(observed, now)
+	if observed != 0 {
+		d.Reach(observed, now)
+	}
 	d.Forget(now)
 	d.Fence(c.ID, c.Player(), &c.Order, err)
 	if c.Order.GivenUp && g.Header.Level == call.Causal {

@@ -3,6 +3,7 @@ package groups
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -12,10 +13,12 @@ import (
 	"tagalong/internal/node/groups/sweep"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 )
 
 // timeOf is the time at which a group's next call runs.
@@ -26,7 +29,7 @@ func (s *Server) timeOf(g *group) time.Time {
 	if g.running && g.Header.Level != call.Causal && g.runningAt.Before(now) && !mutant.On("a read's time passes that of a slow write") {
 		now = g.runningAt
 	}
-	if floor := g.Header.Time; floor > now.UnixMilli() && g.Header.Now(clock.UnixMilli()) >= floor {
+	if floor := g.Header.Time; floor > now.UnixMilli() && (g.Header.Now(clock.UnixMilli()) >= floor || s.doubtOf(g) != "") {
 		return time.UnixMilli(floor)
 	}
 	return now
@@ -39,15 +42,78 @@ type clockDoubt struct {
 	dueInDoubt   bool // its due work waits for the outcome
 }
 
-// doubtsClock reports whether a group must wait before its time goes back: its last owner may only have heard of a jump ahead sooner.
-func (s *Server) doubtsClock(g *group) bool {
-	if g.Header.Time == 0 || g.Header.Level == call.Causal || g.Group.System() || !g.Header.Ahead(s.Health.Time().UnixMilli()) {
+const groupIsAhead liveness.Doubt = "the group has seen a later time; if that was wrong, run `tagalong time accept --back`"
+
+// doubtOf says why a group's own time keeps it from going by this node's. It goes back only if an operator has since accepted a jump.
+func (s *Server) doubtOf(g *group) liveness.Doubt {
+	h := &g.Header
+	if h.Time == 0 || h.Level == call.Causal || g.Group.System() {
+		return ""
+	}
+	if h.TimeEra > s.timeEra() && !mutant.On("a node that has missed a jump serves the groups that have made it") {
+		return liveness.Unchecked
+	}
+	if !h.Ahead(s.Health.Time().UnixMilli()) {
+		return ""
+	}
+	if h.TimeEra == s.timeEra() && h.TimeEra != lastEra && !mutant.On("a group goes back with no operator") {
+		return groupIsAhead
+	}
+	// If it names no era, its last owner may only have heard of a jump ahead sooner.
+	if g.doubtedTime != h.Time {
+		g.doubtedTime, g.doubtedSince = h.Time, s.Now()
+	}
+	if !s.Health.NobodyKeeps(time.UnixMilli(h.LeastClock()), g.doubtedSince) {
+		return liveness.Unchecked
+	}
+	return ""
+}
+
+// timeEra stops at the last that a header can name.
+func (s *Server) timeEra() uint16 { return uint16(min(s.Health.Generation(), lastEra-1)) + 1 }
+
+const lastEra = math.MaxUint16
+
+// stampTime keeps a time that is in doubt out of a header, where it could hold the group up for as long as it was ahead.
+func (s *Server) stampTime(g *group, d *state.Draft) {
+	switch {
+	case d.Header.Time == g.Header.Time:
+	case !d.Reached && (!s.Health.TimeKnown() || g.Header.TimeEra > s.timeEra()):
+		d.Header.Time = g.Header.Time
+	case s.Links.Version() >= version.Third:
+		d.Header.TimeEra = s.timeEra()
+	}
+}
+
+// hasTime is the invoker's gate for a call that stores a date with no run. It answers or keeps the call if it must, and reports whether it may go on.
+func (s *Server) hasTime(g *group, c *route.Call) bool {
+	if doubt := cmp.Or(s.Health.TimeDoubt(), s.doubtOf(g)); doubt != "" {
+		s.Router.Answer(c, s.Invoker.Untimely(doubt))
 		return false
 	}
-	if g.doubtedTime != g.Header.Time {
-		g.doubtedTime, g.doubtedSince = g.Header.Time, s.Now()
+	if s.Health.CompareClock(c.Sent, c.Arrived) != 0 && !s.Health.BorneOut(c.Sent, c.Arrived) {
+		s.wait(g, c, forClock)
+		return false
 	}
-	return !s.Health.NobodyKeeps(time.UnixMilli(g.Header.LeastClock()), g.doubtedSince)
+	return true
+}
+
+// dated is for the operations that store dates.
+func dated(serve operation) operation {
+	return func(s *Server, g *group, c *route.Call) {
+		if mutant.On("an operator's write needs no time") || s.hasTime(g, c) {
+			serve(s, g, c)
+		}
+	}
+}
+
+// besideEnds is for those whose writes depend on which keys have ended.
+func besideEnds(serve operation) operation {
+	return func(s *Server, g *group, c *route.Call) {
+		if s.Health.TimeKnown() || !s.Health.MayHavePassed(g.Header.Wake) || s.hasTime(g, c) {
+			serve(s, g, c)
+		}
+	}
 }
 
 func (s *Server) tickClockDoubt(g *group) {
@@ -63,6 +129,7 @@ func (s *Server) try(g *group, job *invoke.Job) (function.Outcome, bool) {
 	if job.Now.IsZero() {
 		job.Now = s.timeOf(g)
 	}
+	job.Doubt = s.doubtOf(g)
 	job.MeetsEnds = g.Header.Wake != 0 && g.Header.Wake <= job.Now.UnixMilli()
 	return s.Invoker.Try(job, g.Keys())
 }

@@ -2,12 +2,14 @@
 package invoke
 
 import (
+	"cmp"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/index"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/route"
@@ -28,6 +30,7 @@ type Invoker struct {
 	NativeRuns uint64 // among those
 
 	spare    *Job
+	held     []heldRun
 	excerpts reuse.Stack[state.Excerpt]
 	lent     int // excerpts that calls hold
 }
@@ -48,6 +51,11 @@ type Job struct {
 	// Stream is that of the causal site which runs the job, or zero at an owner.
 	Stream uint64
 
+	// Doubt, unless empty, says why Now may be wrong, whatever the node knows when the run ends.
+	Doubt liveness.Doubt
+	// Dropped, unless nil, answers a run that needed the time in vain. That says nothing of the call.
+	Dropped *route.Answer
+
 	// Reruns, unless nil, is the stream's write whose run at its site doesn't count.
 	Reruns *state.Write
 	// Then, unless nil, takes the outcome of a site's write that the owner runs again.
@@ -56,6 +64,7 @@ type Job struct {
 	// narrowed says that a later version than runs the job lets fewer call it. Its answer names only this one, so no other caller may share it.
 	narrowed bool
 
+	timing
 	native Native
 	values state.Values  // what State points to, which saves an allocation
 	reader index.Reader  // likewise for Index
@@ -107,14 +116,12 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if header.Importing && !mutant.On("copy shows half an import") {
 		return nil, route.NotNow(call.Timeout, "%q is being imported", c.Group)
 	}
-	if iv.Health.AwaitsTime() && !mutant.On("a call runs by an unchecked clock") {
-		return nil, route.NotNow(call.Timeout, "the group's node has just started or woken, and has yet to check its clock")
-	}
 	d := iv.Catalog.Current(job.Group.Function)
 	if d == nil || d.Version < max(c.FunctionVersion, header.Form()) {
 		iv.Catalog.Refresh(nil)
 		return nil, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", job.Group.Function)
 	}
+	job.timing = timing{sent: c.Sent, arrived: c.Arrived, wake: header.Wake, mortal: d.Manifest.Lifespan > 0}
 	versions := iv.Catalog.Versions(d.Name)
 	migration, owed := missed(versions, header)
 	job.Deployed, job.Outdated = d.Version, owed
@@ -182,7 +189,7 @@ func writtenByOther(header *state.Header, version uint64) bool {
 // Release says that nothing refers to a job any more, so that the next can use its memory.
 func (iv *Invoker) Release(job *Job) { *job, iv.spare = Job{}, job }
 
-// Try runs a job within the turn, unless it is slow. Its Now, if zero, becomes this node's time.
+// Try runs a job within the turn, unless it is slow or must wait for witnesses of its time. Its Now, if zero, becomes this node's time.
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	iv.Runs++
 	if job.Now.IsZero() {
@@ -195,7 +202,12 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	job.began = iv.Now()
 	if job.native != nil {
 		iv.NativeRuns++
-		return job.native(&job.Invocation), true
+		outcome := job.native(&job.Invocation)
+		return outcome, iv.gate(job, &outcome)
+	}
+	if job.mortal {
+		life, _ := state.LifeOf(keys)
+		job.mortal = life.Began == 0 || life.Written < job.Version // a deploy may begin a life anew
 	}
 	job.reader, job.Index = iv.Indexes.Within(&job.values), &job.reader
 	if job.timed != nil {
@@ -203,7 +215,10 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	}
 	outcome, finished := iv.Runner.Try(&job.Invocation)
 	job.reader.Close()
-	iv.ran(job, &outcome)
+	if iv.ran(job, &outcome); finished && !iv.gate(job, &outcome) {
+		job.held = new(outcome)
+		return function.Outcome{}, false
+	}
 	return outcome, finished
 }
 
@@ -221,6 +236,11 @@ func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 // Run runs a job that Try gave up on beside the node, on the draft as it is now. The draft is of the given slot.
 // If Try was given an EndWatch, that goes on watching.
 func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(function.Outcome)) {
+	if job.held != nil {
+		iv.held = append(iv.held, heldRun{job, *job.held, done})
+		return
+	}
+	job.Doubt = cmp.Or(job.Doubt, iv.Health.TimeDoubt())
 	keys, thaw := iv.freeze(job, slot)
 	if watch, ok := job.values.Keys.(*state.EndWatch); ok && !mutant.On("a copy's slow read overlooks an ended key") {
 		watch.Keys = d.Fork(keys)
@@ -232,7 +252,7 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 		job.reader.Close()
 		iv.ran(job, &outcome)
 		thaw()
-		iv.hand(job, outcome, done)
+		iv.pass(heldRun{job, outcome, done})
 	})
 }
 

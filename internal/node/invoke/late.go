@@ -42,6 +42,9 @@ func translator(versions []function.Deployment, header *state.Header, keys state
 
 // PrepareLate is Prepare for the migration of a write that Crosses.
 func (iv *Invoker) PrepareLate(group state.Group, header *state.Header, keys state.Keys, w *state.Write) (*Job, *route.Answer) {
+	if doubt := iv.Health.TimeDoubt(); doubt != "" {
+		return nil, iv.Untimely(doubt)
+	}
 	ran := w.Record.FunctionVersion
 	job, refusal := iv.Prepare(&route.Call{Group: group, Op: route.Migrate, FunctionVersion: ran}, header)
 	if refusal != nil {

@@ -81,11 +81,13 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 	}
 	// A later version of the function may have run a read's ID as a write.
 	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
-	if c.Latest = c.UsedID; !writes {
+	// All of this node's clocks may have stood still, and only a caller's that doesn't lag would show that.
+	lags := l.Health.CompareClock(req.Sent.UnixMilli(), began) < 0 && !mutant.On("a caller's clock counts however it lags")
+	if !lags || !writes {
 		c.Sent = max(req.Sent.UnixMilli(), l.Health.Time().UnixMilli())
-		// All of this node's clocks may have stood still, and only the caller's would show that.
-		c.Latest = c.Latest || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock")
 	}
+	lags = lags && !req.Sent.IsZero() && (!req.Watch || req.After == 0) // a watch keeps the time of its first read
+	c.Latest = c.UsedID || !writes && (lags || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock"))
 	if req.Watch {
 		c.Watch, c.After, c.Shown = min(call.WatchWindow, req.Timeout*3/4), req.After, req.Shown
 	}

@@ -126,6 +126,7 @@ func (l *Lane) Tick() {
 	l.Groups.Tick()
 	l.Copies.Tick()
 	l.Invoker.Indexes.Tick(now)
+	l.Invoker.ReviewHeld()
 }
 
 // Attend is Settle, after what can't wait for a tick: hedges, and passes that can go on.

@@ -37,6 +37,14 @@ func (c census) clocks() []date {
 	return c.only(isRegional).sorted(func(r reading) date { return r.clock })
 }
 
+// reachedByMost is the latest that more than half of some sorted dates have reached, or zero.
+func reachedByMost(dates []date) date {
+	if len(dates) == 0 {
+		return 0
+	}
+	return dates[(len(dates)-1)/2]
+}
+
 // latest is the furthest time that a regional, or two edges, have reached; or zero.
 func (c census) latest() date {
 	edges := c.only(isEdge).times()
@@ -45,6 +53,8 @@ func (c census) latest() date {
 	}
 	return slices.Max(slices.Concat(c.only(isRegional).times(), edges, []date{0}))
 }
+
+func (c census) hasMostClocks() bool { return 2*len(c.clocks()) > c.regionals }
 
 // mostClocks is the nearest date to own that is a median of the regionals' clocks. Those that weren't heard count for own, so it takes most of all to move it.
 func (c census) mostClocks(own date) date {

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"tagalong/internal/node/mutant"
@@ -22,14 +23,18 @@ const (
 
 type clock struct {
 	date date
-	// sure is false from a start, a long pause or an accepted jump until the node has the cluster's time. Its date is a guess meanwhile.
-	sure                   bool
-	sureSince, unsureSince time.Duration
+	// sure is false from a start, a long pause or an accepted jump until the node has the cluster's time. After a start it counts from its floor meanwhile.
+	sure      bool
+	doubt     Doubt // never empty unless it is sure
+	doubtedAt time.Duration
 	// generation counts the jumps that operators have accepted. Times and floors of an earlier one mean nothing.
 	generation uint64
 	floor      date // that the time had reached when the node was last sure of it, or zero
 	carried    date // through a long pause, or zero. It takes the wall clock's place until the node is sure again
 
+	furthest      date // since it took the time
+	reached       highWater
+	witnesses     witnesses
 	tickedAt      time.Duration
 	tickedWall    date
 	stored        storedFloor
@@ -37,10 +42,16 @@ type clock struct {
 	regionalClock date // the last that was read
 }
 
+// highWater is the latest time that has been given out, in Unix nanoseconds.
+type highWater struct {
+	generation uint64
+	time       int64
+}
+
 func (d *Detector) openClock() {
 	d.loadFloor()
 	d.tickedAt, d.tickedWall = d.turns.Now(), d.wall()
-	d.date = max(d.tickedWall, d.floor)
+	d.date = d.tickedWall
 	d.loseTime(d.floor, 0)
 }
 
@@ -48,12 +59,33 @@ func (d *Detector) dateOf(t time.Time) date  { return date(t.UnixNano()) - d.tur
 func (d *Detector) timeAt(at date) time.Time { return time.Unix(0, int64(at+d.turns.Now())) }
 func (d *Detector) wall() date               { return d.dateOf(d.turns.Clock.Wall()) }
 
-// Time is the cluster's time, as this node knows it.
+// Time is the cluster's time, as this node knows it. It falls only when an operator accepts a jump.
 func (d *Detector) Time() time.Time { return d.timeBy(d.turns.Clock.Wall()) }
 
 func (d *Detector) timeBy(wall time.Time) time.Time {
 	d.NotePause()
-	return d.corrected(wall)
+	return d.raise(&d.reached, d.corrected(wall))
+}
+
+// notBelow has the time stand still where it would fall. One that is further off than a node can drift was never the cluster's.
+func (d *Detector) notBelow(mark highWater, t time.Time) time.Time {
+	fall := time.Duration(mark.time - t.UnixNano())
+	if fall > 0 && fall < longPause && mark.generation == d.generation && !mutant.On("a node's time falls") {
+		return time.Unix(0, mark.time)
+	}
+	return t
+}
+
+func (d *Detector) raise(mark *highWater, t time.Time) time.Time {
+	if t = d.notBelow(*mark, t); d.sure {
+		*mark = highWater{d.generation, t.UnixNano()}
+	}
+	return t
+}
+
+// standsStill reports whether the time is waiting for a date that is far behind it.
+func (d *Detector) standsStill() bool {
+	return d.dateOf(d.notBelow(d.reached, d.timeAt(d.date)))-d.date > spread
 }
 
 // NotePause finds out whether the node has stood still for long. A lane can't do so itself.
@@ -88,13 +120,16 @@ func (d *Detector) wake(wall date) {
 }
 
 func (d *Detector) loseTime(floor, carried date) {
-	d.sure, d.unsureSince, d.floor, d.carried, d.polls = false, d.turns.Now(), floor, carried, polls{}
+	d.sure, d.doubt, d.doubtedAt = false, Unchecked, d.turns.Now()
+	d.date, d.floor, d.carried, d.polls = cmp.Or(carried, floor, d.date), floor, carried, polls{}
 }
 
 func (d *Detector) tickClock() {
-	wall := d.turns.Clock.Wall()
-	d.timeBy(wall)
-	d.tickedAt, d.tickedWall = d.turns.Now(), d.dateOf(wall)
+	now, wall := d.turns.Clock.Now(), d.turns.Clock.Wall() // in this order, so that a stall between the two can't pass for a step later
+	if d.timeBy(wall); d.mayHaveMissedTime() {
+		d.checkTime()
+	}
+	d.tickedAt, d.tickedWall = d.turns.Now(), date(wall.UnixNano())-now
 	d.tickPoll()
 	d.tickFloor()
 }
@@ -110,19 +145,6 @@ func (d *Detector) BeginGeneration(generation uint64) {
 	}
 }
 
-// SureOfTime reports whether Time is no guess.
-func (d *Detector) SureOfTime() bool { return d.sure && d.TimeKnown() }
-
-// TimeKnown is false until a node that isn't sure of the time has asked for it. Nothing should fall due meanwhile.
-func (d *Detector) TimeKnown() bool {
-	return d.turns.Now()-d.tickedAt <= longPause && (d.sure || d.polls.last.guessed)
-}
-
-// AwaitsTime reports whether no call should run yet, since the time is about to be known.
-func (d *Detector) AwaitsTime() bool {
-	return !d.TimeKnown() && !d.isolated && len(d.Geography.Neighbours()) > 0
-}
-
 // ClockAhead is how far this node's wall clock is beyond the cluster's time.
 func (d *Detector) ClockAhead() time.Duration {
 	wall := d.turns.Clock.Wall()
@@ -131,5 +153,5 @@ func (d *Detector) ClockAhead() time.Duration {
 
 // ClocksHaveJumped reports whether this regional has found most of the regionals' clocks beyond the reach of the cluster's time.
 func (d *Detector) ClocksHaveJumped() bool {
-	return d.Regional && d.sure && d.polls.last.clocksAhead.Abs() > service.ClockReach
+	return d.Regional && d.sure && d.polls.clocks != 0 && (d.polls.clocks-d.date).Abs() > service.ClockReach
 }

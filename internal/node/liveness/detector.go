@@ -28,6 +28,10 @@ type Detector struct {
 	Regional  bool
 	Geography Geography
 	OnVerdict func(peer member.ID, up bool)
+	// OnWitness hears that View.BorneOut may have changed.
+	OnWitness func()
+	// AcceptsJumps has the clocks believed after a stop of any length.
+	AcceptsJumps bool
 	// Partner reports whether a peer is worth measuring though it is no neighbour.
 	Partner func(member.ID) bool
 	// Allowance is the time that the most urgent function's calls have. Zero stands for the usual.
@@ -53,7 +57,7 @@ type peer struct {
 
 // New starts to watch. The caller sets the Geography and the callbacks before the turn ends.
 func New(t *turn.Turns, links *frames.Links) *Detector {
-	d := &Detector{turns: t, links: links, self: links.Self}
+	d := &Detector{turns: t, links: links, self: links.Self, OnWitness: func() {}}
 	d.ByCause = Tally{map[string]uint64{}, map[string]uint64{}}
 	d.peers.New = func(id member.ID) *peer { return &peer{id: id} }
 	d.startHealth()

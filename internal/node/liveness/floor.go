@@ -16,7 +16,7 @@ var floorKey = keyspace.Clock.Key("floor")
 type storedFloor struct {
 	generation uint64
 	time       int64         // Unix milliseconds
-	clockAhead time.Duration // of that time, or zero
+	clockAhead time.Duration // only earlier releases wrote it
 }
 
 func (f *storedFloor) Code(c *wire.Coder) {
@@ -35,31 +35,19 @@ func (d *Detector) loadFloor() {
 }
 
 func (d *Detector) floorIsOlder(age time.Duration) bool {
-	return d.sure && (d.stored.generation != d.generation || d.timeAt(d.date).Sub(time.UnixMilli(d.stored.time)).Abs() >= age)
-}
-
-// wallLead is how far the wall clock was ahead of the time at the last tick, or zero if it could stand for it.
-func (d *Detector) wallLead() time.Duration {
-	if lead := d.tickedWall - d.date; lead > tolerance {
-		return lead
-	}
-	return 0
-}
-
-func (d *Detector) leadHasChanged() bool {
-	return d.sure && (d.wallLead()-d.stored.clockAhead).Abs() > tolerance
+	return (d.stored.generation != d.generation || d.timeAt(d.date).Sub(time.UnixMilli(d.stored.time)).Abs() >= age) && d.TimeKnown()
 }
 
 func (d *Detector) storeFloor() {
-	if (d.floorIsOlder(tolerance) || d.leadHasChanged()) && d.TimeKnown() && (d.Regional || !mutant.On("edges keep no floor")) {
-		d.stored = storedFloor{d.generation, d.timeAt(d.date).UnixMilli(), d.wallLead()}
+	if d.floorIsOlder(tolerance) && (d.Regional || !mutant.On("edges keep no floor")) {
+		d.stored = storedFloor{generation: d.generation, time: d.timeAt(d.date).UnixMilli()}
 		d.turns.Disk.Set(floorKey, wire.Encode(&d.stored))
 	}
 }
 
 func (d *Detector) tickFloor() {
 	due := d.Regional && d.floorIsOlder(floorEvery) && !mutant.On("an idle regional keeps no floor")
-	if (due || d.leadHasChanged()) && d.turns.Stalled() == 0 {
+	if due && d.turns.Stalled() == 0 {
 		d.turns.Dirty()
 		d.syncs++ // which is no work, and mustn't end a rest
 	}

@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
@@ -264,6 +265,9 @@ func (d *Detector) heardFrom(p *peer) {
 	now := d.turns.Now()
 	p.heard, p.warned, p.answer, d.lastHeard = now, false, deadline{}, now
 	if d.isolated {
+		if d.IsolatedFor() > driftsIn && !mutant.On("a node that was cut off trusts its time") {
+			d.checkTime()
+		}
 		d.isolated = false
 		d.cameBack(now)
 	}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // Every answer to a probe tells the time. A node that hears another than its own, or isn't sure, polls its neighbours, and goes by those answers alone.
 const (
 	pollEvery   = 2 * time.Second
-	pollAhead   = pollEvery / 4          // the same, while its time is beyond most regionals'
+	pollAhead   = pollEvery / 4          // the same, while its time is beyond most regionals', or in doubt
 	pollUrgent  = 100 * time.Millisecond // the same, while calls wait
 	pollTimeout = time.Second
 	// timeAwaited is how long a node that isn't sure waits for neighbours that may know better.
@@ -48,14 +49,13 @@ type polls struct {
 	asked                []member.ID
 	readings             []reading
 	last                 outcome
+	clocks               date // of most regionals, when those were last heard; or zero
 }
 
 type outcome struct {
-	beganAt     time.Duration
-	guessed     bool // with some neighbour's help, and after a wait for the others
-	heardHalf   bool // of the regionals
-	latest      date // of the nodes that are sure
-	clocksAhead time.Duration
+	beganAt   time.Duration
+	heardHalf bool // of the regionals
+	latest    date // of the nodes that are sure
 }
 
 func (d *Detector) ownReading() reading {
@@ -93,14 +93,25 @@ func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 		r.time, r.sure = dateOf(t.time), t.sure
 	}
 	own, p := d.ownReading(), &d.polls
-	switch {
-	case !d.sure && r.sure && r.regional && (r.time-d.date).Abs() < tolerance:
+	if !d.sure && r.sure && r.regional && (r.time-own.clock).Abs() < tolerance && r.time >= d.floor-spread {
 		d.takeTime(r.time)
-		p.open = p.urgent
-	case p.open && askedAt >= p.beganAt && !p.hasHeard(from) && slices.Contains(p.asked, from):
-		p.readings = append(p.readings, r)
 	}
-	p.wanted = p.wanted || r.sure && d.differs(r.time) || d.Regional && (d.differs(own.clock) || r.regional && d.differs(r.clock))
+	if d.sure && d.bearsOut(r) && d.Geography.Abroad(from) {
+		d.hearWitness(r.regional, askedAt)
+	}
+	switch {
+	case p.open && askedAt >= p.beganAt && slices.Contains(p.asked, from):
+		if !p.hasHeard(from) {
+			p.readings = append(p.readings, r)
+		}
+	case !r.sure || d.sure && d.bearsOut(r):
+	case r.regional:
+		d.checkTime()
+	default:
+		p.urgent = true
+	}
+	clocksMoved := r.regional && (r.clock-cmp.Or(p.clocks, d.date)).Abs() > tolerance
+	p.wanted = p.wanted || r.sure && d.differs(r.time) || clocksMoved || d.Regional && (d.differs(own.clock) || r.regional && d.differs(r.clock))
 }
 
 func (d *Detector) differs(other date) bool { return (other - d.date).Abs() > nudge }
@@ -119,11 +130,11 @@ func (p *polls) period() time.Duration {
 func (d *Detector) tickPoll() {
 	p, now := &d.polls, d.turns.Now()
 	if !p.open {
-		since, urgent := now-p.endedAt, p.urgent || !d.TimeKnown()
-		if p.open = p.endedAt == 0 && !d.sure || urgent && since >= pollUrgent || (p.wanted || !d.sure) && since >= p.period(); !p.open {
+		since, urgent := now-p.endedAt, p.urgent || d.doubtIsYoung()
+		if p.open = p.endedAt == 0 && !d.sure || urgent && since >= pollUrgent || d.doubt != "" && since >= pollAhead || p.wanted && since >= p.period(); !p.open {
 			return
 		}
-		p.wanted, p.beganAt, p.asked, p.readings = false, now, d.whomToAsk(), nil
+		p.wanted, p.urgent, p.beganAt, p.asked, p.readings = false, false, now, d.whomToAsk(), nil
 	}
 	awaited := false
 	for _, id := range p.asked {
@@ -156,23 +167,26 @@ func (d *Detector) endPoll() {
 			heard.regionals++
 		}
 	}
-	waited := now-d.unsureSince >= timeAwaited
+	waited := now-d.doubtedAt >= timeAwaited
 	heard.complete = waited || len(p.readings) == len(p.asked) || mutant.On("a node resumes before its neighbours can answer")
 	if d.sure {
-		d.steer(heard, now-p.endedAt)
+		d.judgeTime(heard, d.steer(heard, now-p.endedAt))
 	} else {
 		d.resume(heard)
 	}
-	p.last = outcome{p.beganAt, waited && (len(p.readings) > 0 || mutant.On("a node that has heard no other goes by its clock")), 2*len(heard.clocks()) >= heard.regionals, heard.only(isSure).latest(), heard.mostClocks(d.date) - d.date}
-	p.open, p.urgent, p.endedAt, p.readings = false, false, now, nil
+	if heard.hasMostClocks() {
+		p.clocks = heard.mostClocks(d.date)
+	}
+	p.last = outcome{p.beganAt, 2*len(heard.clocks()) >= heard.regionals, heard.only(isSure).latest()}
+	p.open, p.endedAt, p.readings = false, now, nil
+	d.OnWitness()
 }
 
 // NobodyKeeps reports whether the neighbours have said, since a moment, that the cluster's time is before another. If not, it asks them.
 // Nodes hear of a jump at different moments, so one that meets a time far beyond its own can't tell which way that went.
 func (v *View) NobodyKeeps(t time.Time, since time.Duration) bool {
 	d, last := v.detector, &v.detector.polls.last
-	asked := last.beganAt >= since && last.heardHalf && d.sure || mutant.On("a group goes back unasked")
-	if asked && (last.latest < d.dateOf(t) || mutant.On("a group goes back from a time that others keep")) {
+	if last.beganAt >= since && last.heardHalf && d.sure && last.latest < d.dateOf(t) || mutant.On("a group goes back unasked") {
 		return true
 	}
 	v.wantsPoll, v.urgesPoll = true, v.urgesPoll || last.beganAt < since

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"slices"
+	"time"
 
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/service"
@@ -12,67 +13,61 @@ const (
 	spread = 2 * tolerance
 	// firstClocks is how many regionals a new cluster needs to outvote a wrong clock. No group can be born before it has so many.
 	firstClocks = 3
+	// shortStop is the longest stop of every node that the clocks are believed on: ten minutes, and the age of a floor.
+	// Clocks that are ahead look just like a stop, so this is the most by which they can end something early.
+	shortStop = 10*time.Minute + floorEvery + spread
 )
 
-// resume finds the time for a node that isn't sure of it: from the nodes that have kept it, or else from the clocks.
+// resume finds the time for a node that lacks it: from the nodes that have kept it, or else from the regionals' clocks.
 func (d *Detector) resume(heard census) {
-	floor := mutant.Zero("the time has no floor", heard.latest())
+	floor := heard.latest()
 	if kept, ok := heard.keptTime(floor); ok {
 		d.takeTime(kept)
 		return
 	}
-	floor = max(floor, mutant.Zero("the time has no floor", mutant.Zero("an edge guesses a time below its own floor", d.floor)))
-	clocks, voters := heard.clocks(), heard.regionals
-	quorum := 2*len(clocks) > voters || mutant.On("one regional sets the time")
-	if !quorum { // then it is only a guess, and any peer may keep it from ending something early
-		clocks, voters = heard.sorted(reading.best), len(heard.readings)
+	floor = mutant.Zero("the time has no floor", max(floor, d.floor))
+	d.doubt = Unchecked
+	complete := heard.complete || floor == 0 && len(heard.clocks()) == heard.regionals
+	founded := heard.regionals >= firstClocks || d.stored.time != 0 || mutant.On("the founder's clock sets the time")
+	if !complete || !founded || !heard.hasMostClocks() {
+		return
 	}
-	// The time may have been on its way back to right clocks. If those had no vote, a single one that is ahead would win.
-	least := floor - spread - mutant.Zero("clocks that the time was following have no vote", service.ClockReach)
-	possible := slices.DeleteFunc(slices.Clone(clocks), func(clock date) bool { return floor != 0 && clock < least })
-	switch {
-	case len(possible) == 0, !quorum && 2*len(possible) <= voters && !mutant.On("a peer takes a node with no clock ahead"):
-		d.date = floor + floorEvery + tolerance
-	case mutant.On("half of the clocks set the time ahead"):
-		d.date = possible[len(possible)/2]
-	default: // the latest that most have reached, since a time that is behind ends nothing
-		d.date = max(possible[max(len(possible)-1-voters/2, 0)], floor)
-	}
-	if !quorum {
-		d.holdGuessBack(heard, floor)
-	}
-	complete := heard.complete || floor == 0 && len(clocks) == voters
-	if d.Regional && quorum && complete && (voters >= firstClocks || d.stored.time != 0 || mutant.On("the founder's clock sets the time")) {
-		d.takeTime(d.date)
+	if clock, ok := d.clockAfterStop(heard, floor); !ok {
+		d.doubt = NeedsOperator
+	} else if d.Regional {
+		d.takeTime(max(clock, floor))
 	}
 }
 
-// holdGuessBack heeds each sign that the clocks in reach are ahead: a peer's time, or what the last run knew of its own clock.
-// A sign that is below the floor is false, since that peer was frozen, or that clock has been put right.
-func (d *Detector) holdGuessBack(heard census, floor date) {
-	var signs []date
-	if !mutant.On("a guess passes the time that a peer has kept") {
-		signs = heard.only(isSure).times()
+// clockAfterStop gives the latest time that most regionals' clocks have reached, and whether that can be believed.
+func (d *Detector) clockAfterStop(heard census, floor date) (_ date, ok bool) {
+	clocks, needed, within := heard.clocks(), heard.regionals/2+1, spread
+	if floor == 0 || d.AcceptsJumps || mutant.On("clocks are believed after a stop of any length") { // with no floor the cluster is new, or an operator has spoken
+		return clocks[len(clocks)-needed], true
 	}
-	if d.stored.clockAhead > 0 && d.stored.generation == d.generation && d.carried == 0 && !mutant.On("a guess forgets that the clock was ahead") {
-		signs = append(signs, d.wall()-d.stored.clockAhead)
-	}
-	for _, sign := range signs {
-		if sign >= floor-spread {
-			d.date = min(d.date, max(sign, floor))
+	// The time may have been on its way back to right clocks.
+	least := floor - spread - mutant.Zero("clocks that the time was following have no vote", service.ClockReach)
+	most := max(floor+shortStop, d.carried+service.ClockReach)
+	all := len(clocks) == heard.regionals
+	clocks = slices.DeleteFunc(clocks, func(clock date) bool { return clock < least || clock > most })
+	if all { // then every regional comes to the same end
+		if within = service.ClockReach; 2*len(clocks) == heard.regionals {
+			needed = max(len(clocks), 2)
 		}
 	}
+	if mutant.On("one regional sets the time") {
+		needed = 1
+	}
+	for first := len(clocks) - needed; first >= 0; first-- {
+		if clocks[first+needed-1]-clocks[first] <= within || mutant.On("clocks that disagree set the time") {
+			return clocks[first], true
+		}
+	}
+	return 0, false
 }
 
 func (d *Detector) takeTime(time date) {
-	d.date, d.sure, d.sureSince, d.carried = time, true, d.turns.Now(), 0
-}
-
-func (r reading) best() date {
-	if r.sure {
-		return r.time
-	}
-	return r.clock
+	d.date, d.furthest, d.sure, d.doubt, d.carried = time, time, true, "", 0
 }
 
 // keptTime is that of the nodes which are sure of it. One that is below the floor has been frozen, unless most regionals are.

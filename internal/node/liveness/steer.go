@@ -10,31 +10,30 @@ import (
 // nudge is the least error that is corrected, and the most that a poll corrects. That makes an eighth of the usual time between two, which outruns any slew.
 const nudge = pollEvery / 8
 
-// settlesIn is how long after it has taken a time a node gives that up for an earlier one. Regionals that start together may have heard different clocks.
-const settlesIn = 10 * time.Second
-
-// steer keeps a node that is sure of the time with the regionals, and those with their clocks. Once it has settled it never steps back.
-func (d *Detector) steer(heard census, sinceLast time.Duration) {
-	sure, target := heard.only(isSure), d.date
-	times := sure.only(isRegional).times()
-	if len(times) > 0 {
-		target = times[len(times)/2]
+// steer keeps a node that has the time with the regionals, and those with their clocks. It reports whether others still dispute that time.
+func (d *Detector) steer(heard census, sinceLast time.Duration) (disputed bool) {
+	d.furthest = max(d.furthest, d.date)
+	sure := heard.only(isSure)
+	regionals, edges := sure.only(isRegional).times(), sure.only(isEdge).times()
+	quorum := 2*len(regionals) > heard.regionals
+	target := d.target(heard, regionals, edges)
+	if len(edges) < 2 { // no single edge holds up another node
+		edges = nil
 	}
-	// Most regionals may have been frozen. The others' time counts as far as the clocks bear it out.
-	clocks := heard.mostClocks(target)
-	if later := min(max(sure.latest(), d.date), clocks); later-target > tolerance && !mutant.On("frozen regionals hold the time back") {
-		target = later
-	}
-	if mutant.On("one regional takes the time ahead") {
-		target = max(target, sure.latest())
-	}
-	settling := d.turns.Now()-d.sureSince < settlesIn && !mutant.On("a node keeps the first time that it has heard") || mutant.On("a node steps back to the regionals")
-	if target-d.date > tolerance && !mutant.On("a frozen node stays behind") || d.date-target > tolerance && settling && 2*len(times) > heard.regionals {
+	switch {
+	case target-d.date > tolerance && (quorum || d.missed(target)) && !mutant.On("a frozen node stays behind"):
 		d.date = target
+	// If most edges are as far, it is the regionals that may have been frozen.
+	case quorum && d.date-max(target, regionals[len(regionals)/2], mutant.Zero("a node steps back to the regionals", reachedByMost(edges))) > spread &&
+		!mutant.On("a node that is ahead slows no more than the others"):
+		d.date = target // and Time stands still until that has caught up
 	}
+	disputed = (target-d.date).Abs() > spread || d.missed(reachedByMost(edges)-tolerance) && !mutant.On("frozen regionals ignore the edges")
+
 	// The others may be on their way back to the clocks, and at their pace it would never meet them. So it makes the same steps, but more often.
+	clocks := heard.mostClocks(target)
 	following := d.date-clocks <= service.ClockReach+spread // or else they have been frozen, and will leap
-	d.polls.ahead = following && d.date-target > tolerance && 2*len(times) > heard.regionals && !mutant.On("a node that is ahead slows no more than the others")
+	d.polls.ahead = following && d.date-target > tolerance && quorum && !mutant.On("a node that is ahead slows no more than the others")
 	if d.Regional && (clocks-d.date).Abs() > nudge && (clocks-d.date).Abs() <= service.ClockReach && !mutant.On("the time ignores the clocks") {
 		target = clocks
 	}
@@ -44,4 +43,33 @@ func (d *Detector) steer(heard census, sinceLast time.Duration) {
 	if most := min(sinceLast/(d.polls.period()/nudge), nudge); d.differs(target) {
 		d.date += min(max(target-d.date, -most), most)
 	}
+	return disputed
+}
+
+// missed reports whether only a freeze can have left this node behind a time. One that it has had itself may be that of nodes
+// which were cut off while it followed the clocks back, and a leap to theirs would end what it has set since.
+func (d *Detector) missed(time date) bool {
+	return time-max(d.date, mutant.Zero("a node leaps to a time that it has left", d.furthest)) > tolerance
+}
+
+// target is the time of most regionals, unless those have been frozen.
+func (d *Detector) target(heard census, regionals, edges []date) date {
+	if len(regionals) == 0 {
+		return d.date
+	}
+	target := reachedByMost(regionals)
+	if byHalf := regionals[len(regionals)/2]; d.missed(byHalf) {
+		target = byHalf
+	}
+	if byOthers := min(regionals[len(regionals)-1], reachedByMost(edges)); d.missed(byOthers) && !mutant.On("frozen regionals outvote all other nodes") {
+		target = max(target, byOthers)
+	}
+	latest := heard.only(isSure).latest()
+	if byClocks := min(latest, heard.mostClocks(target)); byClocks-target > tolerance && !mutant.On("frozen regionals hold the time back") {
+		target = byClocks
+	}
+	if mutant.On("one regional takes the time ahead") {
+		target = max(target, latest)
+	}
+	return target
 }

@@ -34,7 +34,9 @@ type opinions interface {
 	DivertedLately(member.ID) bool
 	Shunned(member.ID) bool
 
+	Generation() uint64
 	TimeKnown() bool
+	TimeDoubt() Doubt
 	AwaitsTime() bool
 }
 
@@ -43,11 +45,13 @@ type View struct {
 	opinions
 	detector *Detector
 	pauses   pauses
+	reached  highWater
 	excused  time.Duration
 
 	probed, followed     []member.ID
 	answers              []answerTime
 	wantsPoll, urgesPoll bool
+	wantsWitnesses       bool
 }
 
 type answerTime struct {
@@ -77,6 +81,10 @@ func (d *Detector) Merge(v *View) {
 	for _, a := range v.answers {
 		d.noteAnswer(a.from, a.took)
 	}
+	if v.wantsWitnesses {
+		v.wantsWitnesses = false
+		d.askWitnesses()
+	}
 	d.polls.wanted, d.polls.urgent = d.polls.wanted || v.wantsPoll, d.polls.urgent || v.urgesPoll
 	v.probed, v.followed, v.answers, v.wantsPoll, v.urgesPoll = v.probed[:0], v.followed[:0], v.answers[:0], false, false
 }
@@ -93,7 +101,10 @@ func (v *View) NoteAnswer(id member.ID, took time.Duration) {
 }
 
 // Time is the cluster's time, as this node knows it.
-func (v *View) Time() time.Time { return v.detector.corrected(v.detector.turns.Clock.Wall()) }
+func (v *View) Time() time.Time {
+	d := v.detector
+	return d.raise(&v.reached, d.notBelow(d.reached, d.corrected(d.turns.Clock.Wall())))
+}
 
 // Regional reports whether this node is one.
 func (v *View) Regional() bool { return v.detector.Regional }

@@ -14,6 +14,8 @@ type Draft struct {
 	Steps      []Step
 	// Leapt, unless zero, is the version that Leap gave the state before the draft's writes.
 	Leapt uint64
+	// Reached says that the draft depends on the Header's Time.
+	Reached bool
 	// Cluster is the version whose formats an owner's draft may use.
 	Cluster version.Cluster
 
@@ -33,7 +35,7 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
-	d.Cause, d.KeepsSteps, d.Steps, d.Leapt, d.applied, d.revived = Cause{}, false, nil, 0, false, false
+	d.Cause, d.Reached, d.KeepsSteps, d.Steps, d.Leapt, d.applied, d.revived = Cause{}, false, false, nil, 0, false, false
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.

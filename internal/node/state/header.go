@@ -32,6 +32,7 @@ type Header struct {
 	Moves     uint32
 	SkippedTo uint32 // a later version than FunctionVersion, which takes the keys though they have missed a migration. Zero before version.Third
 	Revocable bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
+	TimeEra   uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
 
 	Epoch, Version  uint64
 	TakenAt         int64 // Unix milliseconds, like all wall times here
@@ -65,8 +66,13 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Fixed64(c, &h.Born)
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
-	fed, skipped := h.Backlog != Backlog{}, h.SkippedTo != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable)
+	fed, skipped, dated := h.Backlog != Backlog{}, h.SkippedTo != 0, h.TimeEra != 0
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated)
+	if dated {
+		wire.Uint(c, &h.TimeEra)
+	} else {
+		h.TimeEra = 0
+	}
 	if skipped {
 		wire.Uint(c, &h.SkippedTo)
 	} else {

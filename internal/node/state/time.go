@@ -30,7 +30,7 @@ func (d *Draft) Reach(observed, clock int64) {
 	if d.Header.Ahead(clock) {
 		d.rewind(clock)
 	}
-	d.Header.Time = max(d.Header.Time, observed)
+	d.Header.Time, d.Reached = max(d.Header.Time, observed), true
 }
 
 // rewind brings back the work that a clock which was ahead has put off. A timer that rings once keeps its time:

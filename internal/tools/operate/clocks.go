@@ -25,6 +25,7 @@ type NodeClock struct {
 	Name    string      `json:"name"`
 	Kind    member.Kind `json:"kind"`
 	AheadMs int64       `json:"clock_ahead_ms"`
+	Doubt   string      `json:"doubt,omitempty"` // why it refuses the work that needs the time
 }
 
 // Gap says in words how far a clock is from the cluster's time.
@@ -40,6 +41,11 @@ func inReach(gapMs int64) bool { return max(gapMs, -gapMs) <= service.ClockReach
 
 // Jumped reports whether the cluster's time has stopped following the clocks.
 func (c Clocks) Jumped() bool { return c.AheadMs != nil && !inReach(*c.AheadMs) }
+
+// InDoubt reports whether some node refuses the work that needs the time.
+func (c Clocks) InDoubt() bool {
+	return slices.ContainsFunc(c.Nodes, func(n NodeClock) bool { return n.Doubt != "" })
+}
 
 // Command is the one that accepts the jump.
 func (c Clocks) Command() string {
@@ -63,7 +69,7 @@ func clocksOf(status client.ClusterStatus) Clocks {
 		if n.Status == nil {
 			continue
 		}
-		if c.Nodes = append(c.Nodes, NodeClock{n.Name, n.Kind, n.Status.ClockAheadMs}); n.Kind == member.Regional {
+		if c.Nodes = append(c.Nodes, NodeClock{n.Name, n.Kind, n.Status.ClockAheadMs, n.Status.TimeDoubt}); n.Kind == member.Regional {
 			heard = append(heard, n.Status.ClockAheadMs)
 		}
 	}
@@ -94,18 +100,26 @@ func (c *Cluster) AcceptClocks(ctx context.Context, mayGoBack bool) (jumpMs int6
 	case *before.AheadMs < 0 && !mayGoBack:
 		return 0, before, fmt.Errorf("the clocks are %s the cluster's time, so that would go back, and with it every group's; "+
 			"groups may refuse UUIDv7 request IDs for as long. If the clocks are right, add --back", Gap(*before.AheadMs))
-	case !slices.ContainsFunc(before.Nodes, func(n NodeClock) bool { return n.AheadMs != 0 }):
+	case !mayGoBack && !before.InDoubt() && !slices.ContainsFunc(before.Nodes, func(n NodeClock) bool { return n.AheadMs != 0 }): // a group may have to go back, though no node does
 		return 0, before, nil
 	}
 	if err := c.Change(ctx, func(a *client.Admin) error { return a.AcceptClocks(ctx) }); err != nil {
 		return 0, before, err
 	}
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && pause(ctx); {
-		if after, err = c.Clocks(ctx); err == nil && after.AheadMs != nil && *after.AheadMs == 0 {
+		if after, err = c.Clocks(ctx); err == nil && after.AheadMs != nil && *after.AheadMs == 0 && !after.InDoubt() {
 			return *before.AheadMs, after, nil
 		}
 	}
 	return 0, after, errors.New("the jump is accepted, but the time has yet to follow; see `tagalong status`")
+}
+
+func (h *Health) noteTimeDoubts() {
+	for _, n := range clocksOf(h.ClusterStatus).Nodes {
+		if n.Doubt != "" {
+			h.note("refuses the calls that need the time: "+n.Doubt, "if it lasts, compare the clocks: tagalong time; once most regionals' are right: tagalong time accept", n.Name)
+		}
+	}
 }
 
 // noteClocks leaves the cluster Healthy: the nodes go by the cluster's time, and keep it through a rolling restart.
@@ -113,7 +127,7 @@ func (h *Health) noteClocks() {
 	clocks := clocksOf(h.ClusterStatus)
 	if clocks.Jumped() {
 		h.note(fmt.Sprintf("most regionals' clocks are %s the cluster's time, which goes on without them", Gap(*clocks.AheadMs)),
-			"if they are wrong, put them right, and don't restart every node until then; if they are right: "+clocks.Command())
+			"if they are wrong, put them right; if they are right: "+clocks.Command())
 	}
 	for _, n := range clocks.Nodes {
 		if !inReach(n.AheadMs) && (!clocks.Jumped() || !inReach(n.AheadMs-*clocks.AheadMs)) {

@@ -116,6 +116,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 		h.Failed += n.Status.Failed
 	}
 	h.noteAwaited(standing)
+	h.noteTimeDoubts()
 	if h.UnderStrength > 0 {
 		h.note(fmt.Sprintf("%d groups are under strength", h.UnderStrength),
 			"they are being repaired; take no other node down until this is over")

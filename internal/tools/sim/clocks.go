@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/node/liveness"
 	"tagalong/internal/service"
 )
 
@@ -33,6 +34,25 @@ func (w *world) returnToClocks(machines []*machine) {
 func (w *world) acceptClocks(machines []*machine) {
 	w.demand("accepting the clocks", (*node.Node).AcceptClocks)
 	w.awaitClocks(machines, progressWithin)
+}
+
+// answerDoubts is the operator who accepts the clocks if a node's status asks for that. It may only after a long stop, or a wrong clock.
+func (w *world) answerDoubts() {
+	if !w.clocksWereWrong && w.skipped < 9*time.Minute {
+		return
+	}
+	w.await(progressWithin, func() string {
+		for _, m := range w.machines {
+			if m.Kind != member.Regional || m.process == nil || ask(m.process, (*node.Node).SureOfTime) {
+				continue
+			}
+			if ask(m.process, (*node.Node).Status).TimeDoubt == string(liveness.NeedsOperator) {
+				w.demand("accepting the clocks", (*node.Node).AcceptClocks)
+			}
+			return m.Name + " doubts its time"
+		}
+		return ""
+	})
 }
 
 // awaitClocks demands that every node gets the time of the clocks, which agree.

@@ -42,7 +42,7 @@ var _ = copiesStories.tell(
 		if bid := a.call(s.owner, "bid", tenMinutes); !bid.Open {
 			s.failf("a write finds a key absent that has ten minutes to live")
 		}
-	}, []string{"a call runs by an unchecked clock"}},
+	}, nil},
 
 	story{"every node but one regional restarts into a jump", strict, func(s *stage) {
 		a := s.openAuction()
@@ -74,6 +74,12 @@ var _ = copiesStories.tell(
 		a := s.openAuction()
 		pick(s.rand, s.machines...).skew = pick(s.rand, -time.Hour, time.Hour, -10*365*24*time.Hour)
 		s.cutPower(s.machines, 72*time.Hour)
+		a.awaitsOperator()
+		if state, err := a.try(s.a, "look", argument{}, time.Time{}); err == nil {
+			s.failf("a key that may have ended is read as %+v", state)
+		}
+		s.demand("accepting the clocks", (*node.Node).AcceptClocks)
+		s.pass(time.Second)
 		if a.call(s.a, "look", argument{}).Open {
 			s.failf("a key that was saved for ten minutes has lasted for days")
 		}
@@ -111,7 +117,7 @@ var _ = copiesStories.tell(
 		s.after(s.upTo(4*time.Second), s.drop(right[0], anyone, wire.Pong))
 		s.pass(10 * time.Second)
 		s.demandTime(s.machines, 0)
-	}, []string{"half of the clocks set the time ahead"}},
+	}, nil},
 
 	story{"the power is cut, and the first regional to boot has its clock ahead", strict, func(s *stage) {
 		a := s.openAuction()
@@ -123,19 +129,14 @@ var _ = copiesStories.tell(
 		s.pass(5 * time.Second)
 		s.heal()
 		a.lastsItsTime()
-	}, []string{"one regional sets the time", "a node that has heard no other goes by its clock"}},
+	}, nil},
 
-	story{"the power is cut in an idle cluster, and every clock is then years slow", strict, func(s *stage) {
+	story{"the power is cut in an idle cluster, and every clock is then behind the stop", strict, func(s *stage) {
+		a := newAuction(s)
 		s.pass(40 * time.Second)
-		before := ask(s.b.process, (*node.Node).Time)
-		setClocks(s.machines, -10*365*24*time.Hour)
+		setClocks(s.machines, pick(s.rand, -10*365*24*time.Hour, -time.Hour-30*time.Second))
 		s.cutPower(s.machines, time.Hour)
-		s.pass(time.Second)
-		for _, m := range s.machines {
-			if since := ask(m.process, (*node.Node).Time).Sub(before); since < 0 || since > 8*time.Second {
-				s.failf("%s goes on from a time that is %v after the last", m.Name, since)
-			}
-		}
+		a.awaitsOperator()
 		s.jump(0)
 	}, []string{"an idle regional keeps no floor"}},
 
@@ -154,8 +155,11 @@ var _ = copiesStories.tell(
 		}
 		s.pass(25 * time.Second)
 		s.keepsItsTime(a, func() {
-			setClocks(s.machines, -time.Hour)
+			setClocks(s.machines, pick(s.rand, -time.Hour, -20*time.Second))
 			s.cutPower(s.machines, time.Second)
+			a.awaitsOperator()
+			setClocks(s.machines, 0)
+			s.pass(2 * time.Second)
 		})
 		s.jump(0)
 	}, []string{"edges keep no floor"}},
@@ -174,7 +178,7 @@ var _ = copiesStories.tell(
 		}
 		s.heal()
 		s.jump(0)
-	}, []string{"an edge guesses a time below its own floor", "a peer takes a node with no clock ahead"}},
+	}, nil},
 
 	story{"the power is cut in three metros, and all the clocks of one are wrong", strict, func(s *stage) {
 		far := &stage{world: newWorld(calm(smallCity(city.Far, 3, 12, 3, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)}
@@ -200,10 +204,13 @@ var _ = copiesStories.tell(
 		s.b.leap(50 * time.Second)
 		s.after(3*time.Second, s.once(s.sever(&cut{blocks: func(from, to *machine) bool { return to == s.c && from != s.b }})))
 		s.restart(s.c)
-		s.pass(10 * time.Second)
+		if s.pass(5 * time.Second); ask(s.c.process, (*node.Node).SureOfTime) {
+			s.demandTime([]*machine{s.c}, 0)
+		}
+		s.pass(50 * time.Second) // in which its time stands still
 		s.demandTime([]*machine{s.c}, 0)
 		s.jump(0)
-	}, []string{"a node keeps the first time that it has heard"}},
+	}, nil},
 
 	story{"a cluster is founded by a regional whose clock is wrong", strict, func(s *stage) {
 		w := newWorld(calm(smallCity(city.Near, 1, 3, 2, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)
@@ -220,11 +227,12 @@ var _ = copiesStories.tell(
 	}, []string{"the founder's clock sets the time"}},
 )
 
-// To nodes that have all restarted, clocks that are ahead look just like a long power cut.
-func TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreAhead(t *testing.T) {
+// To nodes that have all restarted, clocks that are a little ahead look just like a short power cut.
+func TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreMinutesAhead(t *testing.T) {
 	showsAt(t, strict, "wrong-clocks-end-keys", func(s *stage) error {
-		a := s.openAuction()
-		setClocks(s.machines, 3*time.Hour)
+		a := newAuction(s)
+		a.call(s.owner, "start", argument{Lat: (5 * time.Minute).Milliseconds()})
+		setClocks(s.machines, 9*time.Minute)
 		s.cutPower(s.machines, time.Second)
 		s.pass(10 * time.Second)
 		s.jump(0)

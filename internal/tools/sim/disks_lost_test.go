@@ -163,8 +163,12 @@ var _ = disksStories.tell(
 		s.useCopy(s.c)
 		s.isolate(s.c)
 		s.stranger().must(s.put(), s.owner, failOverWithin)
-		read := call.Request{Group: s.g.Group, Method: "dump", Argument: []byte("{}"), Timeout: 50 * ms, Sent: epoch} // its caller's clock is behind too
-		for wrote := s.now; s.callAt(s.c, read).Err == nil; s.pass(50 * ms) {
+		read := call.Request{Group: s.g.Group, Method: "dump", Argument: []byte("{}"), Timeout: 50 * ms}
+		reads := func() bool {
+			read.Sent = s.c.process.Wall() // its caller's clock is as slow
+			return s.callAt(s.c, read).Err == nil
+		}
+		for wrote := s.now; reads(); s.pass(50 * ms) {
 			if s.now > wrote+manifest.Bound {
 				s.failf("a read is older than its bound")
 			}

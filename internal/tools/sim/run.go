@@ -92,7 +92,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		}
 		w.within(time.Hour, func() bool { return w.now >= w.nemesis.until })
 		checkTime()
-		if w.nemesis.heal(); w.trades {
+		w.nemesis.heal()
+		if w.answerDoubts(); w.trades {
 			traders.mend()
 		}
 		for _, name := range w.outages {

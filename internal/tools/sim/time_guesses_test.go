@@ -7,6 +7,15 @@ import (
 	"tagalong/internal/node"
 )
 
+// demandNoWrongTime lets a node be behind if it knows that it lacks the time.
+func (s *stage) demandNoWrongTime(machines []*machine) {
+	for _, m := range machines {
+		if m.process != nil && (m.timeAhead() > 0 || ask(m.process, (*node.Node).SureOfTime)) {
+			s.demandTime([]*machine{m}, 0)
+		}
+	}
+}
+
 // restartCutOffEdges restarts some edges while none can reach a regional, and demands that no guess of theirs is ahead.
 func (s *stage) restartCutOffEdges(skew time.Duration, restarted []*machine, beside ...*machine) {
 	s.isolate(append(beside, restarted...)...)
@@ -15,11 +24,7 @@ func (s *stage) restartCutOffEdges(skew time.Duration, restarted []*machine, bes
 	s.pass(time.Second)
 	for range 10 {
 		s.pass(500 * ms)
-		for _, m := range restarted {
-			if m.timeAhead() > time.Second {
-				s.failf("%s goes by a time that is %v ahead", m.Name, m.timeAhead())
-			}
-		}
+		s.demandNoWrongTime(restarted)
 	}
 	s.heal()
 	s.pass(5 * time.Second)
@@ -29,7 +34,7 @@ func (s *stage) restartCutOffEdges(skew time.Duration, restarted []*machine, bes
 var _ = timeStories.tell(
 	story{"two cut-off edges boot with clocks that are ahead, beside one that has kept the time", strict, func(s *stage) {
 		s.restartCutOffEdges(3*time.Hour, []*machine{s.owner, s.a}, s.c)
-	}, []string{"a guess passes the time that a peer has kept"}},
+	}, nil},
 
 	story{"an edge boots alone with its clock ahead, and knows that its time is a guess", strict, func(s *stage) {
 		s.isolate(s.a)
@@ -51,7 +56,7 @@ var _ = timeStories.tell(
 		setClocks(edges, 3*time.Hour)
 		s.pass(3 * time.Second)
 		s.restartCutOffEdges(3*time.Hour, edges[:1+s.rand.IntN(len(edges))])
-	}, []string{"a guess forgets that the clock was ahead"}},
+	}, nil},
 
 	story{"the power is cut while the time is some seconds ahead of the clocks, and one then leaps", strict, func(s *stage) {
 		a := s.openAuction()

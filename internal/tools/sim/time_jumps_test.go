@@ -25,7 +25,7 @@ func (s *stage) openAuction() auction {
 // endedEarly says what a call would find wrong with an auction that has minutes to go.
 func (a auction) endedEarly() error {
 	if !a.call(a.a, "look", argument{}).Open {
-		return errors.New("a key that was saved for ten minutes is absent after seconds")
+		return errors.New("a key that was saved for minutes is absent after seconds")
 	}
 	if a.call(a.a, "ticks", argument{Key: "alarm"}).Ticks > 0 {
 		return errors.New("a timer that was set for ten minutes has rung after seconds")
@@ -124,8 +124,8 @@ func (s *stage) outrunNewOwner() {
 	s.jump(0)
 }
 
-// freezeRegionals has a hypervisor stop them for half a minute, with all their clocks.
-func (s *stage) freezeRegionals(frozen []*machine) {
+// freezeTogether has a hypervisor stop some machines for half a minute, with all their clocks.
+func (s *stage) freezeTogether(frozen []*machine) {
 	const missed = 30 * time.Second
 	for _, m := range frozen {
 		resume := m.pause()
@@ -260,7 +260,7 @@ var _ = timeStories.tell(
 
 	story{"most regionals are frozen, and their dates are set a while later", strict, func(s *stage) {
 		a, frozen := newAuction(s), pick(s.rand, s.regionals("r2", "r3"), s.allOf(member.Regional))
-		s.freezeRegionals(frozen)
+		s.freezeTogether(frozen)
 		before := a.call(s.owner, "now", argument{})
 		s.after(6*time.Second, func() { setClocks(frozen, 0) })
 		s.demand("move", moving(a.name, s.b))
@@ -269,7 +269,7 @@ var _ = timeStories.tell(
 		}
 		s.pass(12 * time.Second)
 		s.demandTime(s.machines, 0)
-	}, []string{"frozen regionals hold the time back", "a node steps back to the regionals", "a group goes back from a time that others keep"}},
+	}, []string{"frozen regionals hold the time back", "a node steps back to the regionals"}},
 
 	story{"a group moves to a node that has yet to hear of an accepted jump", strict, (*stage).outrunNewOwner, nil},
 
@@ -278,7 +278,7 @@ var _ = timeStories.tell(
 		s.freeze(s.a, func() { s.pass(20 * time.Second) }, false)
 		s.after(time.Second+s.upTo(3*time.Second), s.drop(anyone, s.a, wire.Pong))
 		s.keepsItsTime(a, func() { s.demand("move", moving(a.name, s.a)) })
-	}, []string{"a group goes back unasked"}},
+	}, nil},
 
 	story{"a regional is down while a jump back is accepted, and then the power is cut", strict, func(s *stage) {
 		s.jump(3 * time.Hour)
@@ -288,7 +288,10 @@ var _ = timeStories.tell(
 		s.pass(time.Second)
 		s.after(4*time.Second, s.drop(anyone, s.b, wire.Pong, wire.Changes))
 		s.cutPower(s.machines, time.Second)
-		s.pass(6 * time.Second)
+		if s.pass(2800 * ms); !ask(s.a.process, (*node.Node).SureOfTime) {
+			s.failf("the cluster waits for a time that it has given up")
+		}
+		s.pass(3200 * ms)
 		s.demandTime(s.machines, 0)
 	}, []string{"floors outlast an accepted jump"}},
 

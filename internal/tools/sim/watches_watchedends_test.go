@@ -37,8 +37,7 @@ var _ = watchesStories.tell(
 	}, nil},
 )
 
-// watchEnds demands that a watch soon shows the end of each key: during a held read, between two, and of a write that hasn't committed.
-func (s *stage) watchEnds(site *machine, cut func(), takesWrites bool) {
+func (s *stage) newSign() call.Group {
 	sign, manifest := call.Group{Function: "sign", Name: "gate"}, functions["sign"].manifest()
 	manifest.LocalWrites = true
 	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
@@ -47,7 +46,12 @@ func (s *stage) watchEnds(site *machine, cut func(), takesWrites bool) {
 	s.pass(time.Second)
 	s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(sign, call.Causal, done) })
 	s.demand("move", moving(sign, s.owner))
+	return sign
+}
 
+// watchEnds demands that a watch soon shows the end of each key: during a held read, between two, and of a write that hasn't committed.
+func (s *stage) watchEnds(site *machine, cut func(), hasTime bool) {
+	sign := s.newSign()
 	var seen call.Reply
 	ask := func(req call.Request) {
 		req.Group, req.Session, req.Timeout = sign, seen.Session, 15*time.Second
@@ -83,14 +87,19 @@ func (s *stage) watchEnds(site *machine, cut func(), takesWrites bool) {
 	cut()
 	s.pass(3 * time.Second)
 	look(false)
+	if !hasTime {
+		s.pass(first + 200*ms - s.now)
+		if reply := s.callAt(site, invoking(sign, "look", "{}", "")); reply.Err == nil || reply.Err.Code != call.NoQuorum {
+			s.failf("a site that can't tell whether a key has ended gives %s, and the error %v", reply.Result, reply.Err)
+		}
+		return
+	}
 	awaitEnd("first", first)
 	s.pass(second + 200*ms - s.now)
 	awaitEnd("second", second)
-	if takesWrites {
-		third := show("third", 3*time.Second)
-		look(false)
-		awaitEnd("third", third)
-	}
+	third := show("third", 3*time.Second)
+	look(false)
+	awaitEnd("third", third)
 	reads := 0
 	for until := s.now + time.Minute; s.now < until; reads++ {
 		look(true)

@@ -1,6 +1,6 @@
 # Wrong clocks on most regionals removed keys for good
 
-**Fixed, unless every node restarts into clocks that are ahead** ([the second fix](#the-second-fix)). Found by the project's own earlier work, which [stated it](../../decisions/bounded-and-causal/wrong-clocks.md).
+**Fixed, unless every node restarts into clocks that are under ten minutes ahead** ([the third fix](#the-third-fix)). Found by the project's own earlier work, which [stated it](../../decisions/bounded-and-causal/wrong-clocks.md).
 
 **How it showed.** Two of three regionals go three hours ahead. Every node follows their median. It removes the keys that would end in those hours, lets writes find them absent, and rings timers.
 
@@ -20,9 +20,9 @@ A jump back to the time that the regionals left earlier is followed at once. Oth
 
 **Tests.** The stories in `leaps_test.go`, and their four mutants.
 
-**What we took to have no fix.** Take two runs in which every regional's clock jumps three hours ahead of its monotonic one. In the first they have gone wrong. In the second they were slow and are now right, or the machines have slept. Every node sees the same in both, and the second may go on for ever. There a call must find a ten-minute key absent and a timer must ring, so they do in the first too; and a write that has been answered on that footing stands. To refuse or hold those calls until the keys' ends by the monotonic clock would stop the second cluster for up to the length of the jump. `TestNothingEndsEarlyWhileEveryClockIsAhead` is expected to fail.
+**What we took to have no fix.** Take two runs in which every regional's clock jumps three hours ahead of its monotonic one. In the first they have gone wrong. In the second they were slow and are now right, or the machines have slept. Every node sees the same in both, and the second may go on for ever. There a call must find a ten-minute key absent and a timer must ring, so they do in the first too; and a write that has been answered on that footing stands. To refuse or hold those calls until the keys' ends by the monotonic clock would stop the second cluster for up to the length of the jump. `TestNothingEndsEarlyWhileEveryClockIsAhead` was left failing.
 
-Nothing is spared at a node that restarts into such a jump, which is then a power cut for all it knows; nor is a key whose end the wrong clock reaches later. To spare those would keep every ended key for hours after each true correction, in its group's 8 MiB. `TestAKeyOutlivesARestartWhileEveryClockIsAhead` is expected to fail too.
+Nothing is spared at a node that restarts into such a jump, which is then a power cut for all it knows; nor is a key whose end the wrong clock reaches later. To spare those would keep every ended key for hours after each true correction, in its group's 8 MiB. `TestAKeyOutlivesARestartWhileEveryClockIsAhead` was left failing too.
 
 **Cost.** A cluster whose time was slow from its start stays so until every running regional's clock is right, or the last slow one has been silent for a minute; the log names it. After a jump that is followed, a pause of a machine included, spared keys count in their group's size and cost it a write every 10 s. A key that calls have seen as ended is back if the clocks go back. A restarted node's first calls wait a round trip.
 
@@ -31,6 +31,14 @@ Nothing is spared at a node that restarts into such a jump, which is then a powe
 The proof above was too narrow: a cluster can also go on by its old time. [It now does](../../decisions/bounded-and-causal/cluster-time.md), and the three rules and the spared keys are gone.
 The stories "most regionals' clocks, or all clocks, jump" and "every node but … restarts into a jump" hold what the two expected failures showed.
 
-**What has no fix.** Every node stops, and most regionals start with their clocks three hours ahead. Or every node stops for three hours. The disks and the clocks are the same in both runs, and in the second a ten-minute key must be gone.
+**What we next took to have no fix.** Every node stops, and most regionals start with their clocks three hours ahead. Or every node stops for three hours. The disks and the clocks are the same in both runs, and in the second a ten-minute key must be gone.
 The same holds if the regionals that restart can hear no regional, and no two edges, that kept running: one edge may be lying. To wait for an operator after each long stop would leave the usual power cut with the wrong time.
-`TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreAhead` is expected to fail.
+`TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreAhead` was left failing.
+
+## The third fix
+
+The cluster needn't choose between those two runs: it can refuse what needs the time until an operator has. By [the rule for dates](../../decisions/time/a-time-that-others-bear-out.md) it now does, if the clocks say that the stop took over ten minutes. Cut-off nodes no longer guess.
+The story "every node restarts into clocks that are hours ahead" and `TestWrongClocks` hold that. The cost is a command after each long stop of every node.
+
+**What is left.** Most regionals' clocks agree, and are ahead of the cluster's time by less than ten minutes. To doubt those too would need an operator after every restart of all.
+`TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreMinutesAhead` is expected to fail.

@@ -1,5 +1,7 @@
 # The cluster keeps its own time
 
+[A later rule](../time/a-time-that-others-bear-out.md) has replaced the guesses and the steps back that are described here.
+
 ## The problem
 
 The time was the median of the regionals' wall clocks. Six bugs had each added a case to that: holdouts, spared keys, a stored correction, votes for unheard clocks, rechecks, and a drowsy state.

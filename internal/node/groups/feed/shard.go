@@ -94,7 +94,7 @@ func (r Retention) Run(inv *function.Invocation) function.Outcome {
 	}
 	switch {
 	case inv.Method == appendMethod && len(inv.Argument) > 0:
-		return function.Outcome{Effects: r.append(inv, e)}
+		return function.Outcome{Effects: r.append(inv, e), Observed: inv.Now.UnixMilli()}
 	case inv.Method == readMethod:
 		from, _ := binary.Uvarint(inv.Argument)
 		return function.Outcome{Result: wire.Encode(e.read(inv.State, from))}

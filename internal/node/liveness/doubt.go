@@ -1,0 +1,104 @@
+package liveness
+
+import (
+	"time"
+
+	"tagalong/internal/node/mutant"
+)
+
+// A date is stored or acted on only by a time that other nodes bear out. One that is ahead ends things early.
+// So does one that is behind: the node stores ends by it, and then leaps past them.
+
+// A Doubt says why a node can't go by its time. It is empty if the node can.
+type Doubt string
+
+// The doubts.
+const (
+	Unchecked     Doubt = "it has yet to check its time with other nodes"
+	Disputed      Doubt = "its time differs from that of other nodes"
+	NeedsOperator Doubt = "every node was stopped, and the regionals' clocks don't agree that the stop was short; if they are right, run `tagalong time accept`"
+)
+
+// driftsIn is how long the cluster's time takes, at the least, to leave a node that is out of touch by the tolerance.
+const driftsIn = tolerance * (pollEvery / nudge)
+
+// TimeDoubt changes nothing, so it also finds what the next tick will.
+func (d *Detector) TimeDoubt() Doubt {
+	switch {
+	case d.doubt != "":
+		return d.doubt
+	case d.mayHaveMissedTime():
+		return Unchecked
+	case d.standsStill() && !mutant.On("a node serves while its time stands still"):
+		return Disputed
+	}
+	return ""
+}
+
+// TimeKnown reports whether dates may be stored, and fall due.
+func (d *Detector) TimeKnown() bool { return d.TimeDoubt() == "" }
+
+// AwaitsTime reports whether a doubt is so young that it is probably about to end.
+func (d *Detector) AwaitsTime() bool {
+	return (d.doubtIsYoung() || d.mayHaveMissedTime()) && !d.isolated && len(d.Geography.Neighbours()) > 0
+}
+
+func (d *Detector) doubtIsYoung() bool {
+	return d.doubt != "" && d.turns.Now()-d.doubtedAt < timeAwaited+pollAhead
+}
+
+// mayHaveMissedTime is true after a pause, and after a step of the date ahead, which is how a guest looks that its hypervisor has frozen.
+func (d *Detector) mayHaveMissedTime() bool {
+	wall := date(d.turns.Clock.Wall().UnixNano())
+	stepped := wall-d.turns.Now()-d.tickedWall > tolerance && wall-d.turns.Clock.Now()-d.tickedWall > tolerance // or else the turn is long
+	return stepped && !mutant.On("a step of the date raises no doubt") || d.turns.Now()-d.tickedAt > driftsIn
+}
+
+// checkTime puts the node in doubt until a new poll has ended.
+func (d *Detector) checkTime() {
+	if d.polls.urgent = true; d.sure {
+		d.doubt, d.doubtedAt = Unchecked, d.turns.Now()
+	}
+}
+
+// judgeTime follows a poll of a node that has the time.
+func (d *Detector) judgeTime(heard census, disputed bool) {
+	witnesses := heard.only(func(r reading) bool { return r.node != d.self && d.bearsOut(r) })
+	switch {
+	case disputed && !mutant.On("a node serves by a time that others dispute"):
+		if d.doubt == "" {
+			d.doubtedAt = d.turns.Now()
+		}
+		d.doubt = Disputed
+	case len(witnesses.readings) > 0 && d.polls.beganAt >= d.doubtedAt:
+		d.doubt, d.witnesses.polledAt = "", d.polls.beganAt
+	}
+}
+
+// TimeByClocks is for what is safer early than late, such as a token's end. Likely is Time, or a guess if the node has none.
+// Latest is how late it may be by the clocks that count, or zero if nothing bounds that.
+func (d *Detector) TimeByClocks() (likely, latest time.Time) {
+	now, own, clocks := d.Time(), d.ownReading().clock, d.polls.clocks
+	later := func(at date) time.Time {
+		if at-d.dateOf(now) > tolerance {
+			return d.timeAt(at)
+		}
+		return now
+	}
+	switch {
+	case d.sure && d.TimeDoubt() == Unchecked:
+		return now, later(max(clocks, own))
+	case d.sure:
+		return now, later(clocks)
+	case clocks >= d.date-spread || d.carried != 0:
+		guess := later(max(clocks, d.carried))
+		return guess, guess
+	}
+	return later(own), time.Time{}
+}
+
+// MayHavePassed reports whether a time in Unix milliseconds, which is zero for never, has come by any clock that a node in doubt knows of.
+func (v *View) MayHavePassed(at int64) bool {
+	d := v.detector
+	return at != 0 && at <= max(v.Time().UnixMilli(), d.timeAt(max(d.wall(), d.carried, d.polls.clocks, d.polls.last.latest)).UnixMilli())
+}

@@ -1,0 +1,99 @@
+package liveness
+
+import (
+	"time"
+
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
+)
+
+// A freeze that stops all of a node's clocks leaves no sign there. Only a clock that was read since can show it:
+// a caller's, or else those of two witnesses in other domains. One probe serves all the calls that came before it.
+// They are an edge and a regional, since machines of one kind tend to be frozen together.
+
+// witnessesLate is when a whole poll must decide in their place.
+const witnessesLate = 2 * turn.Tick
+
+// witnesses has the moments at which questions left, by Now.
+type witnesses struct {
+	askedAt          time.Duration
+	edges, regionals panel
+	polledAt         time.Duration // of the last poll that bore the time out
+}
+
+type panel struct {
+	asked    int
+	agreedAt time.Duration
+}
+
+func (w *witnesses) of(regional bool) *panel {
+	if regional {
+		return &w.regionals
+	}
+	return &w.edges
+}
+
+func (w *witnesses) borneAt() time.Duration {
+	return max(w.polledAt, min(w.edges.agreedAt, w.regionals.agreedAt))
+}
+
+func (d *Detector) bearsOut(r reading) bool { return r.sure && (r.time-d.date).Abs() <= spread }
+
+// askWitnesses asks a spare of each kind.
+func (d *Detector) askWitnesses() {
+	w, now := &d.witnesses, d.turns.Now()
+	unanswered := w.askedAt > w.borneAt()
+	if unanswered && now-w.askedAt < witnessesLate {
+		return
+	}
+	w.askedAt, w.edges.asked, w.regionals.asked = now, 0, 0
+	for _, id := range d.Geography.Neighbours() {
+		if kind := w.of(d.links.IsRegional(id)); kind.asked < 2 && d.Up(id) && d.Geography.Abroad(id) {
+			kind.asked++
+			if d.Probe(id); d.peer(id).pingedAt < now {
+				d.ping(d.peer(id))
+			}
+		}
+	}
+	d.polls.urgent = d.polls.urgent || unanswered
+}
+
+func (d *Detector) hearWitness(regional bool, askedAt time.Duration) {
+	w := &d.witnesses
+	kind, other := w.of(regional), w.of(!regional)
+	if kind.agreedAt = max(kind.agreedAt, askedAt); other.asked == 0 || mutant.On("witnesses of one kind will do") { // none is in reach
+		other.agreedAt = max(other.agreedAt, min(askedAt, w.askedAt))
+	}
+	d.OnWitness()
+}
+
+// BorneOut reports whether other nodes have agreed with this one's time since a call arrived. If not, it asks them.
+// A caller that is ahead is a sign of a freeze, so it then takes a whole poll.
+func (v *View) BorneOut(sent int64, arrived time.Duration) bool {
+	d := v.detector
+	if v.CompareClock(sent, arrived) > 0 && !mutant.On("two witnesses outweigh a caller that is ahead") {
+		v.urgesPoll = v.urgesPoll || d.polls.beganAt < arrived
+		return d.witnesses.polledAt >= arrived
+	}
+	borne := d.witnesses.borneAt() >= arrived
+	v.wantsWitnesses = v.wantsWitnesses || !borne
+	return borne
+}
+
+// LacksWitnesses reports whether there is no use in waiting for BorneOut.
+func (v *View) LacksWitnesses(since time.Duration) bool {
+	return v.detector.isolated || v.detector.polls.last.beganAt >= since
+}
+
+// CompareClock is positive if a caller's time, in Unix milliseconds, is well beyond what this node's was when the call arrived.
+// It is negative if the caller's lags or is zero, and so can't show a freeze.
+func (v *View) CompareClock(sent int64, arrived time.Duration) int {
+	here := v.Time().Add(arrived - v.detector.turns.Now()).UnixMilli()
+	switch {
+	case sent > here+spread.Milliseconds():
+		return 1
+	case sent < here-tolerance.Milliseconds():
+		return -1
+	}
+	return 0
+}

@@ -1,0 +1,54 @@
+# Dates go only by a time that other nodes bear out
+
+## The problem
+
+[The cluster's own time](../bounded-and-causal/cluster-time.md) took a time that is behind to be harmless. It isn't: a node stores an end by such a time, catches up, and has passed it.
+So a node that guessed low lost data, just as one that guessed high did. Nine bugs came from guesses, and from nodes that stayed sure of a time that others had left.
+
+## The design
+
+A date is stored or acted on only by a time that other clocks bear out. A node in doubt refuses that work, says why, and serves the rest.
+
+| part | rule |
+| --- | --- |
+| The gate (`invoke/time.go`) | In doubt, a run is dropped if it has observed the time, or if its group may have work due. That is no failure of a timer or a message. Imports, patches, holds and migrations ask before they begin |
+| Doubt (`liveness/doubt.go`) | It begins at a start, at a step of the date ahead, after 8 s of pause or isolation, and when a regional tells another time. A poll that finds no dispute ends it |
+| Witnesses (`liveness/witness.go`) | A freeze of all clocks leaves no sign. A caller's time that matches the node's is witness enough. A write with none, or one that lags, awaits an edge's and a regional's answers. A call that is ahead awaits a whole poll |
+| No guess (`liveness/resume.go`) | A node without the time counts from its floor. After a stop of all, most regionals' clocks must agree that it took ten minutes at most |
+| No way back | A node's time stands still where it would fall. A header names the era of its time, and goes back only in a later one (version 7) |
+| Leaps (`liveness/steer.go`) | Without most regionals, a node leaps only to a time that it has never had. One that it has left may be that of nodes which were cut off while it slowed |
+| Tokens (`api/time.go`) | One that the regionals' clocks have ended gets 503, and one that has had a 401 keeps it |
+
+A run that awaits witnesses is not made again. Its outcome is held as a slow run's is, so owners, copies and sites needed no new way to wait, and a client's writes keep their order.
+
+## What we didn't choose
+
+| option | against it |
+| --- | --- |
+| Go on from the floor after a long stop | The later jump would end all that was set meanwhile |
+| Two times, one for ends and one for beginnings | Guests store `Now` plus a length in their own values |
+| Witnesses for timers | Nobody sends a timer, so a freeze just before its run is like one just after |
+| Witnesses for reads with no time | Such a read stores no end. At worst it is late, for a moment after a freeze |
+
+## Wrong guesses
+
+- Any two nodes of other domains were first taken as witnesses. A random take froze all three regionals, and they bore each other out. Hence one of each kind.
+- A caller that was ahead first needed only those two. They may have been frozen with the node.
+
+## Cost
+
+- After a stop of every node for over ten minutes, calls that need the time wait for `tagalong time accept`. So they do after a short one, if most regionals' clocks disagree or have no battery, until those are set. `up` and `dev` don't wait.
+- A node that starts, sleeps for a minute or has its date stepped ahead during a cut serves nothing that needs the time until the cut ends. After such a start it takes no player's token.
+- A write that uses the time and brings none, as from `curl` or a message, waits one or two round trips to a regional. One from a caller that is over 2 s ahead waits for a poll, and those come at most ten times a second.
+- If all regionals were frozen and the edges weren't, such calls are refused until the regionals' dates are set, an operator accepts the clocks, or the edges have slowed to them.
+- A forwarded write carries its time, in five more bytes, and a header with a time has up to two more.
+
+None of this has been timed.
+
+## What stays an assumption
+
+[Clocks that agree on a short stop](../../bugs/time/wrong-clocks-end-keys.md), [a witness that missed the same time as the node](../../bugs/time/lagging-caller-hides-a-freeze.md), and [the clock of a cut-off site](../../bugs/time/cut-off-site-falls-behind.md).
+
+## Tests
+
+Each rule has a mutant and a story, but for the tokens', which are in `api/time_test.go`. `TestNothingEndsEarlyAmidWrongClocks` draws freezes, steps, cuts and boots with wrong clocks, and judges keys and `Now` by the world's true time.
