@@ -297,6 +297,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A request that an import had undone was answered as saved](bugs/backups/import-keeps-undone-request-ids.md)
 - [An import made a causal group of a function that had become strict](bugs/backups/import-makes-causal-group-of-strict-function.md)
 - [An import under another name swallowed a message](bugs/backups/import-swallows-waiting-message.md)
+- [An import under another name sent the group's own messages to the old name](bugs/backups/import-under-new-name-misdirects-response.md)
 - [A restore that was interrupted and run again at once made later restores hang](bugs/backups/interrupted-restore-blocks-all-restores.md)
 - [A receiver that a restore kept could run a message again](bugs/backups/kept-receiver-runs-a-message-again.md)
 - [A sender that a restore kept dropped a message that it had undone](bugs/backups/kept-sender-drops-undone-message.md)

@@ -65,12 +65,36 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	if (a.Source == group || a.Source == "") && countCounts(keys) == 0 && ledgerOf(keys).Horizon == 0 {
 		return
 	}
-	a.Keys = slices.DeleteFunc(a.Keys, isReceipt)
+	renamed := a.Source != group && a.Source != ""
+	a.Keys = slices.DeleteFunc(a.Keys, func(ch Change) bool {
+		return isReceipt(ch) && ch.Key != inboxKeys+string(a.Source) || renamed && ch.Key == sentKeys+string(group)
+	})
 	for i, ch := range a.Keys {
 		if ch.Key == ledgerKey {
 			a.Keys[i].Value = edited(ch.Value, func(l *ledger) { l.Horizon = 0 })
+		} else if renamed {
+			a.Keys[i] = readdressed(ch, a.Source, group)
 		}
 	}
+}
+
+// readdressed has a group's mail to itself, such as an endpoint's response, follow it to another name.
+// What it had sent to that name can't share their numbers, and may have run there.
+func readdressed(ch Change, from, to Group) Change {
+	switch kind := ch.Key[:1]; {
+	case strings.Contains(messageKinds, kind):
+		l := new(OutboxMessage)
+		switch wire.MustDecode(ch.Value, l); l.To {
+		case to:
+			l = l.doubted(int64(l.Number / numbersPerMilli))
+		case from:
+			l.To = to
+		}
+		return Change{Key: l.key(kind), Value: wire.Encode(l)}
+	case (kind == sentKeys || kind == inboxKeys) && Group(ch.Key[1:]) == from:
+		ch.Key = kind + string(to)
+	}
+	return ch
 }
 
 func edited[T any, P interface {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -134,5 +135,27 @@ func TestAPairThatMovesByExportAndImportKeepsAFailingMessage(t *testing.T) {
 	p.take(p.sender, sender, false)
 	if unsure := p.drain(); unsure != "2" || len(p.ran) > 0 {
 		t.Errorf("%v have run, and %q are unsure", p.ran, unsure)
+	}
+}
+
+func TestAGroupsMessagesToItselfFollowItToAnotherName(t *testing.T) {
+	const old, renamed = Group("f/ann"), Group("f/ann2")
+	p := calmPair(t, 1)
+	p.sender.apply(p.now, sending(old, "ran"), sending(old, "waits"), sending(renamed, "other"))
+	p.sender.change(0, func(d *Draft) { d.FixOutcome(old, NextAttempt(d, old).Number, false, p.now) })
+	archive, group, kept := p.sender.export(old), p.receiver, []string{}
+	archive.SortOutMail(renamed, &group.header, group.keys)
+	group.importAll(t, archive.Bytes(), p.now)
+	for a := NextAttempt(group.keys, renamed); a != nil; a = NextAttempt(group.keys, renamed) {
+		if _, fixed := Outcome(group.keys, renamed, a.Number, a.OutboxMessage.Imported); !fixed {
+			kept = append(kept, string(a.OutboxMessage.Argument))
+		}
+		group.change(0, func(d *Draft) { d.Conclude(a, nil, p.now) })
+	}
+	for _, f := range group.unsure() {
+		kept = append(kept, string(f.OutboxMessage.Argument))
+	}
+	if to := NextReceiver(group.keys, ""); to != "" || !slices.Equal(kept, []string{"waits", "other"}) {
+		t.Errorf("%q run or are kept, and some wait for %q", kept, to)
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A batch uses up all its numbers, however it ends. A retry's receipt is then above anything that the saved sender has sent.
 
-**Test.** `TestASenderThatWasSavedAmidABatchSeesThatItsRetriesCameLater`.
+**Test.** `TestASenderThatWasSavedAmidABatchSeesThatItsRetriesCameLater`. `TestEachCoinOutlastsABackupAndARestore` passes numbered coins through random batches, failures, deletes, backups and restores, and it too failed without the fix.
 
 **Cost.** A backup saves such a pair once more. Backups that the fourth release took under load stay suspect, as do those taken while some nodes still run it.
