@@ -17,13 +17,13 @@ const ownerTrust = core.Freshness(4 * time.Second)
 // freshnessFor says what an answer needs if its run has committed nothing.
 func (s *Server) freshnessFor(g *group, c *route.Call, job *invoke.Job) core.Freshness {
 	boundedRead := g.Header.Level == call.Bounded && !job.Write
+	behind := s.Catalog.Shown() > s.Links.CatalogVersion() // what this node lacks may have lowered the bound
 	switch {
 	case g.ConfirmedBy(&c.ReadAck) || boundedRead && mutant.On("bounded owner reads unconfirmed"):
 		return core.Committed
 	case g.Header.Level == call.Causal:
 		return s.causalFreshness(g, c, job)
-	case s.Catalog.Shown() > s.Links.CatalogVersion(): // what this node lacks may have lowered the bound
-	case boundedRead && !job.MeetsEnds && (!c.Latest || mutant.On("a deposed owner refuses a repeat")):
+	case boundedRead && !job.MeetsEnds && (!c.Latest && !behind || mutant.On("a deposed owner refuses a repeat")):
 		return core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))
 	}
 	return core.Linearizable

@@ -73,6 +73,14 @@ var _ = deploysStories.tell(
 		s.lowerBoundBesideReads(func() { s.drop(s.c, anyone, wire.Pull) })
 	}, nil},
 
+	story{"a copy has its proofs and its lease renewed, but gets no update", bounded, func(s *stage) {
+		s.useCopy(s.c)
+		s.drop(anyone, s.c, wire.Update)
+		s.stranger().must(s.put(), s.owner, progressWithin)
+		s.pass(call.DefaultBound + time.Second)
+		s.do(s.c, s.dump())
+	}, []string{"proof without its state"}},
+
 	story{"edges are cut off for over a day from a deploy that shuts players out", strict, func(s *stage) {
 		req, back := s.closeInCut()
 		s.sleep(25 * time.Hour)
