@@ -82,14 +82,14 @@ func (s *Server) noteLife(g *group, d *state.Draft, versions []function.Deployme
 	}
 }
 
-// lastWritten is a life's Written. If none was stored it is the header's writer, unless a migration may have set that:
-// then every version counts, from the first with a life span.
+// lastWritten is a life's Written. If none was stored it is the header's writer, unless a migration may have set that,
+// or the date may be that of a span which was taken away. Then every version counts, from the first with a life span.
 func lastWritten(life state.Life, h *state.Header, versions []function.Deployment) uint64 {
 	if life.Written != 0 {
 		return life.Written
 	}
 	first := uint64(slices.IndexFunc(versions, func(d function.Deployment) bool { return d.Manifest.Lifespan != 0 }) + 1)
-	if v := h.FunctionVersion; v > first && v <= uint64(len(versions)) && !versions[v-1].Migrates() {
+	if v := h.FunctionVersion; v > first && v <= uint64(len(versions)) && !versions[v-1].Migrates() && function.LifespanSince(versions, first) != 0 {
 		return v
 	}
 	return first

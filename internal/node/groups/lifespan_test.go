@@ -21,6 +21,7 @@ func TestALifeThatNamesNoVersionEndsLateInDoubt(t *testing.T) {
 		{"it was not written since", []time.Duration{9, 5}, 1, 0, 9},
 		{"it may only have been migrated", []time.Duration{9, 5, 5}, 3, 3, 9},
 		{"one version since had none", []time.Duration{9, 0, 5}, 1, 0, 0},
+		{"its date may be that of a span which was taken away", []time.Duration{9, 0, 5}, 3, 0, 0},
 	} {
 		versions := make([]function.Deployment, len(c.spans))
 		for i, span := range c.spans {

@@ -16,4 +16,4 @@ A site's write counts under the version that ran it, not under the one at its me
 
 Those are from before version 7. To judge them by all of the function's versions would keep for good every group of a function that began with no span. So they go by the header's version. If that one has a migration, every version counts from the first with a span.
 
-Two things follow, until the group's first write at version 7. A function with a migration keeps its longest span. And if the earlier release wrote a group under a second life span, it kept the first one's date, which can't be told from a true one now.
+Two things follow, until the group's first write at version 7. A function with a migration keeps its longest span. And one whose span was ever taken away and deployed again ends no such group: the earlier release kept the first span's date, which can't be told from a true one.
