@@ -674,21 +674,34 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Messages
 
+- [A request that was answered with 101 never ended](bugs/messages/answer-101-hangs-requests-for-good.md)
 - [A message that had only failed got its receiver emptied](bugs/messages/failed-message-gets-group-emptied.md)
 - [Failed messages filled a causal group](bugs/messages/failed-messages-fill-causal-group.md)
 - [A broadcast that failed held up its sender's other messages](bugs/messages/failing-broadcast-holds-up-other-messages.md)
+- [A feed's backlog kept one turn from ever ending](bugs/messages/feed-backlog-hangs-small-edge.md)
+- [A feed's repeated batches filled slow links, and calls failed](bugs/messages/feed-batches-jam-link-and-fail-calls.md)
+- [A feed missed the writes of an owner that had not heard of it](bugs/messages/feed-misses-writes-of-cut-off-owner.md)
+- [A delete while the feed was off never reached its readers](bugs/messages/feed-never-marks-unfed-delete.md)
 - [A feed's shard with no quorum filled up, and wedged its regional](bugs/messages/feed-shard-fills-without-quorum.md)
 - [The first release's receipt of a dropped message got its group emptied](bugs/messages/first-releases-receipt-gets-group-emptied.md)
 - [Deleting a causal group dropped a saved message](bugs/messages/group-delete-drops-saved-messages.md)
+- [Large requests to hung endpoints held up those to a sound one](bugs/messages/hung-endpoint-holds-up-the-others.md)
+- [Hung endpoints used up the regionals' open files](bugs/messages/hung-endpoints-stop-regionals.md)
 - [A late write made a migration send its message again](bugs/messages/late-write-repeats-migration-message.md)
 - [After a postponed migration, a mended message wasn't retried](bugs/messages/mended-message-is-passed-after-postponed-migration.md)
 - [A message was passed after one failure](bugs/messages/message-passed-after-one-failure.md)
 - [A message that had run was kept as failed once its receiver was deleted](bugs/messages/message-that-ran-is-listed-as-failed.md)
+- [A new message ran before older ones that a deploy had mended](bugs/messages/new-message-passes-mended-ones.md)
 - [An earlier release's sender was emptied for a message that was discarded](bugs/messages/old-discarded-message-gets-sender-emptied.md)
 - [An earlier release's count of a failed message got its group emptied](bugs/messages/old-failed-count-gets-group-emptied.md)
+- [A group's old owner sent a finished request again](bugs/messages/old-owner-repeats-request-out-of-order.md)
 - [A function that an old regional had deployed never got its feed](bugs/messages/old-regional-drops-feed.md)
+- [A regional that woke sent requests that a restore had undone](bugs/messages/paused-regional-sends-undone-request.md)
+- [A new request passed those that had waited for their endpoint](bugs/messages/request-passes-mended-ones.md)
+- [An older failed request cut `Retry-After` short](bugs/messages/retry-after-is-cut-short.md)
 - [A message both ran and came back](bugs/messages/sendor-runs-and-comes-back.md)
 - [A message that passed the time limit was never counted as failed](bugs/messages/slow-message-blocks-its-pair-unlisted.md)
+- [`status` counted messages that had run](bugs/messages/status-counts-ended-groups-messages.md)
 - [Messages to a group that was out starved a node's others](bugs/messages/stuck-messages-starve-the-others.md)
 - [Messages that waited for a migration starved other senders](bugs/messages/waiting-messages-starve-a-sound-receiver.md)
 
@@ -767,6 +780,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One edge could make every node set its disk aside](bugs/security/stolen-edge-empties-every-node.md)
 - [One call of an edge could leave the root with no owner for good](bugs/security/stolen-edge-leaves-root-without-owner.md)
 - [A stolen edge can read or change any group (open)](bugs/security/stolen-edge-reaches-any-group.md)
+- [Bytes after a response put an endpoint's secrets in the log](bugs/security/stray-response-bytes-log-secrets.md)
 - [A token's check outlasted the call's timeout](bugs/security/token-check-outlasts-timeout.md)
 - [In Go, minting a name failed if the token ended meanwhile](bugs/security/token-ends-while-name-is-minted.md)
 - [WebSockets with no token took a node past its memory](bugs/security/tokenless-sockets-fill-a-node.md)

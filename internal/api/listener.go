@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"maps"
-	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -15,11 +14,11 @@ import (
 
 	"tagalong/internal/eager"
 	"tagalong/internal/member"
+	"tagalong/internal/openfiles"
 )
 
 const (
 	connectionShare = 48 << 10 // of the node's memory, for each connection; a little less than for each WebSocket
-	storeFiles      = 512
 	minConnections  = 128
 	maxHeadBytes    = 64 << 10
 )
@@ -47,9 +46,7 @@ func Listener(tcp net.Listener, self member.Profile, secure *tls.Config) net.Lis
 	if secure != nil { // TLS keeps a buffer as large as the largest record that it has read
 		limit = min(limit, self.SpareBytes()/connectionShare)
 	}
-	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
-		limit = min(limit, int64(min(files.Cur, math.MaxInt32))*3/4-storeFiles) // the last quarter is for peers
-	}
+	limit = min(limit, int64(openfiles.Shares().Clients))
 	if raw, err := tcp.(syscall.Conn).SyscallConn(); err == nil {
 		_ = raw.Control(eager.AcceptOnData)
 	}

@@ -24,7 +24,7 @@ func (n *Node) needs(least version.Cluster, what string) *call.Error {
 
 // openFeed comes before a deploy, so that a function which feeds always has its shards.
 func (n *Node) openFeed(next *function.Deployment, done func(*call.Error)) {
-	if !next.Manifest.Feed || slices.ContainsFunc(n.catalog.Versions(next.Name), func(d function.Deployment) bool { return d.Manifest.Feed }) {
+	if !next.Manifest.Feed || feed.EverOn(n.catalog.Versions(next.Name)) {
 		done(nil)
 	} else if err := n.needs(version.Second, "a feed"); err != nil {
 		done(err)

@@ -21,6 +21,10 @@ const (
 	Timeout      = 10 * time.Second
 )
 
+// WithinShare reports whether an endpoint that holds own of a budget, of which all endpoints hold all, may take more.
+// Its share shrinks as the budget fills, so those that hang always leave some to the others.
+func WithinShare(own, all, budget int) bool { return 2*own < budget-all }
+
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // CheckName refuses one that no endpoint can have.

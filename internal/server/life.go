@@ -17,6 +17,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/placement"
+	"tagalong/internal/openfiles"
 	"tagalong/internal/outbound/endpoint"
 	"tagalong/internal/sandbox"
 	"tagalong/internal/server/loop"
@@ -84,7 +85,7 @@ func (p *process) newLife() (_ *life, err error) {
 	}
 	if authority := p.keys.get().Authority; authority != nil {
 		apiConfig.Vault = endpoint.NewVault(authority.Key)
-		l.outbound = endpoint.NewSender(l.ctx, apiConfig.Vault, l.loop.Do)
+		l.outbound = endpoint.NewSender(l.ctx, apiConfig.Vault, openfiles.Shares().Endpoints, l.loop.Do)
 	}
 	l.api = api.New(apiConfig)
 	if err := l.openStore(shares.store, waits.synced); err != nil {

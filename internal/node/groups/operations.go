@@ -34,7 +34,7 @@ func init() {
 		route.Review:    (*Server).review,
 
 		route.DeliverBatch: withBody((*Server).deliverBatch),
-		route.Request:      withBody(func(s *Server, _ *group, c *route.Call, e *route.Errand) { s.outbox.SendOut(c, e) }),
+		route.Request:      withBody(func(s *Server, g *group, c *route.Call, e *route.Errand) { s.outbox.SendOut(g.Replica, c, e) }),
 	}
 }
 

@@ -50,11 +50,17 @@ type Errand struct {
 	Endpoint string
 	Request  outbound.Request
 	Catalog  uint64 // the least version that the regional must know
+	// From and Attempt let the regional ask whether the request is still wanted. They are empty before version.Third.
+	From    state.Group
+	Attempt uint64
 }
 
 // Code implements wire.Value.
 func (e *Errand) Code(c *wire.Coder) {
 	wire.String(c, &e.Endpoint)
 	e.Request.Code(c)
-	wire.Uint(c, &e.Catalog)
+	if wire.Uint(c, &e.Catalog); wire.More(c, e.From != "") {
+		wire.String(c, &e.From)
+		wire.Uint(c, &e.Attempt)
+	}
 }

@@ -98,6 +98,7 @@ func (e *pendingCall) attempt() {
 		wait += 6 * turn.LazyDelay // there and back, and a round among the voters
 	}
 	e.probeAt, e.retryAt = now+wait, now+max(4*wait, leastRepeat)<<min(max(e.failures, 0), 2)
+	e.retryAt += SlowTransfer(len(c.Argument)).Truncate(turn.Tick)
 	// However patient false alarms have made the node, a repeat must have time to be answered.
 	e.retryAt = min(e.retryAt, now+max(c.Timeout/2, leastRepeat))
 	if e.hurried = ownerDown && e.attempts <= 2; e.hurried {

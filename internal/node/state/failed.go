@@ -125,7 +125,10 @@ func (d *Draft) failMessage(ch *channel, l *OutboxMessage, bounce *Bounce, now i
 	}
 	wait = max(wait, min(bounce.Wait, longestBackoff))
 	if wait > 0 && !mutant.On("failed message holds up nothing") {
-		ch.Held, ch.Young, ch.HeldUntil = l.Number, l.Number, d.planRetry(sentKeys+string(l.To), now, wait)
+		ch.Held, ch.Young, ch.HeldUntil = l.Number, max(ch.Young, l.Number), d.planRetry(sentKeys+string(l.To), now, wait)
+	}
+	if bounce.Wait > 0 { // or an earlier message's round would end the hold
+		ch.RetryAt = max(ch.RetryAt, ch.HeldUntil)
 	}
 	d.store(l.key(failedKeys), wire.Encode(l))
 	ch.FailedBytes += l.failedBytes()
@@ -175,11 +178,18 @@ func (d *Draft) continueRound(ch *channel, l *OutboxMessage, failure *Failure, n
 		}
 		return
 	}
-	if next := firstMessage(d, outboxKeys, l.To, 0); ch.Young == 0 && next != nil && next.Failure == nil && failure != nil && failure.Version == l.Failure.Version {
+	if next := firstMessage(d, outboxKeys, l.To, 0); ch.Young == 0 && next != nil && next.Failure == nil && failure != nil && unmended(d, l, failure.Version) {
 		ch.Resume = l.Number + 1
 	} else {
 		d.retryFrom(ch, l.To, l.Number+1, now)
 	}
+}
+
+// unmended reports whether a message, and the next in its round, had both failed under a version before.
+// The first alone doesn't tell: it may have been tried many times since a deploy, while it held up the others.
+func unmended(keys Keys, l *OutboxMessage, version uint64) bool {
+	next := firstMessage(keys, failedKeys, l.To, l.Number+1)
+	return l.Failure.Version == version && (next == nil || next.Failure.Version == version)
 }
 
 // advance begins the retries that are due, or sets a time for them, and stores the channel. No attempt may be open.

@@ -30,22 +30,30 @@ type Sender struct {
 	vault     *Vault
 	post      func(func())
 	transport *http.Transport // with no http.Client over it, since that is what follows redirects
+	budget    *budget
 }
 
-// NewSender makes one that works until the context ends. Post runs a function within a turn.
-func NewSender(ctx context.Context, vault *Vault, post func(func())) *Sender {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = 1024, 256, 64<<10
+// NewSender makes one that works until the context ends, and keeps up to so many files open. Post runs a function within a turn.
+func NewSender(ctx context.Context, vault *Vault, files int, post func(func())) *Sender {
+	hideStrayBytes()
+	transport, budget := http.DefaultTransport.(*http.Transport).Clone(), newBudget(files)
+	transport.DialContext = budget.dial
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = min(max(files/4, 1), 1024), 256, 64<<10
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: outbound.Timeout, PingTimeout: outbound.Timeout / 2} // or a dead connection is used for ever
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	return &Sender{ctx, vault, post, transport}
+	return &Sender{ctx, vault, post, transport, budget}
 }
 
 // Send implements env.Outbound.
 func (s *Sender) Send(sealed, request []byte, done func(response []byte)) {
 	go func() {
-		if response := s.exchange(sealed, request); s.ctx.Err() == nil {
-			s.post(func() { done(response.Bytes()) })
+		var response []byte
+		if end, ok := s.budget.begin(string(sealed)); ok {
+			response = new(s.exchange(sealed, request)).Bytes()
+			end()
+		}
+		if s.ctx.Err() == nil {
+			s.post(func() { done(response) })
 		}
 	}()
 }
@@ -66,6 +74,9 @@ func (s *Sender) exchange(sealed, encoded []byte) outbound.Response {
 		return failure(request.Host, err)
 	}
 	defer func() { _ = answer.Body.Close() }()
+	if answer.StatusCode < http.StatusOK { // after a 101 the body is the bare connection, which no context ends
+		return outbound.Response{Status: uint32(answer.StatusCode)}
+	}
 	body, err := io.ReadAll(io.LimitReader(answer.Body, outbound.MaxBodyBytes+1))
 	if err != nil {
 		return failure(request.Host, err)

@@ -19,8 +19,8 @@ import (
 // FedFrom is the first of the seeds in which every function has a feed, which a reader follows through the faults.
 const FedFrom = 3 * TwoDisksFrom
 
-// fedWithin allows for a group whose owner has died with its changes, and which nobody calls.
-const fedWithin = 6 * time.Minute
+// fedWithin is how long the changes of a group that has an owner may take.
+const fedWithin = 90 * time.Second
 
 // withFeeds begins at the latest cluster version, since no earlier one has them.
 func (p plan) withFeeds() plan {

@@ -68,12 +68,7 @@ func (s *stage) strandChange(held time.Duration, end func(*machine), within time
 	s.pass(held)
 	end(s.owner)
 	lift()
-	s.await(within, func() string {
-		if fed := f.latest[s.g.String()].Version; fed < written {
-			return fmt.Sprintf("the feed stays at version %d of %d", fed, written)
-		}
-		return ""
-	})
+	f.awaitFed(s.g.Group, written, within)
 }
 
 var _ = outboxStories.tell(story{
@@ -101,7 +96,7 @@ var _ = outboxStories.tell(story{
 		s.strandChange(15*time.Second, func(m *machine) {
 			m.crashKeeping(len(m.disk.turnEnds))
 			m.start()
-		}, fedWithin)
+		}, 6*time.Minute) // only the group's wake gives it an owner
 	},
 }, story{
 	name: "the feed is out of reach for a while", kind: strict, catches: []string{"a batch counts as stored unanswered"},

@@ -60,6 +60,7 @@ func init() {
 type store struct {
 	*stage
 	received map[string]int // by key
+	order    []string       // of the keys, with repeats
 	failing  float64        // the share of attempts that it takes, and then fails
 }
 
@@ -68,6 +69,7 @@ func atStore(play func(*store)) func(*stage) {
 		s := &store{stage: on, received: map[string]int{}}
 		s.service = func(r *outbound.Request) (outbound.Response, time.Duration) {
 			s.received[r.Key]++
+			s.order = append(s.order, r.Key)
 			response := outbound.Response{Status: 200, Body: r.Body}
 			if s.chance(s.failing) {
 				response = pick(s.rand, outbound.Response{Status: 503}, outbound.Response{Failure: "no answer"})
@@ -207,7 +209,7 @@ var _ = outboxStories.tell(
 		s.mustHaveSent(1)
 		s.nameStore(s.raiseBarrier(1))
 		s.awaitResponses(2, 3*time.Second)
-	}), []string{"a request leaves a restored cluster", "a request leaves by a regional that is behind"}},
+	}), []string{"a request leaves a restored cluster"}},
 
 	story{"batches for a receiver that is gone come back amid faults", posting, func(s *stage) {
 		gone := named("post", "gone")

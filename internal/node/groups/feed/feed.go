@@ -7,8 +7,10 @@ package feed
 
 import (
 	"maps"
+	"slices"
 	"time"
 
+	"tagalong/internal/function"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/groups/sweep"
@@ -25,6 +27,8 @@ type Feeder struct {
 	groups         map[state.Group]*group
 	queues         map[string]*[service.FeedShards]queue // by function
 	occupied       []*queue
+	windows        [2]window // for the shards that took their last batch, and for the others
+	backfill       backfill
 	shipAt, tidyAt time.Duration
 	afterStart     func() // see restart.go
 	scratch        []byte
@@ -54,6 +58,7 @@ type group struct {
 // New makes a feeder. Audit sees to it that a group has an owner.
 func New(node *parts.Node, owner Owner, sweeper *sweep.Sweeper, audit func(r *core.Replica, done func())) *Feeder {
 	f := &Feeder{Node: node, owner: owner, groups: map[state.Group]*group{}, queues: map[string]*[service.FeedShards]queue{}}
+	f.backfill = backfill{Feeder: f, sweeper: sweeper, audit: audit}
 	if pass := f.leftovers(audit); pass != nil {
 		f.afterStart = func() { sweeper.Begin(pass) }
 	}
@@ -67,6 +72,16 @@ func (f *Feeder) Feeds(r *core.Replica) bool {
 		return r.Header.Backlog.Whole
 	}
 	return d.Manifest.Feed && f.Links.Version() >= version.Second
+}
+
+// mayBeKnown reports whether a reader may have heard of a group, though its function may have no feed now.
+func (f *Feeder) mayBeKnown(r *core.Replica) bool {
+	return r.Header.Backlog != state.Backlog{} || EverOn(f.Catalog.Versions(r.Group.Public().Function))
+}
+
+// EverOn reports whether any of a function's versions has a feed.
+func EverOn(versions []function.Deployment) bool {
+	return slices.ContainsFunc(versions, func(d function.Deployment) bool { return d.Manifest.Feed })
 }
 
 func (f *Feeder) group(r *core.Replica) *group {
@@ -91,6 +106,7 @@ func (f *Feeder) Tick() {
 		f.afterStart()
 		f.afterStart = nil
 	}
+	f.backfill.tick(now)
 	if now >= f.tidyAt {
 		f.tidyAt = now + linger
 		maps.DeleteFunc(f.groups, func(_ state.Group, g *group) bool { return !g.waiting && now-g.usedAt > 2*linger })

@@ -24,7 +24,8 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	if !raised && d.Cause.Method == "" { // it changes no value, and may be one that must touch no key
 		return
 	}
-	feeds := f.Feeds(r)
+	// A deleted group can't make up for it when the feed is back.
+	feeds := f.Feeds(r) || d.Header.Deleted && f.mayBeKnown(r) && !mutant.On("a delete goes unreported while the feed is off")
 	if !feeds && *b == (state.Backlog{}) {
 		return
 	}
@@ -39,7 +40,7 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	}
 	switch {
 	case feeds && d.Header.Deleted:
-		f.Leap(r, d)
+		f.leap(d)
 		d.Header.Version++
 		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header) || d.Leapt != 0, Reset: true}, nil, true)
 	case feeds && hasRoom(b):
@@ -66,7 +67,13 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 // Leap comes before a draft's first write. After a restore, readers may have had changes under the group's name from a cluster that is gone,
 // and they tell repeats by the version alone.
 func (f *Feeder) Leap(r *core.Replica, d *state.Draft) {
-	if f.Feeds(r) && f.Catalog.Barrier() != 0 && len(d.Steps) == 0 {
+	if f.Feeds(r) {
+		f.leap(d)
+	}
+}
+
+func (f *Feeder) leap(d *state.Draft) {
+	if f.Catalog.Barrier() != 0 && len(d.Steps) == 0 {
 		d.Leap(f.Health.Time().UnixMilli())
 	}
 }
@@ -99,7 +106,7 @@ func (w recording) report(r *core.Replica) {
 	for _, step := range w.Steps {
 		w.add(head{Version: step.Version, FunctionVersion: step.FunctionVersion, Cause: step.Cause}, step.Values, false)
 	}
-	if h.Version != was.Version && !w.KeepsSteps {
+	if h.Version != max(was.Version, w.Leapt) && !w.KeepsSteps {
 		w.add(own, w.Changes(), true)
 	}
 	// Each further part of a copy takes a version, so that a reader can tell repeats by that alone. No call bears its cost.
@@ -153,16 +160,21 @@ func owesCopy(h *state.Header) bool {
 	return (missed(h) || h.Backlog.Copying) && !h.Deleted && !h.Importing
 }
 
-// goOn begins or continues the copy that a group owes its feed. If the owner can't write now, the group's wake does that.
+// goOn begins or continues the copy that a group owes its feed.
 func (f *Feeder) goOn(name state.Group) {
 	r := f.Table.Get(name)
 	if r == nil {
 		return
 	}
 	f.owner.WhenIdle(r, func() {
-		if r.Owns() && r.QuorumInReach() && owesCopy(&r.Header) && f.Feeds(r) {
+		switch {
+		case !r.Owns() || !owesCopy(&r.Header) || !f.Feeds(r):
+		case !r.QuorumInReach() || !f.Health.TimeKnown():
+			f.group(r).wait()
+		default:
 			d := r.Draft()
 			d.Cause = copying
+			f.leap(d)
 			f.owner.Change(r, d, nil)
 		}
 	})

@@ -18,6 +18,7 @@ const (
 	shipEvery = 400 * time.Millisecond
 	// After a full batch the next leaves at once.
 	batchBytes, batchGroups = 512 << 10, 1024
+	windowBytes             = 1 << 20 // of a node
 )
 
 // queue has the groups whose changes a lane has yet to bring to one shard.
@@ -55,9 +56,9 @@ func (g *group) wait() {
 	}
 }
 
-// Inherit has a new owner ship the backlog that it finds.
+// Inherit has a new owner ship the backlog that it finds, and make any copy that is owed.
 func (f *Feeder) Inherit(r *core.Replica) {
-	if !r.Header.Backlog.Empty() {
+	if !r.Header.Backlog.Empty() || owesCopy(&r.Header) && f.Feeds(r) {
 		f.group(r).wait()
 	}
 }
@@ -107,34 +108,72 @@ type shipment struct {
 	owesCopy bool
 }
 
+// A window bounds the bytes that a lane has on their way to shards, since calls share their links.
+type window struct {
+	bytes int
+	held  []*queue // in the order of their turns
+}
+
+// window keeps shards that are out of reach from holding up the others.
+func (q *queue) window() *window { return &q.feeder.windows[min(q.stuck, 1)] }
+
+// ship sends the queue's next batch, once its window has room.
 func (q *queue) ship() {
-	if q.shipping {
-		return
+	if w := q.window(); !q.shipping {
+		q.shipping, w.held = true, append(w.held, q)
+		q.feeder.fill(w)
 	}
-	batch, awaiting := wire.Writing(q.feeder.packer.plain), q.awaiting
+}
+
+func (f *Feeder) fill(w *window) {
+	for len(w.held) > 0 && w.bytes < f.Part(windowBytes) {
+		turn.Shift(&w.held).send(w)
+	}
+}
+
+// soon does work as a chore, so that no chain of batches can keep a turn from ending.
+func (f *Feeder) soon(work func()) {
+	f.AddChore("", func() bool {
+		work()
+		return false
+	})
+}
+
+func (q *queue) send(w *window) {
+	f, awaiting, waited := q.feeder, q.awaiting, len(q.waiting)
+	batch := wire.Writing(f.packer.plain)
 	shipments, full := q.load(&batch)
-	q.shipping, q.awaiting = true, nil
+	empty := len(batch.Written()) == 0
+	q.awaiting = nil
 	ended := func(stored bool) {
-		q.shipping, q.stuck = false, 0
-		if !stored {
+		if q.stuck = 0; !stored {
 			q.stuck = len(shipments)
 		}
 		for _, s := range shipments {
-			q.feeder.conclude(s, stored)
+			f.conclude(s, stored)
 		}
 		for _, tell := range awaiting {
 			tell()
 		}
-		if stored && full || len(q.awaiting) > 0 {
-			q.ship()
+		// Groups whose changes have yet to commit are back in the queue, and would fill the next batch with nothing again.
+		progress := stored && (!empty || len(q.waiting) < waited)
+		if q.shipping = false; progress && full || len(q.awaiting) > 0 {
+			f.soon(q.ship)
 		}
 	}
-	if len(batch.Written()) == 0 {
+	if empty {
 		ended(true)
 		return
 	}
-	c := &route.Call{Group: q.shard, Method: appendMethod, Argument: q.feeder.packer.pack(batch.Written())}
-	q.feeder.Router.Send(c, route.Options{Writes: true}, func(a *route.Answer) { ended(a.Err == nil || mutant.On("a batch counts as stored unanswered")) })
+	c := &route.Call{Group: q.shard, Method: appendMethod, Argument: f.packer.pack(batch.Written())}
+	bytes := len(c.Argument)
+	w.bytes += bytes
+	f.Router.Send(c, route.Options{Writes: true, Timeout: route.TimeoutFor(bytes)}, func(a *route.Answer) {
+		if w.bytes -= bytes; len(w.held) > 0 {
+			f.soon(func() { f.fill(w) })
+		}
+		ended(a.Err == nil || mutant.On("a batch counts as stored unanswered"))
+	})
 }
 
 // load fills a batch with the committed changes of the groups that have waited longest.

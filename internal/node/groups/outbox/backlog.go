@@ -35,6 +35,16 @@ func (o *Outbox) Count(g *Group) {
 	}
 }
 
+// Dropped hears that the node has deleted a voter.
+func (o *Outbox) Dropped(name state.Group) { delete(o.waiting, name) }
+
+// uncount follows an outcome. A group that has sent its last message may never wake again.
+func (o *Outbox) uncount(g *Group) {
+	if _, counted := o.waiting[g.Group]; counted && state.NextReceiver(g.Keys(), "") == "" {
+		delete(o.waiting, g.Group)
+	}
+}
+
 func (o *Outbox) forgetCounts() {
 	if now := o.Now(); now >= o.forgetCountsAt {
 		o.forgetCountsAt = now + countEvery

@@ -47,14 +47,18 @@ func (o *Outbox) Tidy(g *Group) {
 	}
 	for i := range step.Senders {
 		idle := &step.Senders[i]
-		c := &route.Call{Group: idle.From, Op: route.Recall, Caller: call.Caller{Kind: call.FromGroup, ID: string(g.Group)}, Argument: wire.Encode(&route.Recalling{Through: idle.Number})}
-		o.Router.Send(c, route.Options{Timeout: recallTimeout}, func(a *route.Answer) {
+		o.Router.Send(recalling(idle.From, g.Group, idle.Number), route.Options{Timeout: recallTimeout}, func(a *route.Answer) {
 			// A sender that doesn't exist may yet be imported, with its messages.
 			idle.Heard, idle.Unknown = a.Deleted || a.Err == nil || mutant.On("receiver forgets a sender unasked"), a.Absent
 			answered()
 		})
 	}
 	answered()
+}
+
+// recalling asks a sender whether it has heard the outcomes of its attempts at a receiver, up to a number.
+func recalling(sender, receiver state.Group, through uint64) *route.Call {
+	return &route.Call{Group: sender, Op: route.Recall, Caller: call.Caller{Kind: call.FromGroup, ID: string(receiver)}, Argument: wire.Encode(&route.Recalling{Through: through})}
 }
 
 func (o *Outbox) concludeTidying(g *Group, step *state.Tidying) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/node/state"
+	"tagalong/internal/outbound"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 type deliveries struct {
 	weight                       int // of an attempt: each lane has a part of the places
 	usual, toSilent, toEndpoints places
-	to                           map[state.Group]int
+	to                           map[state.Group]places
 	silentUntil                  map[state.Group]time.Duration
 	tidyAt                       time.Duration
 }
@@ -35,8 +36,12 @@ type places struct{ taken, bytes int }
 
 func (p places) below(most int) bool { return p.taken < most && p.bytes < mostMessageBytes }
 
+func (p places) plus(attempts, bytes int) places {
+	return places{p.taken + attempts, p.bytes + attempts*bytes}
+}
+
 func newDeliveries(lanes int) deliveries {
-	return deliveries{weight: lanes, to: map[state.Group]int{}, silentUntil: map[state.Group]time.Duration{}}
+	return deliveries{weight: lanes, to: map[state.Group]places{}, silentUntil: map[state.Group]time.Duration{}}
 }
 
 func (d *deliveries) silent(to state.Group, now time.Duration) bool { return now < d.silentUntil[to] }
@@ -56,10 +61,12 @@ func (d *deliveries) roomFor(delivering []state.Group, now time.Duration) bool {
 }
 
 func (d *deliveries) roomAt(to state.Group, now time.Duration) bool {
+	own, all := d.to[to], d.toEndpoints
 	if d.silent(to, now) {
-		return d.to[to] == 0 && d.toSilent.below(mostDeliveries)
+		return own.taken == 0 && d.toSilent.below(mostDeliveries)
 	}
-	return d.to[to] < mostToOne && (!to.Endpoint() || d.toEndpoints.below(mostDeliveries))
+	return own.taken < mostToOne &&
+		(!to.Endpoint() || outbound.WithinShare(own.taken, all.taken, mostDeliveries) && outbound.WithinShare(own.bytes, all.bytes, mostMessageBytes))
 }
 
 // begin takes a place, and gives what frees it.
@@ -70,11 +77,9 @@ func (d *deliveries) begin(to state.Group, bytes int, now time.Duration) (end fu
 	} else if to.Endpoint() {
 		p = &d.toEndpoints
 	}
-	p.taken, p.bytes = p.taken+d.weight, p.bytes+bytes*d.weight
-	d.to[to] += d.weight
+	*p, d.to[to] = p.plus(d.weight, bytes), d.to[to].plus(d.weight, bytes)
 	return func() {
-		p.taken, p.bytes = p.taken-d.weight, p.bytes-bytes*d.weight
-		if d.to[to] -= d.weight; d.to[to] == 0 {
+		if *p, d.to[to] = p.plus(-d.weight, bytes), d.to[to].plus(-d.weight, bytes); d.to[to].taken == 0 {
 			delete(d.to, to)
 		}
 	}

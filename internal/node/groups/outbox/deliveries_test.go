@@ -24,3 +24,21 @@ func TestMessagesUnderWayAreBoundedByTheirBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestHungEndpointsLeaveRoomForAnother(t *testing.T) {
+	for _, body := range []int{10, 120_000} {
+		d := newDeliveries(1)
+		for n := range 12 {
+			to := state.Group("$http/" + strconv.Itoa(n))
+			if !d.roomAt(to, 0) && n < 10 {
+				t.Fatalf("%d endpoints with bodies of %d bytes leave no room", n, body)
+			}
+			for d.roomAt(to, 0) {
+				d.begin(to, body, 0)
+			}
+		}
+		if all := d.toEndpoints; all.taken > mostDeliveries || all.bytes > mostMessageBytes+body {
+			t.Errorf("under way: %+v", all)
+		}
+	}
+}

@@ -1,62 +1,137 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/core"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 	"tagalong/internal/outbound"
 	"tagalong/internal/wire"
 )
 
-// mostToEndpoint bounds a regional's requests in flight. The others wait for their groups' next wakes.
-const mostToEndpoint = 256
+// An errand may be of any age: it may have lain in a paused regional's socket, or be a deposed owner's repeat. No service can be
+// asked to tell, and a request can't be taken back. So the regional first hears from its shard's voters, whose frames show any
+// change of the catalog, and then from the group, that the attempt is still open.
 
-// errands are the calls whose requests are in flight, by endpoint and key.
-type errands map[string]map[string]*route.Call
+const (
+	// mostToEndpoint bounds a regional's requests in flight. The others wait for their groups' next wakes.
+	mostToEndpoint = 256
+	// wantedFor is how long a group's word holds, from when it was asked.
+	wantedFor = time.Second
+)
 
-// SendOut serves a group's request at a regional.
-func (o *Outbox) SendOut(c *route.Call, e *route.Errand) {
-	table := o.Catalog.Endpoints()
-	to, named := table.Endpoints[e.Endpoint]
-	switch {
-	case o.Outbound == nil:
-		o.Router.Answer(c, route.NotNow(call.NoQuorum, "%s is no regional", o.Links.Name(o.Self)))
-	case o.Links.CatalogVersion() < e.Catalog && !mutant.On("a request leaves by a regional that is behind"):
-		o.Catalog.Refresh(nil)
-		o.Router.Answer(c, route.NotNow(call.Timeout, "%s has yet to hear the latest of endpoints and restores", o.Links.Name(o.Self)))
-	case !named:
-		o.refuseErrand(c, fmt.Sprintf("there is no endpoint %q: `tagalong endpoints set` names one", e.Endpoint))
-	case table.Held(o.Catalog.Barrier()) && !mutant.On("a request leaves a restored cluster"):
-		o.refuseErrand(c, "requests are held since a restore: `tagalong endpoints release` lets them go")
-	default:
-		o.runErrand(c, e, to)
-	}
+// errands are those under way, by endpoint and sender. A request's key stands for a sender that isn't named.
+type errands map[string]map[string]*errand
+
+type errand struct {
+	key   string
+	calls []*route.Call // the latest of each entry
 }
 
-func (o *Outbox) runErrand(c *route.Call, e *route.Errand, to outbound.Endpoint) {
-	if o.errands[e.Endpoint] == nil {
-		o.errands[e.Endpoint] = map[string]*route.Call{}
+// SendOut serves a group's request at the regional that owns a shard.
+func (o *Outbox) SendOut(shard *core.Replica, c *route.Call, e *route.Errand) {
+	if refusal := o.checkErrand(e); refusal != nil {
+		o.Router.Answer(c, refusal)
+		return
 	}
-	inFlight, key := o.errands[e.Endpoint], e.Request.Key
-	repeats := inFlight[key] != nil
-	if !repeats && len(inFlight) >= o.Part(mostToEndpoint) {
-		o.Router.Answer(c, route.Refusal(call.Overloaded, "too many requests to %q are under way", e.Endpoint))
+	if o.errands[e.Endpoint] == nil {
+		o.errands[e.Endpoint] = map[string]*errand{}
+	}
+	inFlight, sender := o.errands[e.Endpoint], cmp.Or(string(e.From), e.Request.Key)
+	running := inFlight[sender]
+	if running == nil && len(inFlight) >= o.Part(mostToEndpoint) || running != nil && running.key != e.Request.Key {
+		o.Router.Answer(c, tooMany(e))
 		return
 	}
 	o.Router.Answer(c, &route.Answer{Outcome: route.Pending, Node: o.Self, Wait: outbound.Timeout})
-	if inFlight[key] = c; repeats { // it may be a new owner's, so it gets the answer
+	if running != nil {
+		running.calls = append(slices.DeleteFunc(running.calls, func(old *route.Call) bool { return old.Entry == c.Entry }), c)
 		return
 	}
-	o.Outside(func() {
-		o.Outbound.Send(to.Sealed, wire.Encode(&e.Request), func(response []byte) {
-			o.Router.Answer(inFlight[key], &route.Answer{Result: response})
-			delete(inFlight, key)
+	inFlight[sender] = &errand{e.Request.Key, []*route.Call{c}}
+	o.runErrand(shard, e, func(a *route.Answer) {
+		for _, c := range inFlight[sender].calls {
+			o.Router.Answer(c, new(*a))
+		}
+		delete(inFlight, sender)
+	})
+}
+
+// checkErrand gives the answer to one that the catalog doesn't let go.
+func (o *Outbox) checkErrand(e *route.Errand) *route.Answer {
+	table := o.Catalog.Endpoints()
+	_, named := table.Endpoints[e.Endpoint]
+	switch {
+	case o.Outbound == nil:
+		return route.NotNow(call.NoQuorum, "%s is no regional", o.Links.Name(o.Self))
+	case (o.Links.CatalogVersion() < e.Catalog || o.Catalog.MayLackBarrier(0)) && !mutant.On("a request leaves by a regional that is behind"):
+		o.Catalog.Refresh(nil)
+		return route.NotNow(call.Timeout, "%s has yet to hear the latest of endpoints and restores", o.Links.Name(o.Self))
+	case e.Catalog < max(o.Catalog.EndpointsVersion(), o.Catalog.Barrier()) && !mutant.On("a request leaves for an owner that is behind"):
+		// The change may have undone this request, or mended earlier ones that must go first.
+		return route.Refusal(call.Stale, "the request's sender has yet to hear the latest of endpoints and restores")
+	case !named:
+		return unsent(fmt.Sprintf("there is no endpoint %q: `tagalong endpoints set` names one", e.Endpoint))
+	case table.Held(o.Catalog.Barrier()) && !mutant.On("a request leaves a restored cluster"):
+		return unsent("requests are held since a restore: `tagalong endpoints release` lets them go")
+	}
+	return nil
+}
+
+func (o *Outbox) runErrand(shard *core.Replica, e *route.Errand, answer func(*route.Answer)) {
+	o.confirmErrand(shard, e, func(refusal *route.Answer) {
+		if refusal = cmp.Or(refusal, o.checkErrand(e)); refusal != nil {
+			answer(refusal)
+			return
+		}
+		to := o.Catalog.Endpoints().Endpoints[e.Endpoint]
+		o.Outside(func() {
+			o.Outbound.Send(to.Sealed, wire.Encode(&e.Request), func(response []byte) {
+				if response == nil {
+					answer(tooMany(e))
+				} else {
+					answer(&route.Answer{Result: response})
+				}
+			})
 		})
 	})
 }
 
-func (o *Outbox) refuseErrand(c *route.Call, cause string) {
-	o.Router.Answer(c, &route.Answer{Result: wire.Encode(&outbound.Response{Failure: cause, Unsent: true})})
+func (o *Outbox) confirmErrand(shard *core.Replica, e *route.Errand, done func(refusal *route.Answer)) {
+	shard.Read(core.Linearizable, func(ok bool) {
+		switch {
+		case !ok:
+			done(route.NotNow(call.NoQuorum, "%s can't tell whether it has the latest of endpoints and restores", o.Links.Name(o.Self)))
+		case e.From == "" || mutant.On("a request leaves without its group's word"):
+			done(nil)
+		default:
+			o.askSender(e, done)
+		}
+	})
+}
+
+// askSender asks what a receiver does before it forgets a sender. A conflict says that the attempt is still open.
+func (o *Outbox) askSender(e *route.Errand, done func(refusal *route.Answer)) {
+	endpoint, asked := state.GroupOf(call.Group{Function: outbound.Function, Name: e.Endpoint}), o.Now()
+	o.Router.Send(recalling(e.From, endpoint, e.Attempt), route.Options{MustExist: true}, func(a *route.Answer) {
+		if a.Err != nil && a.Err.Code == call.Conflict && o.Now()-asked <= wantedFor {
+			done(nil)
+		} else {
+			done(route.Refusal(call.Stale, "%q has not confirmed its request", e.From))
+		}
+	})
+}
+
+func tooMany(e *route.Errand) *route.Answer {
+	return route.Refusal(call.Overloaded, "too many requests to %q are under way", e.Endpoint)
+}
+
+func unsent(cause string) *route.Answer {
+	return &route.Answer{Result: wire.Encode(&outbound.Response{Failure: cause, Unsent: true})}
 }

@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/outbound"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -19,7 +20,7 @@ import (
 // request is post for a message to an endpoint.
 func (o *Outbox) request(p *posting) {
 	attempt, version := p.batch[0], o.VersionOf(p.to)
-	errand := route.Errand{Endpoint: p.to.Public().Name, Catalog: max(o.Links.CatalogVersion(), p.barrier.Version)}
+	errand := o.errandFor(p)
 	switch {
 	case wire.Decode(attempt.OutboxMessage.Argument, &errand.Request) != nil:
 		p.bounce(state.Bounce{Cause: "the request is malformed", Version: version})
@@ -55,4 +56,13 @@ func (o *Outbox) request(p *posting) {
 			p.finish(new(state.Progress))
 		}
 	})
+}
+
+// errandFor leaves the request to be filled in.
+func (o *Outbox) errandFor(p *posting) route.Errand {
+	e := route.Errand{Endpoint: p.to.Public().Name, Catalog: max(o.Links.CatalogVersion(), p.barrier.Version)}
+	if o.Catalog.Version() >= version.Third {
+		e.From, e.Attempt = p.from, p.batch[0].Number
+	}
+	return e
 }

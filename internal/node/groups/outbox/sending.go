@@ -196,7 +196,8 @@ func (p *posting) progressIn(result []byte) *state.Progress {
 // post calls the receiver.
 func (o *Outbox) post(p *posting) {
 	d := o.Catalog.Current(p.to.Public().Function)
-	o.Router.Send(p.call(d.Version), route.Options{Create: d.Manifest.Level, AtDefault: true}, func(answer *route.Answer) {
+	c := p.call(d.Version)
+	o.Router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true, Timeout: route.TimeoutFor(len(c.Argument))}, func(answer *route.Answer) {
 		o.deliveries.note(p.to, answer.Err == nil || answer.Deleted || answer.Level != 0, o.Now())
 		switch {
 		case answer.Deleted:
@@ -252,5 +253,6 @@ func (o *Outbox) conclude(g *Group, p *posting, progress state.Progress) {
 		d.Gather(last.To)
 	}
 	o.owner.Change(g.Replica, d, nil)
+	o.uncount(g)
 	o.Deliver(g)
 }
