@@ -10,7 +10,7 @@ import (
 
 // The platform's waits after a failure, in milliseconds.
 const (
-	firstBackoff, longestBackoff = 500, 5 * 60_000
+	firstBackoff, longestBackoff = 125, 5 * 60_000
 	holdFor                      = 30_000 // a failed message holds up those behind it
 )
 
@@ -45,7 +45,11 @@ func (w *World) Failed() int {
 }
 
 func (w *World) attempt(c *chore) (succeeded bool) {
-	err := w.perform(c)
+	return w.succeeded(c, w.perform(c))
+}
+
+// succeeded notes a failure, if there is one.
+func (w *World) succeeded(c *chore, err error) bool {
 	if err != nil {
 		w.t.Logf("%s %s, for %s, failed: %v", c.group, c.method, c.caller.ID, err)
 		c.retryAt = w.now.UnixMilli() + min(int64(firstBackoff)<<min(c.failures, 16), longestBackoff)
@@ -114,9 +118,12 @@ func (w *World) Advance(by time.Duration) {
 	}
 }
 
-// fire sets the timer's next tick before its call, which may replace or cancel it.
+// fire sets the timer's next tick before its call, which may replace or cancel it. So may a migration, which comes first.
 func (w *World) fire(t *chore) {
 	name := t.caller.ID
+	if !w.succeeded(t, w.migrate(t.group)) || w.groups[t.group].timers[name] != t {
+		return
+	}
 	if delete(w.groups[t.group].timers, name); t.period > 0 {
 		t.skippedTicks = (w.now.UnixMilli() - t.at) / t.period
 		w.groups[t.group].timers[name] = &chore{request: t.request, at: t.at + (t.skippedTicks+1)*t.period, period: t.period}

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tagalong/guest"
 	"tagalong/guest/entry"
@@ -54,10 +55,10 @@ func (w *World) transact(d *deployment, r request) (result []byte, err error) {
 	if <-done; h.err != nil {
 		return nil, h.err
 	}
-	w.groups[r.group], w.messages = &h.draft, append(w.messages, h.sent...)
 	if d.Methods[r.method].Write {
+		w.groups[r.group], w.messages = &h.draft, append(w.messages, h.sent...)
 		w.report(r, h.written)
-		if d.Lifespan != 0 && w.began[r.group] == 0 {
+		if d.Lifespan != 0 && w.began[r.group] == 0 && r.method != "$migrate" {
 			w.began[r.group] = w.now.UnixMilli()
 		}
 	}
@@ -92,7 +93,10 @@ func (h *host) Log(line string)       { h.world.t.Logf("%s %s: %s", h.group, h.m
 
 func (h *host) Get(key string) ([]byte, bool) {
 	e, ok := h.draft.keys[key]
-	return e.AppendValue(nil), ok
+	if !ok {
+		return nil, false
+	}
+	return e.AppendValue([]byte{}), true
 }
 
 func (h *host) Count(key string) int64 {
@@ -156,13 +160,34 @@ func (h *host) Add(key string, n, expires int64) int64 {
 	return entry.Binary(counter.Bytes)
 }
 
+func (h *host) checkName(name, of string) {
+	if name == "" || !utf8.ValidString(name) {
+		h.fail("%q can't name a %s: it must be UTF-8, and not empty", name, of)
+	}
+}
+
+func (h *host) checkPublicName(name, of string) {
+	if h.checkName(name, of); strings.HasPrefix(name, "$") || strings.Contains(name, "/") {
+		h.fail(`%q can't name a %s: it may not start with "$" or hold "/"`, name, of)
+	}
+}
+
 func (h *host) Send(function, group, method string, argument []byte) {
+	h.checkPublicName(function, "function")
+	h.checkName(group, "group")
+	h.checkPublicName(method, "method")
+	h.send(function, group, method, argument)
+}
+
+func (h *host) send(function, group, method string, argument []byte) {
 	h.mustWrite()
 	r := request{group: function + "/" + group, method: method, argument: slices.Clone(argument), caller: guest.Caller{Kind: guest.FromGroup, ID: h.group}}
 	h.sent = append(h.sent, &chore{request: r, at: h.Now()})
 }
 
 func (h *host) SetTimer(name, method string, argument []byte, at, period int64) {
+	h.checkName(name, "timer")
+	h.checkPublicName(method, "method")
 	if h.mustWrite(); !h.deployment.Methods[method].Write {
 		h.fail("timer %q must call one of the function's writes, and %q is not one", name, method)
 	}

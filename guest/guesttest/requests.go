@@ -45,7 +45,7 @@ func (h *host) Request(r abi.Request) {
 	if err := outward.CheckRequest(r.Method, r.Path, r.ContentType, r.Context); err != nil {
 		h.fail("%w", err)
 	}
-	h.Send(endpoints, r.Endpoint, r.Method, nil)
+	h.send(endpoints, r.Endpoint, r.Method, nil)
 	h.sent[len(h.sent)-1].http = &httpRequest{r, fmt.Sprintf("%016x", h.Uint64())}
 }
 

@@ -123,11 +123,20 @@ func (w *World) run(r request) ([]byte, error) {
 	if r.caller.Kind == guest.Player && method.Access != guest.AnyPlayer && (method.Access != guest.OwnPlayer || owner != r.caller.ID) {
 		return nil, ErrForbidden
 	}
-	if g := w.groups[r.group]; g != nil && g.version != d.version && d.Methods["$migrate"].Write {
-		argument := fmt.Appendf(nil, `{"from":%d,"to":%d}`, g.version, d.version)
-		if _, err := w.transact(d, request{group: r.group, method: "$migrate", argument: argument}); err != nil {
-			return nil, fmt.Errorf("migrating: %w", err)
-		}
+	if err := w.migrate(r.group); err != nil {
+		return nil, err
 	}
 	return w.transact(d, r)
+}
+
+// migrate runs the migration that a group owes, if any.
+func (w *World) migrate(name string) error {
+	function, _, _ := strings.Cut(name, "/")
+	if g, d := w.groups[name], w.functions[function]; g != nil && g.version != d.version && d.Methods["$migrate"].Write {
+		argument := fmt.Appendf(nil, `{"from":%d,"to":%d}`, g.version, d.version)
+		if _, err := w.transact(d, request{group: name, method: "$migrate", argument: argument}); err != nil {
+			return fmt.Errorf("migrating: %w", err)
+		}
+	}
+	return nil
 }

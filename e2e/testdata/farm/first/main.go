@@ -1,0 +1,7 @@
+package main
+
+import "tagalong/e2e/testdata/farm"
+
+var _ = farm.Define("farm", false)
+
+func main() {}
