@@ -571,6 +571,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Examples
 
+- [The recipe to erase a player missed some groups](bugs/examples/erase-recipe-misses-groups.md)
 - [The example's trade stripped items](bugs/examples/example-trade-strips-items.md)
 - [The mailbox let a player create groups without limit](bugs/examples/mailbox-passes-limit-on-new-groups.md)
 - [One player's name broke the query for owners](bugs/examples/one-player-name-breaks-owners-query.md)
@@ -864,7 +865,10 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [Commands hid an unknown outcome](bugs/tools/commands-hide-unknown-outcome.md)
 - [The console showed old figures as live, and its reads moved groups](bugs/tools/console-shows-old-figures.md)
+- [`dev` missed a save outside the function's folder](bugs/tools/dev-misses-imported-files.md)
+- [`dev` missed a save in a linked folder](bugs/tools/dev-misses-saves-in-linked-folder.md)
 - [The example game hid offers, and staked twice](bugs/tools/game-hides-offers.md)
+- [`guesttest` fired a timer that a migration had cancelled](bugs/tools/guesttest-fires-timer-that-migration-cancelled.md)
 - [A command exited 0 when its output was lost](bugs/tools/list-exits-0-on-full-disk.md)
 - [Tests that had been loosened after they failed](bugs/tools/loosened-tests.md)
 - [A move was reported to have stalled for 2.5 s](bugs/tools/move-stall-counts-session-wait.md)

@@ -25,7 +25,7 @@ func devCommand() *cobra.Command {
 		GroupID: groupDevelop,
 		Short:   "Run a local cluster, and redeploy a function each time it is saved",
 		Long: `Run a local cluster as "up" does, deploy the function in DIR (by default the current folder) each time one of its
-files changes, and print what it logs and what its calls cost. State is kept across saves and across runs. If a build
+files or imports changes, and print what it logs and what its calls cost. State is kept across saves and across runs. If a build
 fails, the last good version stays. A module of several functions is shipped as "deploy" does it.`,
 		Args: operands(0, 1),
 	}
@@ -69,9 +69,11 @@ func redeployOnSave(cmd *cobra.Command, ships shipper, source string) {
 		}
 		return ships.ship(ctx, built)
 	}
+	var imports []string
 	for last := ""; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		if now := fingerprint(source); now != last {
-			last = now
+		if fingerprint(source, imports) != last {
+			imports = project.Imports(ctx, source)
+			last = fingerprint(source, imports)
 			if err := deploy(); err != nil && ctx.Err() == nil {
 				cmd.PrintErrln("Not deployed:", err)
 			}
@@ -88,8 +90,16 @@ func followLogs(cmd *cobra.Command, cluster *operate.Cluster, name string) {
 
 // fingerprint changes when a source file does. Looking is cheap for a function's few files, and unlike
 // notifications it works with every editor's way of saving, and on shared folders.
-func fingerprint(source string) string {
+func fingerprint(source string, imports []string) string {
 	var files strings.Builder
+	note := func(path string) {
+		if info, err := os.Stat(path); err == nil {
+			fmt.Fprintln(&files, path, info.Size(), info.ModTime())
+		}
+	}
+	for _, path := range imports {
+		note(path)
+	}
 	_ = filepath.WalkDir(source+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return nil // it is being saved, or the build will say what is wrong
@@ -99,8 +109,8 @@ func fingerprint(source string) string {
 			if _, err := os.Stat(filepath.Join(path, "cluster.json")); err == nil || hidden || entry.Name() == "node_modules" {
 				return filepath.SkipDir
 			}
-		} else if info, err := os.Stat(path); err == nil && !hidden {
-			fmt.Fprintln(&files, path, info.Size(), info.ModTime())
+		} else if !hidden {
+			note(path)
 		}
 		return nil
 	})

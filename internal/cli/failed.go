@@ -212,7 +212,7 @@ func eachFailing(ctx context.Context, cluster *operate.Cluster, args []string, v
 	}
 	if len(args) > 0 {
 		var isGroup bool
-		if only.Function, only.Name, isGroup = strings.Cut(args[0], "/"); only.Function == "" || isGroup && only.Name == "" {
+		if only, isGroup = parseGroup(args[0]); only.Function == "" || isGroup && only.Name == "" {
 			return fmt.Errorf("%q is not FUNCTION or FUNCTION/GROUP, as in inventory/alice", args[0])
 		} else if isGroup {
 			try(only)

@@ -73,11 +73,11 @@ func logsCommand() *cobra.Command {
 	asJSON := jsonFlag(cmd)
 	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing new lines")
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
-		function, group, _ := strings.Cut(args[0], "/")
+		g, _ := parseGroup(args[0])
 		ctx, stop := context.WithCancel(cmd.Context())
 		defer stop()
 		var unprinted error
-		err := cluster.Logs(ctx, function, client.LogQuery{Group: group, Follow: *follow}, func(line client.LogLine) {
+		err := cluster.Logs(ctx, g.Function, client.LogQuery{Group: g.Name, Follow: *follow}, func(line client.LogLine) {
 			if *asJSON {
 				unprinted = json.NewEncoder(cmd.OutOrStdout()).Encode(line)
 			} else {

@@ -77,10 +77,18 @@ func printTable(cmd *cobra.Command, rows [][]any) error {
 	return table.Flush()
 }
 
-// printable quotes a user's text if it could forge a line or steer the terminal.
+// printable quotes a user's text if it could forge a line, steer the terminal, or pass for another that was quoted.
 func printable(text string) string {
-	if strings.ContainsFunc(strings.ToValidUTF8(text, "\x00"), unicode.IsControl) {
+	if _, quoted := unquoted(text); quoted || strings.ContainsFunc(strings.ToValidUTF8(text, "\x00"), unicode.IsControl) {
 		return strconv.Quote(text)
 	}
 	return text
+}
+
+// unquoted undoes printable. Quotes around a text that needs none are part of it.
+func unquoted(text string) (plain string, quoted bool) {
+	if plain, err := strconv.Unquote(text); err == nil && text[0] == '"' && printable(plain) != plain {
+		return plain, true
+	}
+	return text, false
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -85,12 +86,12 @@ func (t *target) run(do action) func(*cobra.Command, []string) error {
 // onGroup is run for a command whose first operand is FUNCTION/GROUP.
 func (t *target) onGroup(do func(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, rest []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		function, name, _ := strings.Cut(args[0], "/")
-		if function == "" || name == "" {
+		g, _ := parseGroup(args[0])
+		if g.Function == "" || g.Name == "" {
 			return usageError(cmd, fmt.Errorf("%q is not FUNCTION/GROUP, as in inventory/alice", args[0]))
 		}
 		return t.run(func(cmd *cobra.Command, cluster *operate.Cluster, rest []string) error {
-			return do(cmd, cluster, call.Group{Function: function, Name: name}, rest)
+			return do(cmd, cluster, g, rest)
 		})(cmd, args[1:])
 	}
 }
@@ -111,4 +112,15 @@ func (t *target) completeNodes(*cobra.Command, []string, string) (names []string
 		}
 	}
 	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
+// parseGroup reads FUNCTION/GROUP, as it is or as a command has printed it.
+func parseGroup(text string) (g call.Group, hasName bool) {
+	if whole, err := strconv.Unquote(text); err == nil {
+		g.Function, g.Name, hasName = strings.Cut(whole, "/")
+		return g, hasName
+	}
+	g.Function, g.Name, hasName = strings.Cut(text, "/")
+	g.Name, _ = unquoted(g.Name)
+	return g, hasName
 }

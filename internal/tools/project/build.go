@@ -68,13 +68,8 @@ func compileGo(ctx context.Context, dir string, adapted bool) ([]byte, error) {
 		tags, linkFlags = "tagalong_reseed", "-checklinkname=0" // see reseed_wasip1.go in the SDK
 	}
 	output := filepath.Join(scratch, "function.wasm")
-	build := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
+	build := goCommand(ctx, dir, "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
 		"-tags="+tags, "-ldflags=-buildid= "+linkFlags, "-o", output, ".")
-	build.Dir = dir
-	build.Env = append(build.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")
-	if _, err := os.Stat(filepath.Join(dir, sdkDir, "go.mod")); err == nil {
-		build.Env = append(build.Env, "GOWORK=off") // a scaffold stands alone, wherever it was made
-	}
 	if adapted {
 		if err := overlayLibrary(ctx, build, scratch); err != nil {
 			return nil, err
@@ -84,6 +79,16 @@ func compileGo(ctx context.Context, dir string, adapted bool) ([]byte, error) {
 		return nil, err
 	}
 	return os.ReadFile(output)
+}
+
+func goCommand(ctx context.Context, dir string, args ...string) *exec.Cmd {
+	tool := exec.CommandContext(ctx, "go", args...)
+	tool.Dir = dir
+	tool.Env = append(tool.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")
+	if _, err := os.Stat(filepath.Join(dir, sdkDir, "go.mod")); err == nil {
+		tool.Env = append(tool.Env, "GOWORK=off") // a scaffold stands alone, wherever it was made
+	}
+	return tool
 }
 
 func runTool(tool *exec.Cmd) error {
