@@ -96,6 +96,10 @@ func (k *Catalog) withdrawLapsedBounds() {
 
 // lowerBound tells done once no node can answer by more than a bound, under the current version, and gives it the notice that says so.
 func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, done func(notice []byte, err *call.Error)) {
+	if doubt := k.Health.TimeDoubt(); doubt != "" {
+		done(nil, call.Errorf(call.NoQuorum, "the notice of a lower bound needs the time, and this node can't tell it: %s", doubt))
+		return
+	}
 	if n, announced := k.boundNotice(current); announced && n.Bound <= bound {
 		k.awaitBound(current, n, func(err *call.Error) { done(wire.Encode(&n), err) })
 		return

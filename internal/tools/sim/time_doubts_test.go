@@ -203,6 +203,17 @@ var _ = timeStories.tell(
 		a.lastsItsTime()
 	}, []string{"a call runs by an unchecked clock", "clocks are believed after a stop of any length", "an operator's write needs no time"}},
 
+	story{"a bound is lowered while the cluster waits for its time", bounded, func(s *stage) {
+		s.mustWork(s.deployBound(20 * time.Second))
+		s.cutPower(s.machines, time.Hour)
+		s.pass(5 * time.Second)
+		if s.deployBound(call.DefaultBound) == nil {
+			s.failf("its notice is dated an hour ago, and the jump will end the wait for it")
+		}
+		s.acceptClocks(s.machines)
+		s.mustWork(s.deployBound(call.DefaultBound))
+	}, nil},
+
 	story{"the edges are back first after a power cut, and one regional's clock has stood still", strict, func(s *stage) {
 		const stop = 40 * time.Second
 		a, edges := newAuction(s), s.allOf(member.Edge)

@@ -11,7 +11,7 @@ A date is stored or acted on only by a time that other clocks bear out. A node i
 
 | part | rule |
 | --- | --- |
-| The gate (`invoke/time.go`) | In doubt, a run is dropped if it has observed the time, or if its group may have work due. That is no failure of a timer or a message. Imports, patches, holds and migrations ask before they begin |
+| The gate (`invoke/time.go`) | In doubt, a run is dropped if it has observed the time, or if its group may have work due. That is no failure of a timer or a message. Imports, patches, holds, migrations and deploys that lower a bound ask before they begin |
 | Doubt (`liveness/doubt.go`) | It begins at a start, at a step of the date ahead, after 8 s of pause or isolation, and when a regional tells another time. A poll that finds no dispute ends it |
 | Witnesses (`liveness/witness.go`) | A freeze of all clocks leaves no sign. A caller's time that matches the node's is witness enough. A write with none, or one that lags, awaits an edge's and a regional's answers. A call that is ahead awaits a whole poll |
 | No guess (`liveness/resume.go`) | A node without the time counts from its floor. After a stop of all, most regionals' clocks must agree that it took ten minutes at most |
