@@ -1,20 +1,26 @@
 package e2e
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 )
 
-func TestARestoreDropsNoEndedGroupUnasked(t *testing.T) {
-	c := up(t)
+func deployTrade(t *testing.T, c *localtest.Cluster) {
 	c.Must("deploy", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, write } from "tagalong";
 		define("trade", { consistency: "strict", lifespanMs: 1000, methods: {
 			poke: write("any", (call) => { call.after("open", 3_600_000, "close"); return call.add("n", 1); }),
 			close: write("any", (call) => call.cancelTimer("open")),
 		} });`)), "--name", "trade")
+}
+
+func TestARestoreDropsNoEndedGroupUnasked(t *testing.T) {
+	c := up(t)
+	deployTrade(t, c)
 	stake := func(group, want string) {
 		t.Helper()
 		if got := strings.TrimSpace(c.Must("call", group, "poke")); got != want {
@@ -44,4 +50,21 @@ func TestARestoreDropsNoEndedGroupUnasked(t *testing.T) {
 	}
 	stake("trade/open", "2")
 	awaitEnd(t, c, "trade/closed")
+}
+
+func TestARestoreInPlaceBringsBackAGroupThatHasEnded(t *testing.T) {
+	c, file := up(t), filepath.Join(t.TempDir(), "backup")
+	deployTrade(t, c)
+	c.Must("call", "trade/closed", "poke")
+	c.Must("backup", file)
+	c.Must("call", "trade/closed", "close")
+	awaitEnd(t, c, "trade/closed")
+	knownbug.Shows(t, "ended-groups-block-restore-in-place", func() error {
+		for _, command := range [][]string{{"restore", file, "--overwrite"}, {"call", "trade/closed", "poke"}} {
+			if r := c.Run(command...); r.Code != 0 {
+				return errors.New(r.Stderr)
+			}
+		}
+		return nil
+	})
 }

@@ -282,6 +282,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A drained buddy and a restart made backups partial](bugs/backups/drained-buddy-spoils-backups-after-restart.md)
 - [A dump left out live keys by the operator's clock](bugs/backups/dump-drops-live-keys-by-own-clock.md)
 - [An edge passed requests to a regional that was cut off from the root](bugs/backups/edge-passes-exports-to-cut-off-regional.md)
+- [A game with life spans can seldom be restored in place](bugs/backups/ended-groups-block-restore-in-place.md)
 - [An export over HTTP that lacked saved writes answered 200](bugs/backups/export-over-http-hides-lack.md)
 - [Exports side by side took a node past its memory](bugs/backups/exports-pass-memory-budget.md)
 - [A refused import left its group created](bugs/backups/failed-import-creates-group.md)
@@ -354,6 +355,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore that another had stopped still deployed its code](bugs/backups/stopped-restore-deploys-after-the-next.md)
 - [A message that a restore had undone ran again](bugs/backups/undone-message-runs-after-restore.md)
 - [A write that a restore had undone ran again](bugs/backups/undone-write-runs-after-restore.md)
+- [A call that lay unread at a paused entry ran after the restore that undid it](bugs/backups/unread-call-runs-after-restore.md)
 - [The upgrade migrated groups that the first release had restored](bugs/backups/upgrade-migrates-restored-groups.md)
 
 ### Causal

@@ -31,7 +31,14 @@ func (s *Server) groupAtRegional(serve func(*exchange) *call.Error) func(*exchan
 	if s.cfg.DialRegional == nil {
 		return serve
 	}
-	return onGroup(func(x *exchange, _ call.Group) *call.Error { return s.pass(x) })
+	return onGroup(func(x *exchange, _ call.Group) *call.Error {
+		if x.Method == http.MethodGet { // as before a change, so that it goes to a regional that has the root
+			if err := s.readRoot(x); err != nil {
+				return err
+			}
+		}
+		return s.pass(x)
+	})
 }
 
 func (s *Server) pass(x *exchange) *call.Error {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tagalong/client"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/server/transport"
 )
 
@@ -40,13 +39,12 @@ func TestAnEdgePassesNoExportToARegionalThatIsCutOffFromTheRoot(t *testing.T) {
 	c := newCluster(t)
 	c.cutR3FromTheRoot()
 	admin := c.e1.admin(c.AdminToken)
-	knownbug.Shows(t, "edge-passes-exports-to-cut-off-regional", func() (err error) {
-		for i := 0; i < 100 && err == nil; i++ {
-			time.Sleep(100 * time.Millisecond) // so that the edge's last read of the root grows old
-			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
-			_, err = admin.Export(ctx, "score", "team")
-			cancel()
+	for range 100 {
+		time.Sleep(100 * time.Millisecond) // so that the edge's last read of the root grows old
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+		_, err := admin.Export(ctx, "score", "team")
+		if cancel(); err != nil {
+			t.Fatal(err)
 		}
-		return err
-	})
+	}
 }

@@ -103,7 +103,7 @@ func (l *Lane) newTrip() *trip {
 }
 
 func (t *trip) start() {
-	t.call.Began = cmp.Or(t.call.Began, t.lane.Links.CatalogVersion()) // it may wait for a copy before it is sent
+	t.call.Began = cmp.Or(t.call.Began, t.lane.Health.CatalogAtArrival()) // it may wait for a copy before it is sent
 	if !t.lane.Copies.Has(t.group) || t.call.Order.CallOff {
 		t.toOwner()
 		return

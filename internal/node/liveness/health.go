@@ -49,7 +49,8 @@ type health struct {
 	isolated  bool
 	backAt    time.Duration // when this node last returned from isolation or a pause
 	listened  time.Duration // a clock that stands still during those
-	announced bool          // the host believes that this node is up
+	unread    unread
+	announced bool // the host believes that this node is up
 }
 
 type liveness struct {
@@ -334,7 +335,7 @@ func (d *Detector) Missed() bool { return d.isolated || d.backAt == d.turns.Now(
 func (d *Detector) tickHealth() {
 	now, due := d.turns.Now(), d.tickAt
 	late := now - due - d.turns.Pace
-	if late > lateLimit {
+	if d.tickUnread(); d.paused() {
 		d.cameBack(now)
 		d.announce(false)
 	} else {

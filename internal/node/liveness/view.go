@@ -21,6 +21,7 @@ type opinions interface {
 	IsolatedFor() time.Duration
 	Resting() bool
 	Unneeded() bool
+	CatalogAtArrival() uint64
 
 	RoundTrip(member.ID) time.Duration
 	Timeout(member.ID) time.Duration

@@ -43,5 +43,12 @@ func (a *Archive) Owes(remains *Archive) []call.Group {
 			owed = append(owed, peer)
 		}
 	}
+	highest := ledgerOf(archived(a.Keys)).floor()
+	for _, counts := range then {
+		highest = max(highest, counts.Sent)
+	}
+	if ledgerOf(archived(remains.Keys)).Floor > highest {
+		owed = append(owed, call.Group{Function: "*", Name: "*"}) // receivers that it has forgotten
+	}
 	return slices.DeleteFunc(owed, func(peer call.Group) bool { return last[peer].Untaken })
 }

@@ -159,3 +159,17 @@ func TestAGroupsMessagesToItselfFollowItToAnotherName(t *testing.T) {
 		t.Errorf("%q run or are kept, and some wait for %q", kept, to)
 	}
 }
+
+func TestADeletedGroupOwesWhatItSentToReceiversThatItHasForgotten(t *testing.T) {
+	p := calmPair(t, 1)
+	p.send("1")
+	p.drain()
+	early := p.sender.archive()
+	p.send("2")
+	p.drain()
+	late := p.sender.archive()
+	p.sender.tidy(keepUsually, p.now, nil)
+	if before, after := early.Owes(p.sender.archive()), late.Owes(p.sender.archive()); len(before) != 1 || len(after) != 0 {
+		t.Errorf("it owes %v since before its last message, and %v since after it", before, after)
+	}
+}

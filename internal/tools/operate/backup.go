@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"tagalong/client"
@@ -116,12 +117,14 @@ func (c *Cluster) export(ctx context.Context, g call.Group, hold time.Duration) 
 		if client.CodeOf(err) != client.NotFound {
 			return state, false, err
 		}
+		ended := strings.HasSuffix(err.Error(), " was deleted")
 		state, err = c.fetchArchive(ctx, func(a *client.Admin) ([]byte, error) { return a.Remains(ctx, g.Function, g.Name) })
-		if client.CodeOf(err) == client.NotFound {
+		code := client.CodeOf(err)
+		if code == client.NotFound && !ended {
 			return nil, false, nil
 		}
-		// A conflict says that the group was born just now, or that the directory has yet to hear of its end.
-		if client.CodeOf(err) != client.Conflict || time.Since(began) > deletionTime || !pause(ctx) {
+		// Either code says that the group was born just now, or that the directory has yet to hear of its end.
+		if code != client.Conflict && code != client.NotFound || time.Since(began) > deletionTime || !pause(ctx) {
 			return state, true, err
 		}
 	}

@@ -4,16 +4,22 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
 
@@ -143,5 +149,25 @@ func TestADeletedGroupIsSavedIfAMessageWaitsForIt(t *testing.T) {
 	}}
 	if err := errors.Join(c.save(t.Context(), numbered(0), 0), c.settle(t.Context()), w.close()); err != nil || !c.of(numbered(1)).deleted {
 		t.Errorf("the receiver is saved as %+v: %v", c.of(numbered(1)), err)
+	}
+}
+
+func TestAGroupThatEndsBeforeTheDirectoryHearsOfItIsSavedAsDeleted(t *testing.T) {
+	var asked atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		detail := route.Ended("f/0").Err.Detail
+		if strings.HasSuffix(r.URL.Path, "/remains") {
+			if detail = "there never was a group"; asked.Add(1) > 1 {
+				_, _ = w.Write((&archives.Archive{Level: call.Strict}).Bytes())
+				return
+			}
+		}
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(http.StatusNotFound)
+		_, _ = fmt.Fprintf(w, `{"code":"not_found","detail":%q,"applied":"no"}`, detail)
+	}))
+	defer node.Close()
+	if _, deleted, err := Connect([]string{node.URL}, "token").export(t.Context(), numbered(0), 0); !deleted || err != nil {
+		t.Errorf("deleted is %v: %v", deleted, err)
 	}
 }

@@ -90,6 +90,20 @@ var _ = backupsStories.tell(
 		s.wantVersion(s.g.Group, restored, "the write has run again")
 	}, []string{"a restore leaves no barrier"}},
 
+	story{"a write lies unread at a paused entry until after the restore that undid it", strict, func(s *stage) {
+		archive := s.saved(s.g.Group)
+		write := call.Request{Group: s.g.Group, Method: "add", Argument: encode(argument{Key: "n", N: 5}), ID: s.timedID(0)}
+		resume := s.once(s.c.pause())
+		s.callAt(s.d, write)
+		s.restoreSender(archive)
+		s.pass(2 * time.Second)
+		resume()
+		s.pass(1500 * ms) // in which it hears of the restore
+		restored := s.versionOf(s.g.Group)
+		s.callAt(s.c, write)
+		s.wantVersion(s.g.Group, restored, "the write has run again")
+	}, []string{"a call that lay unread counts as new"}},
+
 	story{"a copy of a message comes after the restore that undid it", posting, func(s *stage) {
 		to := s.addReceiver()
 		s.mail(to, argument{})

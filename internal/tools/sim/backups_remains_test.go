@@ -37,7 +37,10 @@ func archiveOfAHub() []byte {
 var _ = backupsStories.tell(
 	story{"a group with too many counts for the directory is deleted", strict, func(s *stage) {
 		hub := named("kv", "hub")
-		for part := range state.Parts(bytes.NewReader(archiveOfAHub())) {
+		for part, err := range state.Parts(bytes.NewReader(archiveOfAHub())) {
+			if err != nil {
+				s.failf("the archive can't be read: %v", err)
+			}
 			s.demand("import", func(at *node.Node, done func(*call.Error)) { at.Import(hub, part, done) })
 		}
 		deleting := func(at *node.Node, done func(*call.Error)) { at.Delete(hub, done) }

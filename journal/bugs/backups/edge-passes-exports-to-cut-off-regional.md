@@ -1,6 +1,6 @@
 # An edge passed requests to a regional that was cut off from the root
 
-**Found by** an independent tester (a model), sending admin requests through an edge while links were cut. It is fixed in part.
+**Found by** an independent tester (a model), sending admin requests through an edge while links were cut.
 
 **How it showed.** With one of three regionals cut off from the other two, 4 of 12 changes through an edge failed after their whole timeout. Nothing was changed, and another regional would have served them.
 
@@ -10,8 +10,6 @@
 
 **Cost.** Changes and batches through an edge go to the root's owner, which may be in another metro, and are no longer spread. That wasn't measured.
 
-**Open.** One group's export and the list of its failed messages must work without the root, so the edge doesn't read it first, and still draws. A cut-off regional spends 2 s on its own try.
+**Exports.** One group's export and the list of its failed messages were at first left out, since they worked without the root. They now need it to confirm the token, so the edge reads it first for them too.
 
-**Fix to try.** The edge reads the root for these too, but waits only a few round trips. Or a regional that has lost the root declines the connection, and is tried again last.
-
-**Test.** `TestAnEdgePassesNoChangeToARegionalThatIsCutOffFromTheRoot`. `TestAnEdgePassesNoExportToARegionalThatIsCutOffFromTheRoot` is expected to fail.
+**Test.** `TestAnEdgePassesNoChangeToARegionalThatIsCutOffFromTheRoot` and `TestAnEdgePassesNoExportToARegionalThatIsCutOffFromTheRoot`.

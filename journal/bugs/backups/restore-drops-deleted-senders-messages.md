@@ -10,6 +10,6 @@
 
 Later messages count because an escrow that pays out and is deleted loses its stakes in the same way. Having another group deliver them would give the receiver the wrong caller.
 
-**Test.** `TestARestoreUndoesNoDeletedSendersMessageUnasked`.
+**Test.** `TestARestoreUndoesNoDeletedSendersMessageUnasked`, and `TestADeletedGroupOwesWhatItSentToReceiversThatItHasForgotten`.
 
 **Cost.** One more list for each function, and another pass over the file if it finds any. More restores need `--skip-ended`.

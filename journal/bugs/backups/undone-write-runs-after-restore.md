@@ -10,4 +10,4 @@
 
 **Test.** The story "a copy of a write comes after the restore that undid it".
 
-**Cost.** That of the barrier. A request that still lies unread in a paused entry's socket can't be told from its client's sending it again, once that entry has caught up.
+**Cost.** That of the barrier. A request that lay unread at a paused entry needed [a rule of its own](unread-call-runs-after-restore.md).

@@ -8,7 +8,7 @@
 
 **Fix.** Only the remains themselves decide. After a miss the sender asks again at its next wake.
 
-**The same mistake elsewhere.** Remains whose receipt was above the attempt, and matched none of the batch, also read as "nothing". That takes a sender that was turned back. Its message is now kept as "may have run".
+**The same mistake elsewhere.** Remains whose receipt was above the attempt, and matched none of the batch, also read as "nothing". That takes a sender that was turned back. Its message is now kept as "may have run". And `backup` took the same miss for a group that never was. It now waits for the remains: `TestAGroupThatEndsBeforeTheDirectoryHearsOfItIsSavedAsDeleted`.
 
 **Test.** The story "a receiver takes a message and is deleted before the directory hears of its birth", and `TestTheRemainsOfAReceiverSayHowMuchOfABatchItTook`.
 
