@@ -196,6 +196,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Overload
 
+- [A budget that is short costs those who hold most](decisions/overload/budgets-cost-their-largest-holders.md)
 - [Work that a crowd multiplies](decisions/overload/chores.md)
 - [A collapse, and who kept it going](decisions/overload/collapse.md)
 - [A crowd in an outage](decisions/overload/crowd-in-an-outage.md)
@@ -476,6 +477,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Connections
 
 - [A socket that never paused needed no token](bugs/connections/busy-socket-has-no-deadline.md)
+- [Sockets that had hung up kept players out](bugs/connections/closed-sockets-keep-players-out.md)
 - [A Go client on plain HTTP found dead connections only by timeouts](bugs/connections/dead-plain-connections.md)
 - [Some errors were plain text](bugs/connections/errors-that-are-not-problems.md)
 - [A handshake's answer raced the opening of its socket](bugs/connections/handshake-answer-races-detach.md)
@@ -484,12 +486,15 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a lost packet, the generator dated replies too early](bugs/connections/lost-packet-dates-replies-early.md)
 - [A page couldn't send Tagalong-Bulk](bugs/connections/page-cannot-send-bulk.md)
 - [Reconnections used up a kept write's receipts](bugs/connections/reconnections-use-up-receipts.md)
+- [A removed token's sockets kept their places](bugs/connections/removed-token-keeps-its-sockets.md)
 - [A socket forgot a renewal that it could not check](bugs/connections/renewed-socket-gets-401.md)
 - [Silent connections kept peers out](bugs/connections/silent-connections-keep-peers-out.md)
 - [Over a slow tunnel, commands took their node for silent](bugs/connections/slow-link-is-taken-for-silent-node.md)
 - [A large message in fragments still had only 30 s](bugs/connections/socket-cuts-slow-fragmented-upload.md)
 - [A WebSocket was closed while it sent a large argument](bugs/connections/socket-cuts-slow-upload.md)
 - [A stalled game server got everyone's large results refused](bugs/connections/stalled-backend-blocks-large-answers.md)
+- [Four players' stalled bodies got every call refused](bugs/connections/stalled-bodies-block-all-calls.md)
+- [Strangers' unread answers got players' large ones refused](bugs/connections/strangers-block-large-answers.md)
 - [An unread answer closed a socket at its next upload](bugs/connections/unread-answer-ends-upload.md)
 - [A connection that a proxy had wedged was kept for good](bugs/connections/wedged-connection-is-kept.md)
 
@@ -661,6 +666,8 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Each damaged store stayed in memory](bugs/memory/damaged-stores-stay-in-memory.md)
 - [Deploys while a site was down took edges past their memory](bugs/memory/deploys-beside-absent-site-pass-memory.md)
 - [On a full tmpfs a read crashed its node](bugs/memory/full-tmpfs-crashes-node.md)
+- [Held reads kept their heads uncounted](bugs/memory/held-reads-keep-uncounted-heads.md)
+- [Checks of tokens outlived their connections](bugs/memory/hung-up-token-checks-pass-memory.md)
 - [Idle HTTPS connections took a node past its memory](bugs/memory/idle-https-connections-pass-memory-budget.md)
 - [Large answers from many owners took their entry past its memory](bugs/memory/large-answers-from-many-owners-pass-memory.md)
 - [Writes with large results took a node past its memory](bugs/memory/large-write-results-pass-memory-budget.md)
@@ -674,6 +681,9 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Many writes with large results took a small node past its memory](bugs/memory/retried-large-writes-pass-memory.md)
 - [Large calls over WebSockets took a node past its memory](bugs/memory/socket-uploads-pass-memory-budget.md)
 - [Timers with large arguments that fell due together took a node past its memory](bugs/memory/timers-due-together-pass-memory.md)
+- [Answers to TLS key updates queued without bound](bugs/memory/tls-key-updates-queue-without-bound.md)
+- [Unfinished TLS handshakes took a node past its memory](bugs/memory/unfinished-tls-handshakes-pass-memory.md)
+- [A watch kept the request ID that it ignored](bugs/memory/watch-keeps-its-ignored-id.md)
 
 ### Messages
 
@@ -752,6 +762,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Security
 
 - [Bad tokens made every node fetch the login keys once a second](bugs/security/bad-tokens-flood-login-service.md)
+- [A crowd of players can fill a node's room for calls (open)](bugs/security/crowd-of-players-fills-room-for-calls.md)
 - [A node that is cut off takes calls under an ended token (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)
 - [One dead connection to the login service locked out new keys](bugs/security/dead-login-connection-locks-out-new-keys.md)
 - [An ended admin token deleted a group](bugs/security/ended-admin-token-deletes-group.md)
@@ -768,6 +779,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [`own` allowed more than the scaffolds said](bugs/security/own-allows-more-than-scaffold-says.md)
 - [Settings couldn't be changed beside a cut-off regional](bugs/security/players-fails-beside-cut-off-regional.md)
 - [A player was shown another's refusal](bugs/security/refusal-shown-to-another-player.md)
+- [Refused mints used up a player's new groups](bugs/security/refused-mint-uses-up-births.md)
 - [A removed credential stayed valid](bugs/security/removed-credential-stays-valid.md)
 - [A node that ran itself again would have stopped over a bad certificate](bugs/security/renewal-beside-bad-certificate.md)
 - [A reset of the admin token left its development tokens good](bugs/security/reset-admin-token-keeps-old-dev-tokens.md)
@@ -892,13 +904,16 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A cancelled watch still answered](bugs/watches/cancelled-watch-still-answers.md)
 - [Cancelled watches filled their player's share](bugs/watches/cancelled-watches-fill-players-share.md)
 - [A watch at a cut-off site showed a key for 10 s after its end](bugs/watches/cut-off-watch-shows-ended-key.md)
+- [A few players ended everybody's watches](bugs/watches/few-players-end-all-watches.md)
 - [A forged session ended other players' watches](bugs/watches/forged-session-ends-others-watches.md)
+- [A forged session made others' held reads time out](bugs/watches/forged-session-stalls-others-held-reads.md)
 - [A deposed owner held a read whose version had passed](bugs/watches/held-read-waits-at-deposed-owner.md)
 - [Idle watches stopped all calls](bugs/watches/idle-watches-block-all-calls.md)
 - [A lost answer froze a watch for 10 s](bugs/watches/lost-watch-answer-waits-for-window.md)
 - [A node that had only refused or watched kept no site](bugs/watches/no-site-after-refusal-or-watch.md)
 - [Watchers that read promptly lost their sockets](bugs/watches/prompt-watchers-lose-their-sockets.md)
 - [A watch with no room ran again every 10 ms](bugs/watches/starved-watch-spins.md)
+- [Two players' unread Pongs froze others' watches](bugs/watches/unread-pongs-freeze-all-watches.md)
 - [A watch froze after the stop of a node that was neither its entry nor its owner](bugs/watches/watch-answered-through-stopped-node.md)
 - [A watch froze while its entry's domain was cut off](bugs/watches/watch-freezes-when-domain-is-cut-off.md)
 - [A watch froze when its group changed owner beside a cut link](bugs/watches/watch-freezes-when-owner-changes-beside-cut-link.md)

@@ -14,8 +14,6 @@ import (
 // Only the node's intake refuses calls for want of time. Work that can wait is put off while the node is this far behind.
 const maxBacklog = 100 * time.Millisecond
 
-func (s *Server) nodeAccount() account { return account{node: &s.requests} }
-
 // A ticket is an admitted call's claim on the node, until finish.
 type ticket struct {
 	call.Request
@@ -30,8 +28,8 @@ type ticket struct {
 
 // admit makes every check that needs no turn. Whatever it says, finish must follow.
 func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
-	if t.Caller, t.account = who.Caller, who.account; t.Watch {
-		t.account = who.in(&s.watching)
+	if t.Caller, t.account = who.Caller, who.on(nil); t.Watch { // a call goes on after a close, but a watch doesn't
+		t.account = who.lasting().in(&s.watching)
 	}
 	// Calls aren't admitted in the order of their arrival, and an allowance that went back in time would earn it twice.
 	if err := cmp.Or(schema.FitSession(&t.Request, func() *call.Error { return who.player.Spend(time.Now()) }), checkRequest(&t.Request)); err != nil {
@@ -52,7 +50,7 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 			t.allowance.Begin(&t.Request, now)
 		}
 	}
-	bytes := overhead + len(t.Argument) + len(t.Session)
+	bytes := overhead + len(t.Argument) + len(t.Session) + len(t.ID) + len(t.Shown)
 	for _, earlier := range t.Order.After {
 		bytes += len(earlier.ID)
 	}

@@ -81,10 +81,5 @@ func (x *exchange) readBulk(answerBytes int) ([]schema.BulkItem, *call.Error) {
 			return nil, err
 		}
 	}
-	room := len(items) * (socketCallBytes + answerBytes)
-	if err := x.who.take(room); err != nil {
-		return nil, err
-	}
-	x.held += room
-	return items, nil
+	return items, x.take(len(items) * (socketCallBytes + answerBytes))
 }

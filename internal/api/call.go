@@ -16,15 +16,16 @@ import (
 // call serves one call over plain HTTP.
 func (s *Server) call(x *exchange) *call.Error {
 	var req call.Request
+	head := x.held
 	if err := x.readCall(&req); err != nil {
 		return err
 	}
-	x.release() // the ticket takes the argument over
+	x.release() // the ticket takes the head and the argument over
 	if x.kept == nil {
 		x.arrived = time.Now().Add(-x.checking)
 	}
 	c := s.newCall(&req, x.arrived)
-	if err := s.admit(&c.ticket, &x.who, httpCallBytes); err != nil {
+	if err := s.admit(&c.ticket, &x.who, httpCallBytes+head); err != nil {
 		refusal := &call.Reply{Err: err}
 		c.end(refusal)
 		x.respond(s.responseTo(&x.who.grant, refusal))
@@ -106,6 +107,9 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 
 // deadline bounds what a request waits for before it starts.
 func (x *exchange) deadline() time.Time {
+	if x.hurried {
+		return x.arrived
+	}
 	timeout, _ := x.timeout() // whoever needs it refuses a bad one
 	return x.arrived.Add(cmp.Or(timeout, call.DefaultTimeout))
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"container/list"
+	"context"
 	"net"
 	"net/http"
 	"slices"
@@ -14,12 +15,22 @@ import (
 type clientConn struct {
 	net.Conn // TLS, or tcp itself
 	tcp      *eager.Conn
-	paced    *pacedConn // between those two, if there is TLS
+	secure   *secureConn // nil without TLS
 	listener *listener
 	unread   []byte // what had been read from it and not used, when it changed hands
 
+	untilClosed context.Context // every wait for the connection's sake ends with it, or its memory would outlast its place
+
 	head head
 	idle *list.Element // the listener's lock guards it
+}
+
+// context never ends for a request that came through no Listener.
+func (c *clientConn) context() context.Context {
+	if c == nil {
+		return context.Background()
+	}
+	return c.untilClosed
 }
 
 func takeConn(w http.ResponseWriter) (*clientConn, error) {

@@ -34,16 +34,25 @@ type exchange struct {
 	who      identity
 	held     int  // bytes of the request budget
 	consumed bool // the body
+	hurried  bool // there is no room for it to wait for its token's check
+}
+
+// conn is nil for a request that came through no Listener.
+func (x *exchange) conn() *clientConn {
+	if x.kept != nil {
+		return x.kept.clientConn
+	}
+	return connOf(x.Request)
 }
 
 func (x *exchange) release() {
-	x.who.give(x.held)
+	x.who.lasting().give(x.held)
 	x.held = 0
 }
 
 // take holds bytes of the request budget until the exchange ends.
 func (x *exchange) take(n int) *call.Error {
-	err := x.who.take(n)
+	err := x.who.lasting().take(n)
 	if err == nil {
 		x.held += n
 	}
@@ -52,7 +61,7 @@ func (x *exchange) take(n int) *call.Error {
 
 // takeSpare is take for work that can wait, which leaves half of the budget to calls.
 func (x *exchange) takeSpare(n int) *call.Error {
-	if requests := &x.server.requests; !requests.takeWithin(n, requests.limit/2) {
+	if requests := &x.server.requests; !x.who.lasting().overdraw(n, requests.limit/2) {
 		return call.Errorf(call.Overloaded, "requests in flight fill half of the %d MiB that this node has for them", requests.limit>>20)
 	}
 	x.held += n

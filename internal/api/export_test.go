@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net"
 	"net/http"
 	"runtime"
 	"strings"
@@ -68,7 +69,7 @@ func (s *Server) Hold(player string, bytes int64) (free func()) {
 
 // AdmitArrivedAt admits and ends a call that has waited in its connection.
 func (s *Server) AdmitArrivedAt(token string, arrived time.Time) *call.Error {
-	who, err := s.identify(token, time.Now().Add(call.DefaultTimeout))
+	who, err := s.identify(nil, token, time.Now().Add(call.DefaultTimeout))
 	if err != nil {
 		return err
 	}
@@ -97,3 +98,15 @@ func FillTurnstile() (free func()) {
 
 // AtTurnstile counts the goroutines that wait for one.
 func AtTurnstile() int { return connectionWork().Waiting() }
+
+// WriteUnasked writes on the only socket as TLS does when it answers a KeyUpdate.
+func (s *Server) WriteUnasked() func([]byte) (int, error) { return s.sockets.list()[0].tcp.Write }
+
+// HeldByStrangers is the memory that a Listener's connections with no token have claimed.
+func HeldByStrangers(clients net.Listener) int64 { return clients.(*listener).strangers.used.Load() }
+
+// FillAnswers takes all the room for answers, in a way that no close frees.
+func (s *Server) FillAnswers() (free func()) {
+	s.answers.used.Add(s.answers.limit)
+	return func() { s.answers.used.Add(-s.answers.limit) }
+}

@@ -39,11 +39,11 @@ func (s *Server) readRoot(x *exchange) *call.Error {
 }
 
 // unlessNews gives a check's refusal only if it still stands after a read of the root. It may block.
-func (s *Server) unlessNews(check func() *call.Error) *call.Error {
+func (s *Server) unlessNews(ctx context.Context, check func() *call.Error) *call.Error {
 	if check() == nil {
 		return nil
 	}
-	unread := s.catchUp.Refresh(time.Now().Add(call.DefaultTimeout))
+	unread := s.catchUp.Refresh(ctx, time.Now().Add(call.DefaultTimeout))
 	err := check()
 	if err != nil && unread != nil {
 		return call.Errorf(call.NoQuorum, "%s, as far as %s knows; the root is out of reach", err.Detail, s.cfg.Self.Name)
@@ -56,7 +56,7 @@ func (s *Server) checkOrigin(r *http.Request) *call.Error {
 	if len(r.Header["Origin"]) == 0 {
 		return nil
 	}
-	return s.unlessNews(func() *call.Error {
+	return s.unlessNews(connOf(r).context(), func() *call.Error {
 		if _, err := s.catalog(catalogLasts); err != nil {
 			return err
 		}

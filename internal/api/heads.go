@@ -60,13 +60,13 @@ func (c *clientConn) vouch() (bytes int) {
 }
 
 func (c *clientConn) fitHead() bool {
-	return c.head.room.resize(&c.listener.strangers, max(c.head.cost-freeHeadBytes, 0))
+	return c.head.room.resize(c.asStranger(), max(c.head.cost-freeHeadBytes, 0))
 }
 
 // Read is for net/http.
 func (c *clientConn) Read(buffer []byte) (n int, err error) {
-	if c.paced != nil {
-		c.paced.shake(c.Conn.(*tls.Conn))
+	if c.secure != nil {
+		c.secure.wire.shake(c.secure.Conn)
 	}
 	if len(c.unread) > 0 {
 		n = copy(buffer, c.unread)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"time"
@@ -72,49 +73,50 @@ func (s *Server) recognize(token string) (grant, error) {
 	return g, nil
 }
 
-// identify checks a bearer token. It may block until the deadline, since it refuses none that could be news to this node before it has caught up.
-func (s *Server) identify(token string, deadline time.Time) (identity, *call.Error) {
+// identify checks a bearer token. It may block until the deadline or the connection's close,
+// since it refuses none that could be news to this node before it has caught up.
+func (s *Server) identify(conn *clientConn, token string, deadline time.Time) (identity, *call.Error) {
 	if token == "" {
 		return identity{}, call.Errorf(call.Unauthenticated, "no bearer token was given")
 	}
 	if strings.Contains(token, ".") { // a player's is checked by the cluster's clock
-		if err := s.awaitTime(deadline); err != nil {
+		if err := s.awaitTime(conn.context(), deadline); err != nil {
 			return identity{}, err
 		}
 	}
 	g, err := s.recognize(token)
 	if err != nil {
-		if g, err = s.reconsider(token, err, deadline); err != nil {
+		if g, err = s.reconsider(conn.context(), token, err, deadline); err != nil {
 			return identity{}, refusalOf(err)
 		}
 	}
-	return s.identityOf(g, nil), nil
+	return s.identityOf(conn, g, nil), nil
 }
 
 // identityOf is quicker if it is given an allowance that the same player has had.
-func (s *Server) identityOf(g grant, had *players.Allowance) identity {
-	who := identity{g, s.nodeAccount()}
+func (s *Server) identityOf(conn *clientConn, g grant, had *players.Allowance) identity {
+	a := account{stakeholder: stakeholder{payer{role: g.role, name: g.token}, conn}, node: &s.requests}
 	if g.role == player {
-		who.player = s.rules().limits.Again(g.ID, had)
+		a.name, a.player = g.ID, s.rules().limits.Again(g.ID, had)
 	}
-	return who
+	return identity{g, a}
 }
 
 var errBehind = errors.New("this node can't reach the rest of its cluster, to learn whether the token is new")
 
 // reconsider asks the login service, and then the cluster, for what would make a refused token good.
-func (s *Server) reconsider(token string, refusal error, deadline time.Time) (g grant, err error) {
+func (s *Server) reconsider(ctx context.Context, token string, refusal error, deadline time.Time) (g grant, err error) {
 	var asked *players.Keys
 	var unfetched, unread error
 	fetchKeys := func() {
 		if keys := s.rules().keys; keys != asked && (errors.Is(err, players.ErrUnknownKey) || errors.Is(err, players.ErrNoKeys)) {
-			asked, unfetched = keys, keys.Refresh(deadline)
+			asked, unfetched = keys, keys.Refresh(ctx, deadline)
 			g, err = s.recognize(token)
 		}
 	}
 	err = refusal
 	if fetchKeys(); mayBeNews(err) {
-		unread = s.catchUp.Refresh(deadline)
+		unread = s.catchUp.Refresh(ctx, deadline)
 		g, err = s.recognize(token)
 		fetchKeys() // if the settings now name others
 	}

@@ -16,8 +16,8 @@ type protocol interface {
 	consume(data []byte) (used int, slowly func())
 	// caughtUp follows a run of consumes, so that what they answered at once can leave in one write.
 	caughtUp()
-	// buffers says how much memory what has come takes, if so much of it is unread, and whose budget that is.
-	buffers(unread int) (*budget, int)
+	// buffers says how much memory what has come takes, if so much of it is unread, and who pays for it.
+	buffers(unread int) (account, int)
 	// ended is the last call, and may block.
 	ended()
 }

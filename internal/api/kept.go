@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tagalong/internal/api/players"
 	"tagalong/internal/call"
 	"tagalong/internal/eager"
 )
@@ -30,7 +29,7 @@ const (
 type keptConn struct {
 	inflow
 	home      *http.Server
-	opener    *players.Allowance // nil for the admin
+	opener    account
 	abandoned chan struct{}
 	forget    func() bool // stops waiting for the node to stop
 	// free holds a token while no request is being served. Whoever has taken it owns the last three fields.
@@ -51,6 +50,9 @@ type keptConn struct {
 // keep takes over the connection of a call whose body has been read, if it can. The node must then answer through it.
 func (s *Server) keep(x *exchange) *keptConn {
 	if k := x.kept; k != nil {
+		if x.checking > 0 {
+			k.listener.noteIdle(k.clientConn, false)
+		}
 		k.payer, k.grant = x.who.account, x.who.grant
 		k.atNode.Store(true)
 		return k
@@ -59,7 +61,7 @@ func (s *Server) keep(x *exchange) *keptConn {
 	if home == nil || !plain(x.Request) {
 		return nil
 	}
-	k := &keptConn{inflow: inflow{server: s}, home: home, opener: x.who.player, payer: x.who.account, grant: x.who.grant}
+	k := &keptConn{inflow: inflow{server: s}, home: home, opener: x.who.account, payer: x.who.account, grant: x.who.grant}
 	if k.count(1) <= maxKept {
 		k.clientConn, _ = takeConn(x.w)
 	}
@@ -68,6 +70,7 @@ func (s *Server) keep(x *exchange) *keptConn {
 		return nil
 	}
 	k.free, k.abandoned = make(chan struct{}, 1), make(chan struct{})
+	k.outgoing.payer = k.opener.in(&s.answers)
 	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
 	k.atNode.Store(true)
 	k.open(k, idleAllowed)
@@ -78,10 +81,10 @@ func (s *Server) keep(x *exchange) *keptConn {
 
 // count changes how many kept connections the opener has, and gives that.
 func (k *keptConn) count(by int64) int64 {
-	if k.opener == nil {
+	if k.opener.player == nil {
 		return 0
 	}
-	return k.opener.Kept.Add(by)
+	return k.opener.player.Kept.Add(by)
 }
 
 // consume takes one request, once it is whole and the last has been answered.
@@ -110,13 +113,13 @@ func (k *keptConn) consume(data []byte) (used int, slowly func()) {
 	arrived := k.arrival()
 	k.allow(arrived, idleAllowed)
 	s, x, body := k.server, &p.exchange, data[len(head):used]
-	k.payer = s.nodeAccount()
+	k.payer = k.asStranger()
 	*x = exchange{server: s, Request: &p.request, kept: k, arrived: arrived, who: identity{account: k.payer}}
 	if subtle.ConstantTimeCompare([]byte(x.token()), []byte(k.grant.token)) == 0 || !s.stands(&k.grant) {
 		kept := slices.Clone(body)
-		return used, func() { k.serve(p, kept) } // which checks the token
+		return used, func() { k.check(p, kept) }
 	}
-	x.who = s.identityOf(k.grant, nil)
+	x.who = s.identityOf(k.clientConn, k.grant, nil)
 	k.serve(p, body)
 	return used, nil
 }
@@ -129,6 +132,15 @@ func (k *keptConn) awaitRest(mayBePlain bool) {
 		k.partial = true
 		k.allow(time.Now(), wholeWithin)
 	}
+}
+
+// check serves a request whose token is new to the connection. That is a stranger's until a call is admitted.
+func (k *keptConn) check(p *plainCall, body []byte) {
+	k.listener.noteIdle(k.clientConn, true)
+	var room holding
+	defer room.release()
+	p.exchange.hurried = !room.resize(k.asStranger(), max(len(body)-freeBufferBytes, 0))
+	k.serve(p, body)
 }
 
 func (k *keptConn) serve(p *plainCall, body []byte) {
@@ -144,11 +156,12 @@ func (k *keptConn) serve(p *plainCall, body []byte) {
 
 func (*keptConn) caughtUp() {}
 
-func (k *keptConn) buffers(unread int) (*budget, int) { return &k.server.incoming, unread }
+func (k *keptConn) buffers(unread int) (account, int) { return k.opener.in(&k.server.incoming), unread }
 
 func (k *keptConn) ended() {
 	answered := k.awaitAnswer()
 	k.count(-1)
+	k.listener.noteIdle(k.clientConn, false)
 	if k.forget() && answered && (k.handsBack || k.partial) {
 		k.giveBack(k.home)
 	} else {

@@ -28,7 +28,7 @@ type listener struct {
 	net.Listener
 	secure    *tls.Config
 	greeter   atomic.Pointer[Server]
-	open      budget
+	open      counter
 	strangers budget // for what those without a token have sent, or have yet to read
 
 	mu      sync.Mutex
@@ -51,7 +51,7 @@ func Listener(tcp net.Listener, self member.Profile, secure *tls.Config) net.Lis
 		_ = raw.Control(eager.AcceptOnData)
 	}
 	return &listener{
-		Listener: tcp, secure: secure, open: budget{limit: max(limit, minConnections)},
+		Listener: tcp, secure: secure, open: counter{limit: max(limit, minConnections)},
 		strangers: budget{what: "requests with no token", limit: max(self.SpareBytes()/32, 4<<20)},
 		all:       map[*eager.Conn]struct{}{},
 		maxIdle:   int(self.SpareBytes() / 3 / connectionShare),
@@ -67,12 +67,13 @@ func (l *listener) Accept() (net.Conn, error) {
 		// One lost probe would reset the connection, so only a log's reader, which has no other limit on silence, may meet one.
 		_ = accepted.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 2 * idleAllowed})
 		if tcp, err := eager.New(accepted.(*net.TCPConn), transferTime); err == nil && l.open.take(1) {
-			l.track(tcp)
 			conn := &clientConn{Conn: tcp, tcp: tcp, listener: l}
 			if l.secure != nil {
-				conn.paced = &pacedConn{Conn: tcp, mostWaiting: l.maxIdle}
-				conn.Conn = tls.Server(conn.paced, l.secure)
-			} else if s := l.greeter.Load(); s != nil && s.greet(conn) {
+				conn.secure = newSecureConn(conn)
+				conn.Conn = conn.secure
+			}
+			l.track(conn)
+			if s := l.greeter.Load(); l.secure == nil && s != nil && s.greet(conn) {
 				continue
 			}
 			return conn, nil
@@ -82,11 +83,17 @@ func (l *listener) Accept() (net.Conn, error) {
 }
 
 // track counts a connection until it closes.
-func (l *listener) track(tcp *eager.Conn) {
+func (l *listener) track(conn *clientConn) {
+	open, end := context.WithCancel(context.Background())
+	tcp := conn.tcp
+	conn.untilClosed = open
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.all[tcp] = struct{}{}
 	tcp.OnClose = sync.OnceFunc(func() {
+		if end(); conn.secure != nil {
+			conn.secure.wire.release()
+		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		delete(l.all, tcp)

@@ -110,7 +110,7 @@ func (s *Server) streamLogs(x *exchange) *call.Error {
 		return err
 	}
 	r := &logReader{x: x, group: call.Group{Function: x.names[0], Name: x.URL.Query().Get("group")}, cursors: map[string]logCursor{}}
-	err := s.unlessNews(func() *call.Error {
+	err := s.unlessNews(x.Context(), func() *call.Error {
 		c, err := s.catalog(0)
 		if err != nil {
 			return err

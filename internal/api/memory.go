@@ -1,7 +1,6 @@
 package api
 
 import (
-	"sync/atomic"
 	"time"
 
 	"tagalong/internal/api/players"
@@ -25,78 +24,52 @@ const (
 	playerWatchBytes  = 64 << 10
 )
 
-// A budget bounds bytes in use.
-type budget struct {
-	what     string // fills it
-	limit    int64
-	used     atomic.Int64
-	refusals players.Streak
-}
-
-// take reserves n bytes. One request may exceed an empty budget, or a small node could never take a large one.
-func (b *budget) take(n int) bool { return b.takeWithin(n, b.limit) }
-
-func (b *budget) takeWithin(n int, limit int64) bool {
-	if used := b.used.Add(int64(n)); used > limit && used > int64(n) {
-		b.give(n)
-		return false
-	}
-	return true
-}
-
-func (b *budget) takeLarge(n int) *call.Error {
-	if !b.takeWithin(n, b.limit/4*3) {
-		return b.errFull()
-	}
-	return nil
-}
-
-func (b *budget) give(n int) { b.used.Add(-int64(n)) }
-
-func (b *budget) errFull() *call.Error {
-	return call.Errorf(call.Overloaded, "%s fill the %d MiB that this node has for them", b.what, b.limit>>20)
-}
-
-// A holding is the part of a budget that a buffer has.
-type holding struct {
-	from  *budget
-	bytes int
-}
-
-// resize changes nothing if there is no room.
-func (h *holding) resize(from *budget, n int) bool {
-	switch {
-	case n == h.bytes && (n == 0 || from == h.from):
-		return true
-	case from != h.from && from.take(n):
-		h.release()
-	case from == h.from && n < h.bytes:
-		from.give(h.bytes - n)
-	case from != h.from || !from.take(n-h.bytes):
-		return false
-	}
-	h.from, h.bytes = from, n
-	return true
-}
-
-func (h *holding) release() {
-	if h.bytes > 0 {
-		h.from.give(h.bytes)
-	}
-	*h = holding{}
-}
-
-// An account charges memory to one of the node's budgets and, unless it is the admin's, to a player.
+// An account charges memory to a payer in one of the node's budgets and, if that is a player, to its share.
 type account struct {
+	stakeholder
 	node   *budget
 	player *players.Allowance
+}
+
+// strangerOn gives the account of a connection that has no standing token. A request that came through no Listener has no connection.
+func (s *Server) strangerOn(conn *clientConn) account {
+	if conn == nil {
+		return account{node: &s.requests}
+	}
+	return conn.asStranger()
+}
+
+func (c *clientConn) asStranger() account {
+	return account{stakeholder: stakeholder{payer{stranger: c}, c}, node: &c.listener.strangers}
+}
+
+// in gives the same payer's account in another budget. Strangers have only their own.
+func (a account) in(b *budget) account {
+	if a.stranger == nil {
+		a.node = b
+	}
+	return a
+}
+
+// on gives the account for bytes that the close of a connection would free, or with nil for those that outlast it.
+func (a account) on(conn *clientConn) account {
+	a.conn = conn
+	return a
+}
+
+// lasting gives the account for work that may rightly take long. Only a player's connection is closed for that.
+func (a account) lasting() account {
+	if a.role != player {
+		a.conn = nil
+	}
+	return a
 }
 
 func (a account) take(n int) *call.Error {
 	if err := a.takeShare(n); err != nil {
 		return err
 	}
-	if !a.node.take(n) {
+	if !a.node.take(a.stakeholder, n) {
 		a.giveShare(n)
 		err := a.node.errFull()
 		if n > smallCallBytes { // a few callers can fill it with such calls, and then take turns
@@ -107,46 +80,22 @@ func (a account) take(n int) *call.Error {
 	return nil
 }
 
-// in gives the same payer's account in another budget.
-func (a account) in(b *budget) account { return account{b, a.player} }
-
-// takeLarge leaves a quarter of the budget to what is small. It lets a player pass its share once, or the largest result would never fit.
-func (a account) takeLarge(n int) *call.Error {
-	if a.player == nil {
-		return a.node.takeLarge(n)
-	}
-	return a.takeLargeFrom(&a.player.Held, n)
-}
-
-// takeUpload is takeLarge for a message that has begun to come.
-func (a account) takeUpload(n int) *call.Error {
-	if a.player == nil {
-		return a.node.takeLarge(n)
-	}
-	return a.takeLargeFrom(&a.player.Uploading, n)
-}
-
-func (a account) giveUpload(n int) {
-	if a.node.give(n); a.player != nil {
-		a.player.Uploading.Add(-int64(n))
-	}
-}
-
-func (a account) takeLargeFrom(share *atomic.Int64, n int) (err *call.Error) {
-	if share.Add(int64(n)) > int64(playerBytes+n) {
+// takeAnswer lets a player pass its share once, or the largest result would never fit.
+func (a account) takeAnswer(n int) (err *call.Error) {
+	if a.player != nil && a.player.Held.Add(int64(n)) > int64(playerBytes+n) {
 		err = errShareIsFull()
-	} else {
-		err = a.node.takeLarge(n)
+	} else if !a.node.take(a.stakeholder, n) {
+		err = a.node.errFull()
 	}
 	if err != nil {
-		share.Add(-int64(n))
+		a.giveShare(n)
 	}
 	return err
 }
 
-// overdraw takes from that last quarter, up to a level, whatever the player holds. The caller bounds how much.
+// overdraw takes up to a level, whatever the payer holds. The caller bounds how much.
 func (a account) overdraw(n int, level int64) bool {
-	fits := a.node.takeWithin(n, level)
+	fits := a.node.takeWithin(a.stakeholder, n, level)
 	if fits && a.player != nil {
 		a.player.Held.Add(int64(n))
 	}
@@ -154,8 +103,10 @@ func (a account) overdraw(n int, level int64) bool {
 }
 
 func (a account) give(n int) {
-	a.node.give(n)
-	a.giveShare(n)
+	if n > 0 {
+		a.node.give(a.stakeholder, n)
+		a.giveShare(n)
+	}
 }
 
 // takeShare charges the player alone.
@@ -176,3 +127,27 @@ func (a account) giveShare(n int) {
 		a.player.Held.Add(-int64(n))
 	}
 }
+
+// A holding is the part of a budget that a buffer has. It is outside a player's share, since a buffer that finds no room ends its connection.
+type holding struct {
+	from  account
+	bytes int
+}
+
+// resize changes nothing if there is no room.
+func (h *holding) resize(from account, n int) bool {
+	from.player = nil
+	switch {
+	case n == 0 || from == h.from && n <= h.bytes:
+		h.from.give(h.bytes - n)
+	case from == h.from && from.node.take(from.stakeholder, n-h.bytes):
+	case from != h.from && from.node.take(from.stakeholder, n):
+		h.from.give(h.bytes)
+	default:
+		return false
+	}
+	h.from, h.bytes = from, n
+	return true
+}
+
+func (h *holding) release() { h.resize(account{}, 0) }

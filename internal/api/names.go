@@ -20,11 +20,13 @@ func (s *Server) mintNames(x *exchange) *call.Error {
 	if body.Count < 1 || body.Count > schema.MaxNamesAtOnce {
 		return call.Errorf(call.BadRequest, `"count" must be from 1 to %d`, schema.MaxNamesAtOnce)
 	}
-	count, err := x.who.player.Mint(body.Count, time.Now())
+	count, err := x.who.player.BeginMint(body.Count, time.Now())
 	if err != nil {
 		return err
 	}
-	return x.send(Ask(x.Context(), s, func(n service.Node, done func(schema.Names, *call.Error)) {
+	minted, err := Ask(x.Context(), s, func(n service.Node, done func(schema.Names, *call.Error)) {
 		n.Mint(x.names[0], body.Prefix, count, x.who.Caller, func(names []string, err *call.Error) { done(schema.Names{Names: names}, err) })
-	}))
+	})
+	x.who.player.EndMint(count, len(minted.Names), time.Now())
+	return x.send(minted, err)
 }

@@ -34,7 +34,11 @@ type outflow struct {
 
 // reserve takes room for an answer that can be refused or put off. Written must give it back.
 func (o *outflow) reserve(payer account, n int) *call.Error {
-	return o.take(payer, n, overdraft{smallAnswerBytes, payer.node.limit / 8 * 7})
+	small := overdraft{smallAnswerBytes, payer.node.limit / 8 * 7}
+	if n <= tinyAnswerBytes { // it leaves the rest to what can't wait
+		return o.take(payer, n, small, overdraft{tinyAnswerBytes, math.MaxInt64})
+	}
+	return o.take(payer, n, small)
 }
 
 func (o *outflow) hasRoom(payer account, n int) bool {
@@ -51,7 +55,7 @@ func (o *outflow) insist(payer account, n int) bool {
 	if payer.player == nil {
 		most = int(payer.node.limit / 8)
 	}
-	return o.take(payer, n, overdraft{most, payer.node.limit}, overdraft{freeBufferBytes, math.MaxInt64}) == nil
+	return o.take(payer, n, overdraft{most, payer.node.limit / 16 * 15}, overdraft{freeBufferBytes, math.MaxInt64}) == nil
 }
 
 func (o *outflow) take(payer account, n int, overdrafts ...overdraft) (err *call.Error) {
@@ -62,7 +66,7 @@ func (o *outflow) take(payer account, n int, overdrafts ...overdraft) (err *call
 	}
 	if int64(o.reserved) > o.payer.node.limit/4 { // only players have shares
 		err = call.Errorf(call.Overloaded, "this connection has left %d MiB of answers unread", o.reserved>>20)
-	} else if err = o.payer.takeLarge(n); err == nil {
+	} else if err = o.payer.takeAnswer(n); err == nil {
 		o.overdrawn = [2]int{}
 	}
 	for i, d := range overdrafts {
@@ -80,10 +84,19 @@ func (o *outflow) take(payer account, n int, overdrafts ...overdraft) (err *call
 // written keeps of n reserved bytes only what the connection still holds.
 func (o *outflow) written(n int) { o.change(-n, 0) }
 
-// unsent is for eager.Options.
-func (o *outflow) unsent(bytes int64) { o.change(0, int(bytes)) }
+// unsent is for eager.Options. It takes room for bytes that nobody has reserved, such as what TLS adds, or answers by itself.
+func (o *outflow) unsent(bytes int64) {
+	switch payer, unpaid := o.change(0, int(bytes)); {
+	case bytes < 0 || unpaid <= 0:
+	case o.insist(payer, unpaid):
+		o.written(unpaid)
+	default:
+		go payer.conn.tcp.Abort()
+	}
+}
 
-func (o *outflow) change(queued, waiting int) {
+// change gives back what is spare, and says how many of the bytes that wait have no room.
+func (o *outflow) change(queued, waiting int) (_ account, unpaid int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.queued, o.waiting = o.queued+queued, o.waiting+waiting
@@ -91,6 +104,7 @@ func (o *outflow) change(queued, waiting int) {
 		o.payer.give(spare)
 		o.reserved -= spare
 	}
+	return o.payer, o.waiting - o.reserved
 }
 
 // fit reserves room for a response, or else gives a refusal in its place. Written must follow, with the bytes that it says.

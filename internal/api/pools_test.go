@@ -26,14 +26,20 @@ import (
 
 const mebibyte = 1 << 20
 
-func connect(t *testing.T, n *apitest.Node, says string) net.Conn {
+func connectTo(t *testing.T, address string) net.Conn {
 	t.Helper()
-	conn, err := net.Dial("tcp", n.HTTP.Listener.Addr().String())
+	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(25 * time.Second))
+	return conn
+}
+
+func connect(t *testing.T, n *apitest.Node, says string) net.Conn {
+	t.Helper()
+	conn := connectTo(t, n.HTTP.Listener.Addr().String())
 	_, _ = io.WriteString(conn, says)
 	return conn
 }
@@ -50,8 +56,7 @@ func answerOn(t *testing.T, conn net.Conn) answer {
 // bareSocket opens a WebSocket whose frames the test writes itself.
 func bareSocket(t *testing.T, n *apitest.Node, token string) net.Conn {
 	t.Helper()
-	conn := connect(t, n, "GET /v1/socket HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"+
-		"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Protocol: tagalong.v1\r\n\r\n")
+	conn := connect(t, n, socketHandshake)
 	if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || response.StatusCode != http.StatusSwitchingProtocols {
 		t.Fatal(response, err)
 	}

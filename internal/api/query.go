@@ -138,7 +138,7 @@ func (s *Server) status(x *exchange) *call.Error {
 		return err
 	}
 	var members []member.Member
-	err := s.unlessNews(func() (err *call.Error) {
+	err := s.unlessNews(x.Context(), func() (err *call.Error) {
 		members, err = s.roster(x.Context())
 		if name := x.URL.Query().Get("node"); name != "" && err == nil {
 			i := slices.IndexFunc(members, func(m member.Member) bool { return m.Name == name })

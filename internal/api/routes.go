@@ -169,7 +169,7 @@ func (s *Server) dispatchForPage(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
-	x := &exchange{server: s, Request: r, w: w, arrived: time.Now(), who: identity{account: s.nodeAccount()}}
+	x := &exchange{server: s, Request: r, w: w, arrived: time.Now(), who: identity{account: s.strangerOn(connOf(r))}}
 	defer x.release()
 	w.Header()["X-Content-Type-Options"] = []string{"nosniff"}
 	method := r.Method
@@ -192,7 +192,7 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 			allowed = append(allowed, route.method)
 		}
 	}
-	if _, err := s.identify(x.token(), x.deadline()); err != nil {
+	if _, err := s.identify(x.conn(), x.token(), x.deadline()); err != nil {
 		x.refuse(err)
 	} else if len(allowed) == 0 {
 		x.refuse(call.Errorf(call.NotFound, `there is no endpoint %.200q; a "/" inside a name is written %%2F`, r.URL.EscapedPath()))
@@ -206,7 +206,7 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
 	if route.audience != anyone && x.who.role == 0 { // a kept connection may know its caller
-		who, err := s.identify(x.token(), x.deadline())
+		who, err := s.identify(x.conn(), x.token(), x.deadline())
 		if x.checking = time.Since(x.arrived); err != nil {
 			return err
 		}
@@ -222,6 +222,9 @@ func (s *Server) enter(x *exchange, route *route, names []string) *call.Error {
 		var err error
 		if names[i], err = url.PathUnescape(escaped); err != nil {
 			return call.Errorf(call.BadRequest, "bad path: %v", err)
+		}
+		if x.kept == nil { // a name may outlast its call, as in a log, and must not keep a long request line alive
+			names[i] = strings.Clone(names[i])
 		}
 	}
 	if x.names = names; route.current {

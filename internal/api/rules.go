@@ -41,6 +41,7 @@ func (r *playerRules) lists(origin string) bool {
 func (s *Server) CredentialsChanged(n service.Node) {
 	s.learnRules(n)
 	s.generation.Add(1)
+	go s.reviewSockets()
 }
 
 func (s *Server) learnRules(n service.Node) {
@@ -62,7 +63,9 @@ func (s *Server) newPlayerRules(old *playerRules, stored, devKey []byte) *player
 		r.keys = players.NewKeys(s.alive, r.settings, s.cfg.Log, func() { s.generation.Add(1) })
 	}
 	r.login = players.NewLogin(r.settings, devKey, r.keys)
-	r.limits = players.NewLimits(r.settings)
+	if r.limits = old.limits; r.limits == nil || !r.limits.Follow(r.settings) {
+		r.limits = players.NewLimits(r.settings)
+	}
 	// Any origin is safe by default, since a browser attaches no bearer token of its own accord.
 	r.cors = cors.New(cors.Options{
 		AllowedOrigins: r.settings.Origins,

@@ -92,11 +92,11 @@ type Server struct {
 	known   atomic.Pointer[catalog]
 	knownAt atomic.Int64 // when known was last found current, as time since started
 	clock
-	requests budget // for calls in flight
-	watching budget // for watches and held reads, which last
-	incoming budget // for messages that have come in part
-	answers  budget // for those not yet written
-	idle     budget // for open sockets
+	requests budget  // for calls in flight
+	watching budget  // for watches and held reads, which last
+	incoming budget  // for messages that have come in part
+	answers  budget  // for those not yet written
+	idle     counter // for open sockets
 
 	playerRules atomic.Pointer[playerRules]
 	generation  atomic.Uint64 // rises after anything but time may have ended a token

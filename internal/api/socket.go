@@ -35,6 +35,7 @@ type socket struct {
 	token      string    // while none has been accepted
 	who        *identity // fixed by the first accepted token
 	grant      grant     // of the latest
+	standing   bool      // that grant, when it was last reviewed. Otherwise the socket is a stranger's
 	unnotified bool      // a notice was withheld
 	unsent     *bytes.Buffer
 	reserved   int  // for unsent
@@ -76,6 +77,7 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 // newSocket needs socketBytes of the idle budget.
 func (s *Server) newSocket(conn *clientConn, origin string) *socket {
 	k := &socket{inflow: inflow{clientConn: conn, server: s}, origin: origin}
+	k.outgoing.payer = conn.asStranger()
 	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
 	k.open(k, authWithin)
 	return k
@@ -102,7 +104,9 @@ func (s *Server) closeUnlisted() {
 
 func (k *socket) ended() {
 	defer connectionWork().Enter().Leave()
-	k.close()
+	k.silence()
+	k.flush() // the refusal of a token may be its last word
+	_ = k.Close()
 	k.endMessage()
 	k.listener.noteIdle(k.clientConn, false)
 	k.server.sockets.remove(k)

@@ -13,34 +13,39 @@ import (
 const renewalWait = 2 * time.Second
 
 // caller checks the socket's token again, so that one that has expired or been rotated stops working on open sockets too.
-func (k *socket) caller() (identity, *call.Error) {
+func (k *socket) caller(patience time.Duration) (identity, *call.Error) {
 	k.mu.Lock()
 	err := k.server.lapsed(&k.grant)
+	k.setStanding(k.who != nil && err == nil)
 	token, g, had := k.token, k.grant, k.payer(nil).player
 	k.mu.Unlock()
 	if g.role != 0 && (err == nil || g.renewal == "") {
-		return k.server.identityOf(g, had), err
+		return k.server.identityOf(k.clientConn, g, had), err
 	}
-	return k.present(cmp.Or(g.renewal, token), call.DefaultTimeout) // it couldn't be checked when it came, and perhaps can be now
+	return k.present(cmp.Or(g.renewal, token), patience) // it couldn't be checked when it came, and perhaps can be now
 }
 
-func (k *socket) authenticate(token string) {
-	wait := call.DefaultTimeout
+func (k *socket) authenticate(token string, wait time.Duration) *call.Error {
 	k.mu.Lock()
 	if k.server.stands(&k.grant) {
-		wait = renewalWait
+		wait = min(wait, renewalWait)
 	}
 	k.mu.Unlock()
-	if _, err := k.present(token, wait); err != nil {
+	_, err := k.present(token, wait)
+	if err != nil {
 		k.refuse(0, err)
 	}
+	return err
 }
 
 // present has the socket go by a token, or keeps the token for another try.
 func (k *socket) present(token string, wait time.Duration) (identity, *call.Error) {
-	who, err := k.server.identify(token, time.Now().Add(wait))
+	who, err := k.server.identify(k.clientConn, token, time.Now().Add(wait))
 	if err == nil {
 		err = k.welcome(who)
+	}
+	if err != nil && !k.review() { // what it has sent may hold many more tokens, and nothing that could be served
+		k.stopped = k.stopped || k.tcp.HungUp() || time.Since(k.server.started) > k.deadline
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -72,11 +77,11 @@ func (k *socket) welcome(who identity) *call.Error {
 			return err
 		}
 		k.who, k.token = &who, ""
-		k.listener.noteIdle(k.clientConn, false)
 	} else if k.who.Caller != who.Caller {
 		return call.Errorf(call.Forbidden, "a socket serves one caller: open another")
 	}
 	k.grant = who.grant
+	k.setStanding(true)
 	welcome := record.Record{Type: record.Welcome, Node: s.cfg.Self.Name, Time: s.now().UnixMilli()}
 	if !who.expires.IsZero() {
 		welcome.Expires = who.expires.UnixMilli()
@@ -94,6 +99,34 @@ func (k *socket) welcome(who identity) *call.Error {
 	}
 	k.unnotified = false
 	return nil
+}
+
+// review reports whether the socket's token is still good.
+func (k *socket) review() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.setStanding(k.server.stands(&k.grant) || k.standing && k.server.lapsed(&k.grant) == nil)
+	return k.standing
+}
+
+// setStanding has a socket with no good token make room as any stranger does. It needs the socket's lock.
+func (k *socket) setStanding(standing bool) {
+	if standing != k.standing && !k.closed {
+		k.standing = standing
+		k.listener.noteIdle(k.clientConn, !standing)
+	}
+}
+
+// reviewSockets doesn't wait for the sockets of an ended credential to speak. Those of players, who have few each, are dearer to check.
+func (s *Server) reviewSockets() {
+	for _, k := range s.sockets.list() {
+		k.mu.Lock()
+		credential := k.grant.role&(admin|gameServer) != 0
+		k.mu.Unlock()
+		if credential {
+			k.review()
+		}
+	}
 }
 
 // screen leaves of a record what the socket's latest token may see, and reports whether anything is left. It needs the socket's lock.

@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/api/frame"
 	"tagalong/internal/api/record"
+	"tagalong/internal/call"
 )
 
 // closeWithin is how long a client has to read why its socket is closing. To close at once could reset the connection.
@@ -16,7 +17,7 @@ const closeWithin = time.Second
 // An assembly is the message that a socket is reading. The inflow's reader owns it.
 type assembly struct {
 	begun     bool
-	reserved  int // for one that is large
+	reserved  holding // for one that is large
 	fragments []byte
 	closing   bool // so all else that comes is dropped
 }
@@ -54,12 +55,21 @@ func (k *socket) consume(data []byte) (used int, slowly func()) {
 func (k *socket) caughtUp() { k.flush() }
 
 // buffers leaves out what makeRoom has taken.
-func (k *socket) buffers(unread int) (*budget, int) {
-	bytes := max(unread+len(k.incoming.fragments)-k.incoming.reserved, 0) + len(k.token)
+func (k *socket) buffers(unread int) (account, int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	bytes := max(unread+len(k.incoming.fragments)-k.incoming.reserved.bytes, 0) + len(k.token) + len(k.grant.renewal)
 	for _, node := range k.observed {
 		bytes += len(node)
 	}
-	return k.payer(&k.server.incoming).node, bytes
+	return k.payer(&k.server.incoming), bytes
+}
+
+// uploader is who pays for what has come.
+func (k *socket) uploader() account {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.payer(&k.server.incoming)
 }
 
 // makeRoom takes a large message's memory as soon as its size is known, or ends the socket.
@@ -75,15 +85,13 @@ func (k *socket) makeRoom(head frame.Head) bool {
 		k.fail(frame.TooBig, fmt.Sprintf("a message is larger than %d bytes, and no token has been accepted", strangerMessageBytes))
 	case size > record.MaxMessageBytes:
 		k.fail(frame.TooBig, fmt.Sprintf("a message is larger than %d bytes", record.MaxMessageBytes))
-	case size > m.reserved:
-		if err := k.payer(&k.server.incoming).takeUpload(size - m.reserved); err != nil {
-			k.fail(frame.TryLater, err.Detail)
-			break
-		}
-		if m.reserved == 0 { // a fragment doesn't tell how much will follow
+	case size > m.reserved.bytes:
+		if m.reserved.bytes == 0 { // a fragment doesn't tell how much will follow
 			k.allow(time.Now(), timeToTransfer(record.MaxMessageBytes))
 		}
-		m.reserved = size
+		if from := k.uploader(); !m.reserved.resize(from, size) {
+			k.fail(frame.TryLater, from.node.errFull().Detail)
+		}
 	}
 	return !m.closing
 }
@@ -98,19 +106,25 @@ func (k *socket) assemble(head frame.Head, message []byte) (slowly func()) {
 		k.tellProgress()
 		return nil
 	}
-	k.endMessage()
-	if k.mustIdentify(message) {
-		kept := slices.Clone(message)
-		return func() { k.receive(kept) }
+	if !k.mustIdentify(message) {
+		k.endMessage()
+		k.receive(message, 0)
+		return nil
 	}
-	k.receive(message)
-	return nil
+	kept, room := slices.Clone(message), m.reserved
+	k.incoming = assembly{}
+	return func() {
+		defer room.release()
+		if room.bytes > 0 || room.resize(k.uploader(), max(len(kept)-freeBufferBytes, 0)) {
+			k.receive(kept, call.DefaultTimeout)
+		} else { // a good token seldom needs a wait
+			k.receive(kept, 0)
+		}
+	}
 }
 
 func (k *socket) endMessage() {
-	if k.incoming.reserved > 0 {
-		k.payer(&k.server.incoming).giveUpload(k.incoming.reserved)
-	}
+	k.incoming.reserved.release()
 	k.incoming = assembly{}
 }
 
@@ -129,9 +143,9 @@ func (k *socket) mustIdentify(message []byte) bool {
 	return len(message) > 0 || !k.server.stands(&k.grant)
 }
 
-func (k *socket) receive(message []byte) {
+func (k *socket) receive(message []byte, patience time.Duration) {
 	arrived := k.arrival()
-	if err := k.handle(message, arrived); err != nil {
+	if err := k.handle(message, arrived, patience); err != nil {
 		k.fail(frame.ProtocolError, err.Error())
 	} else {
 		k.heard(arrived)
@@ -140,7 +154,7 @@ func (k *socket) receive(message []byte) {
 
 // heard puts off the socket's end, unless a token or the rest of a large message is due.
 func (k *socket) heard(now time.Time) {
-	if k.who != nil && k.incoming.reserved == 0 {
+	if k.review() && k.incoming.reserved.bytes == 0 {
 		k.allow(now, silenceAllowed)
 	}
 }

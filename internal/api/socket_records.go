@@ -9,11 +9,12 @@ import (
 )
 
 // handle acts on a message's records: at once for those that need no turn, and in the next turn for the rest.
-func (k *socket) handle(message []byte, arrived time.Time) (err error) {
+// No check of a token may wait for longer than the patience, nor any after the first Auth.
+func (k *socket) handle(message []byte, arrived time.Time, patience time.Duration) (err error) {
 	s := k.server
-	who, refusal := k.caller()
+	who, refusal := k.caller(patience)
 	var r record.Record
-	for len(message) > 0 {
+	for len(message) > 0 && !k.stopped {
 		if message, err = r.Parse(message); err != nil {
 			break
 		}
@@ -21,8 +22,10 @@ func (k *socket) handle(message []byte, arrived time.Time) (err error) {
 		switch {
 		case r.Type == record.Auth:
 			k.agree(r.WantsProgress, r.TakesPieces)
-			k.authenticate(r.Token)
-			who, refusal = k.caller()
+			if refusal = k.authenticate(r.Token, patience); k.who != nil {
+				who, refusal = k.caller(0)
+			}
+			patience = 0
 		case r.Type == record.Ping:
 			k.send(s.pong(r.Tag))
 		case r.Type == record.Cancel:

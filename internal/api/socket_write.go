@@ -64,10 +64,10 @@ func (k *socket) reserveOrDrop(n int) bool {
 	return !k.closed
 }
 
-// payer gives the account for the socket's use of a budget. Only the inflow's reader may call it without the socket's lock.
+// payer gives the account for the socket's use of a budget. It needs the socket's lock.
 func (k *socket) payer(b *budget) account {
-	if k.who == nil {
-		return account{node: &k.listener.strangers}
+	if !k.standing {
+		return k.asStranger()
 	}
 	return k.who.in(b)
 }

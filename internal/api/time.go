@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"math"
 	"sync/atomic"
 	"time"
@@ -72,13 +73,13 @@ func (s *Server) mayHaveEnded(expires time.Time) bool {
 }
 
 // awaitTime blocks while the node asks its peers for the time, since its own clock might end a good token, or refuse a good request ID.
-func (s *Server) awaitTime(deadline time.Time) *call.Error {
+func (s *Server) awaitTime(ctx context.Context, deadline time.Time) *call.Error {
 	const again = 10 * time.Millisecond
 	for maxAge := catalogLasts; ; maxAge = again {
 		if _, err := s.catalog(maxAge); err != nil || !s.awaitsTime.Load() {
 			return err
 		}
-		if time.Until(deadline) < again {
+		if time.Until(deadline) < again || ctx.Err() != nil {
 			return call.Errorf(call.NoQuorum, "this node has just started or woken, and has yet to check its clock")
 		}
 		time.Sleep(again)

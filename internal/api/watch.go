@@ -27,8 +27,9 @@ type watch struct {
 	tag    uint64
 	share  atomic.Int64
 
-	needs     int // the bytes of a result that found no room
-	starvedAt time.Time
+	needs      int // the bytes of a result that found no room
+	starvedAt  time.Time
+	crowdedOut bool // the node had no room to hold its last read
 }
 
 func (k *socket) watch(who identity, tag uint64, req call.Request) func(service.Node) {
@@ -86,7 +87,7 @@ func (k *socket) dropWatch(tag uint64) {
 func (w *watch) read(n service.Node) {
 	req := w.Request
 	w.needs = 0
-	if req.Watch, req.Timeout = w.Shown != "", call.DefaultTimeout; req.Watch {
+	if req.Watch, req.Timeout = w.Shown != "" && !w.crowdedOut, call.DefaultTimeout; req.Watch {
 		req.Timeout = watchTimeout
 	}
 	n.Call(req, func(reply call.Reply) {
@@ -94,11 +95,15 @@ func (w *watch) read(n service.Node) {
 			w.allowance.End(&w.Request, &reply, time.Now())
 			w.allowance = nil
 		}
-		if reply.Err != nil {
+		switch w.crowdedOut = req.Watch && reply.Err != nil && reply.Err.Code == call.Overloaded; {
+		case w.crowdedOut: // a plain read needs no such room, and its refusal ends the watch
+			w.starvedAt = time.Now()
+			w.rest(true)
+		case reply.Err != nil:
 			w.end(reply)
-			return
+		default:
+			w.rest(w.push(reply))
 		}
-		w.rest(w.push(reply))
 	})
 }
 
@@ -180,7 +185,7 @@ func (w *watch) again(n service.Node, busy bool) {
 	k := w.socket
 	k.mu.Lock()
 	wanted, behind, lapse := k.watches[w.tag] == w, k.tcp.Waiting() > 0, k.server.lapsed(&k.grant)
-	starved := w.needs > 0 && time.Since(w.starvedAt) < starvedRest && !k.outgoing.hasRoom(k.payer(&k.server.answers), w.needs)
+	starved := time.Since(w.starvedAt) < starvedRest && (w.crowdedOut || w.needs > 0 && !k.outgoing.hasRoom(k.payer(&k.server.answers), w.needs))
 	k.mu.Unlock()
 	switch {
 	case !wanted:

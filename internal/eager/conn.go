@@ -213,7 +213,11 @@ func (s *Conn) Write(data []byte) (int, error) {
 		n, err := s.TCPConn.Write(rest)
 		return taken + n, err
 	default:
-		s.backlog = append(s.backlog, append([]byte(nil), rest...))
+		if last := len(s.backlog) - 1; last >= 0 && len(s.backlog[last])+len(rest) <= smallWriteBytes {
+			s.backlog[last] = append(s.backlog[last], rest...) // or tiny writes would take several times what is counted
+		} else {
+			s.backlog = append(s.backlog, append([]byte(nil), rest...))
+		}
 		s.count(int64(len(rest)))
 		if !s.draining {
 			s.draining = true

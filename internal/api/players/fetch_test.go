@@ -81,7 +81,7 @@ func TestBadTokensCostTheLoginServiceLittle(t *testing.T) {
 				keys := NewKeys(t.Context(), schema.Players{JWKSURL: "https://login.example/keys"}, slog.New(slog.DiscardHandler), func() {})
 				for end := time.Now().Add(10 * time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 					synctest.Wait()
-					_ = keys.Refresh(time.Now().Add(2 * time.Second))
+					_ = keys.Refresh(t.Context(), time.Now().Add(2*time.Second))
 				}
 				if got := c.login.fetches.Load(); got < c.least || got > c.most {
 					t.Errorf("%d fetches", got)
@@ -98,10 +98,10 @@ func TestNobodyWaitsForARunThatIsHeldPastTheirDeadline(t *testing.T) {
 		r := new(Refresher)
 		r.Update = func() error { r.Hold(time.Minute); return nil }
 		start := time.Now()
-		if first, second := r.Refresh(start.Add(time.Second)), r.Refresh(start.Add(time.Second)); first != nil || second == nil || time.Since(start) > 0 {
+		if first, second := r.Refresh(t.Context(), start.Add(time.Second)), r.Refresh(t.Context(), start.Add(time.Second)); first != nil || second == nil || time.Since(start) > 0 {
 			t.Errorf("got %v and %v, after %v", first, second, time.Since(start))
 		}
-		if err := r.Refresh(start.Add(time.Hour)); err != nil || time.Since(start) != time.Minute {
+		if err := r.Refresh(t.Context(), start.Add(time.Hour)); err != nil || time.Since(start) != time.Minute {
 			t.Errorf("got %v after %v", err, time.Since(start))
 		}
 	})

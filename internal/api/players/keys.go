@@ -25,7 +25,7 @@ const (
 // Keys holds the login service's keys as they were last read. A fetch that fails leaves them as they are.
 type Keys struct {
 	// Refresh waits until the keys have been read again, or until a deadline.
-	Refresh func(time.Time) error
+	Refresh func(context.Context, time.Time) error
 	// Close stops the regular fetches.
 	Close func()
 
@@ -35,7 +35,7 @@ type Keys struct {
 // NewKeys doesn't block. Changed is called after each change of the keys.
 func NewKeys(ctx context.Context, settings schema.Players, log *slog.Logger, changed func()) *Keys {
 	ctx, stop := context.WithCancel(ctx)
-	k := &Keys{Close: stop, Refresh: func(time.Time) error { return nil }}
+	k := &Keys{Close: stop, Refresh: func(context.Context, time.Time) error { return nil }}
 	read := func() error {
 		set, err := readKeys(ctx, settings)
 		if err != nil && ctx.Err() == nil {
@@ -70,7 +70,7 @@ func paced(fetch func() error) *Refresher {
 func (k *Keys) follow(ctx context.Context) {
 	for {
 		wait := fetchEvery
-		if k.Refresh(time.Now().Add(fetchEvery)) != nil {
+		if k.Refresh(ctx, time.Now().Add(fetchEvery)) != nil {
 			wait /= 10
 		}
 		select {

@@ -26,8 +26,6 @@ type Limits struct {
 type Allowance struct {
 	// Held is the entry's memory that the player is using, in bytes.
 	Held atomic.Int64
-	// Uploading is what its sockets' unfinished messages take. They have a share of their own, since one that finds no room ends its socket.
-	Uploading atomic.Int64
 	// Kept counts its HTTP connections that stay open whoever else needs a place.
 	Kept atomic.Int64
 
@@ -43,6 +41,12 @@ type Allowance struct {
 func NewLimits(settings schema.Players) *Limits {
 	allowances, _ := lru.NewWithEvict(remembered, func(_ string, a *Allowance) { a.keeper.Store(nil) }) // fails only on a size below one
 	return &Limits{WithDefaults(settings), allowances}
+}
+
+// Follow reports whether these are the limits that some settings ask for.
+func (l *Limits) Follow(settings schema.Players) bool {
+	a, b := l.settings, WithDefaults(settings)
+	return a.CallsPerSecond == b.CallsPerSecond && a.CallBurst == b.CallBurst && a.GroupsPerHour == b.GroupsPerHour && a.GroupBurst == b.GroupBurst
 }
 
 // Of gives a player's allowance.
@@ -90,21 +94,39 @@ func (a *Allowance) Spend(now time.Time) *call.Error {
 	return nil
 }
 
-// Mint takes a call and up to the wanted number of groups from the allowance, and says how many.
-func (a *Allowance) Mint(wanted int, now time.Time) (int, *call.Error) {
+// BeginMint takes a call from the allowance, holds up to the wanted number of groups, and says how many. EndMint must follow.
+func (a *Allowance) BeginMint(wanted int, now time.Time) (held int, _ *call.Error) {
 	if err := a.Spend(now); err != nil || a == nil {
 		return wanted, err
 	}
-	if count := min(wanted, int(a.births.TokensAt(now))); count > 0 && a.births.AllowN(now, count) {
-		return count, nil
+	for held < wanted && a.holdBirth(now) {
+		held++
 	}
-	return 0, call.Errorf(call.Overloaded, "a player may create %g groups an hour", float64(a.births.Limit())*3600)
+	if held == 0 {
+		return 0, call.Errorf(call.Overloaded, "a player may create %g groups an hour", float64(a.births.Limit())*3600)
+	}
+	return held, nil
+}
+
+// EndMint charges for the names that were given.
+func (a *Allowance) EndMint(held, given int, now time.Time) {
+	if a != nil {
+		a.births.ReserveN(now, given)
+		a.mayCreate.Add(-int64(held))
+	}
+}
+
+func (a *Allowance) holdBirth(now time.Time) bool {
+	if float64(a.mayCreate.Add(1)) > a.births.TokensAt(now) {
+		a.mayCreate.Add(-1)
+		return false
+	}
+	return true
 }
 
 // Begin decides whether the request may create its group. End must follow.
 func (a *Allowance) Begin(req *call.Request, now time.Time) {
-	if float64(a.mayCreate.Add(1)) > a.births.TokensAt(now) {
-		a.mayCreate.Add(-1)
+	if !a.holdBirth(now) {
 		req.NoCreate = true
 	}
 }

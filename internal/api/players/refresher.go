@@ -1,6 +1,7 @@
 package players
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -28,8 +29,8 @@ type run struct {
 
 var errUnfinished = errors.New("there was no answer in time")
 
-// Refresh waits, until the deadline at most, for a run that begins after now, and gives its error. The run goes on in any case.
-func (r *Refresher) Refresh(deadline time.Time) error {
+// Refresh waits, until the deadline or the context's end at most, for a run that begins after now, and gives its error. The run goes on in any case.
+func (r *Refresher) Refresh(ctx context.Context, deadline time.Time) error {
 	r.mu.Lock()
 	held := r.held
 	if r.next == nil {
@@ -44,6 +45,8 @@ func (r *Refresher) Refresh(deadline time.Time) error {
 	select {
 	case <-joined.done:
 		return joined.err
+	case <-ctx.Done():
+		return errUnfinished
 	case <-time.After(time.Until(deadline)):
 		return errUnfinished
 	}

@@ -73,7 +73,10 @@ func (c *codec) timing(v *call.Timing) {
 	}
 }
 
-// text reads all its fields into one allocation.
+// sharedTextBytes bounds what one field of a record can keep alive of the others.
+const sharedTextBytes = 1 << 10
+
+// text reads all its fields into one allocation, if they are short.
 func (c *codec) text(fields ...*string) {
 	if !c.reading {
 		for _, v := range fields {
@@ -87,6 +90,12 @@ func (c *codec) text(fields ...*string) {
 	}
 	if end.short {
 		*c = end
+		return
+	}
+	if len(c.data)-len(end.data) > sharedTextBytes {
+		for _, v := range fields {
+			*v = string(c.take())
+		}
 		return
 	}
 	all := string(c.data[:len(c.data)-len(end.data)])

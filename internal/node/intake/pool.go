@@ -27,8 +27,11 @@ func ClaimOf(group call.Group, player string, size int) Claim {
 
 // Take reports whether there was room. A player's share is less than a group's, so that one can't shut the others out of a group.
 func (p *Pool) Take(c Claim) bool {
-	greedyGroup, greedyPlayer := p.groups[c.group] > p.Limit/4, c.player != nobody && p.players[c.player] > p.Limit/callerShare
-	if used := p.Used(); used >= p.Limit || greedyGroup && used >= p.Limit/4*3 || greedyPlayer && used >= p.Limit/2 {
+	used, unit := p.Used(), max(p.Limit/callerShare>>7, 2) // so that a player with a caller's share is at the last step
+	if greedyGroup := p.groups[c.group] > p.Limit/4; used >= p.Limit || greedyGroup && used >= p.Limit/4*3 {
+		return false
+	}
+	if c.player != nobody && used > 0 && used+c.size > quota.Ceiling(p.Limit, (p.players[c.player]+c.size)/unit, 8) {
 		return false
 	}
 	p.add(c, c.size)

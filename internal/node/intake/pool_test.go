@@ -29,3 +29,19 @@ func TestAPoolKeepsRoomForThoseWhoHoldLittle(t *testing.T) {
 		t.Error("something is still held")
 	}
 }
+
+func TestAFewPlayersCannotFillAPool(t *testing.T) {
+	p := Pool{Limit: 4 << 20}
+	own := func(player string, size int) Claim {
+		return ClaimOf(call.Group{Function: "f", Name: player}, player, size)
+	}
+	for size := 1 << 20; size >= 512; size /= 2 {
+		for player := range 20 {
+			for p.Take(own(strconv.Itoa(player), size)) {
+			}
+		}
+	}
+	if !p.Take(own("modest", 600)) || p.Used() > p.Limit {
+		t.Errorf("twenty players hold %d of %d bytes", p.Used(), p.Limit)
+	}
+}

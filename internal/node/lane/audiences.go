@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/session"
 	"tagalong/internal/wire"
 )
 
@@ -31,6 +32,7 @@ type request struct {
 	group            state.Group
 	method, argument string
 	past             string // of a causal group: only the owner can judge one
+	route            string // from the session, which may be forged
 	after            uint64
 	shown            call.Digest
 	functionVersion  uint64 // whose access rules its watchers have passed
@@ -60,12 +62,12 @@ func (r *request) topic() uint64 {
 // watch takes a watching read to its owner, along with others if it can.
 func (l *Lane) watch(p *passage, c *route.Call, req *call.Request, level call.Level) {
 	w := &watcher{*p, *c, l.Now() + c.Watch}
-	r := request{c.Group, c.Method, string(c.Argument), "", c.After, c.Shown, c.FunctionVersion, c.Watch, req.Timeout}
+	r := request{c.Group, c.Method, string(c.Argument), "", string(wire.Encode(&p.options.Route)), c.After, c.Shown, c.FunctionVersion, c.Watch, req.Timeout}
 	if level == call.Causal || c.Past.NextVersion != 0 {
 		r.past = string(wire.Encode(new(mutant.Zero("watchers share whatever their sessions", c.Past))))
 	}
-	// A write may have had an ID that the caller chose.
-	if _, personal := l.audiences.personal[r.topic()]; personal || req.ID != "" && !req.FreshID {
+	// A write may have had an ID that the caller chose. A call with an order may wait for others.
+	if _, personal := l.audiences.personal[r.topic()]; personal || req.ID != "" && !req.FreshID || req.Order.Nonce != 0 {
 		l.readFor(r, []*watcher{w})
 		return
 	}
@@ -103,13 +105,22 @@ func (l *Lane) readFor(r request, watchers []*watcher) {
 	for _, w := range watchers {
 		h.call.Sent, h.call.Latest = max(h.call.Sent, w.call.Sent), h.call.Latest || w.call.Latest
 	}
+	// A past that the others lack could keep them all waiting.
+	stripped := len(watchers) > 1 && r.past == "" && !mutant.On("a shared read carries its first watcher's past")
+	if stripped {
+		h.call.Past = session.Past{}
+	}
 	h.done = func(a *route.Answer, bySite bool) {
 		l.audiences.note(&r, a, len(watchers))
 		shared, give := *a, (*passage).answered
 		if shared.Created = false; bySite {
 			give = (*passage).finish
 		}
-		give(&first.passage, a)
+		if stripped && a.Level == call.Causal {
+			l.readFor(r, watchers[:1])
+		} else {
+			give(&first.passage, a)
+		}
 		l.BeginChore(r.group.Public().Function, turn.Each(watchers[1:], func(w *watcher) {
 			if r.satisfiedBy(&shared) {
 				give(&w.passage, new(shared))

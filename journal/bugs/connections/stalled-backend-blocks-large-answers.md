@@ -10,4 +10,4 @@
 
 **Test.** `TestAStalledServerLeavesRoomForOthersLargeResults`.
 
-**Cost.** A socket that has 31 MiB unread at 2 GiB gets 429 for further large results. Three such sockets can still fill the room.
+**Cost.** A socket that has 31 MiB unread at 2 GiB gets 429 for further large results. Three such sockets could [still fill the room](strangers-block-large-answers.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestAForgedSessionTakesOnlyItsPlayersShareOfTheOwner`.
 
-**Cost.** One group's held reads may have three quarters of what they had. Many players together can still fill a pool.
+**Cost.** One group's held reads may have three quarters of what they had. Four players could [still fill a pool](few-players-end-all-watches.md).

@@ -1,0 +1,30 @@
+# A budget that is short costs those who hold most
+
+The API's budgets once kept their last quarter for small *requests*. A few players could take that too, with many small ones. Now every byte has a payer: a player, a credential, or one connection with no standing token.
+
+**Ceilings.** A payer that would hold under 32 KiB may fill a budget. With each doubling of what it holds, its ceiling falls by a sixteenth, down to a half (`quota.Ceiling`). A server counts as four players, and stops at three quarters. An owner's pools of waiting calls use the same rule for players.
+
+**Eviction.** If a payer that holds under 256 KiB meets its ceiling, the largest holder loses its fullest connection. That holder must have over twice as much, and for a second without a break, unless it is a stranger. Its bytes count until they are really free, but up to a quarter of the budget is lent against them.
+
+A call goes on after its connection closes, so calls in flight are never evicted. Nor are a server's watches or an operator's requests: one player could otherwise end them at will.
+
+With the budget alone, and players that each took all that they could, it took this many players to keep a call from an edge:
+
+| the call holds | 256 MiB | 2 GiB |
+| --- | --- | --- |
+| 12 KiB | 102 | 1,033 |
+| 128 KiB | 13 | 121 |
+| 300 KiB | 7 | 59 |
+
+That is [an open bug](../../bugs/security/crowd-of-players-fills-room-for-calls.md).
+
+| option | against it |
+| --- | --- |
+| Let each take a part of what is free | Claims last, so what is free shrinks geometrically, and a few dozen players take it all at any size of node |
+| Evict without the second's grace | A client that is reading a large answer at full speed would lose it |
+| A fixed number of places for slow checks of tokens | Strangers would fill them, and players with a new key get 503. A check now ends with its connection, whose place is already bounded |
+| Charge a body as it arrives | To send it costs an attacker little, and honest uploads could stop each other halfway |
+
+**Cost.** A lock and a map in place of an atomic add, for each claim. A heavy client may lose a connection while a budget is short. One server's calls or watches may take three quarters of their budget, not all.
+
+**Check.** `TestMischiefCostsOnlyItsMakers` plays seeded strangers and players on real sockets, with and without TLS. It found one fault in this change: a socket that ended on a refused token left that refusal unwritten, and charged.
