@@ -8,7 +8,7 @@ func (s *Store) Birth() (birth uint64) {
 	for _, file := range s.log.files {
 		birth = 31*birth + fileBirth(file.path)
 	}
-	return birth + s.droppedRecord
+	return birth + s.ending.Dropped
 }
 
 // KeepsBirths reports whether a file has a time of birth, so that Birth can tell every copy on its file system from the original.

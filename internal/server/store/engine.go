@@ -23,6 +23,8 @@ type Options struct {
 	Dir string
 	// MemoryBytes is what the store's caches and buffers may take.
 	MemoryBytes int64
+	// Trusted has Birth show any damage to the end of the log, at the price of writing the log twice.
+	Trusted bool
 	// Post runs an event in a later turn. It is never called within a turn.
 	Post func(func())
 	// Watch is loop.Watch. Without it, a goroutine writes the log.
@@ -49,8 +51,8 @@ type engine struct {
 	fail    func(error)
 	logger  *slog.Logger
 
-	droppedRecord uint64 // see noteEnd
-	reclaimer     reclaimer
+	ending    ending
+	reclaimer reclaimer
 }
 
 // openEngine also gives the format that it found, or zero for a new store.

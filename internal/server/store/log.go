@@ -36,6 +36,9 @@ type logFile struct {
 	vfs.File
 	path string
 	size int64
+
+	replayed int64 // the bytes that its last run had left to replay
+	used     int64 // it is blank from here on
 }
 
 // openLog opens the log's files, or makes them. It calls wake, outside a turn, when a write may have ended.
@@ -71,24 +74,20 @@ func openLogFile(files *files, path string, exists bool) (f *logFile, err error)
 		return nil, err
 	}
 	f.size = info.Size() / blockBytes * blockBytes
+	f.used = f.size
 	if f.File, err = files.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
 	return f, f.SyncData() // labels will state its size, which a run that was killed may have left unsynced
 }
 
-// grow doubles an idle file, up to a limit. It writes zeros, since the first write to space that is only reserved changes metadata.
+// grow doubles an idle file, up to a limit. It fills it, since the first write to space that is only reserved changes metadata.
 func (f *logFile) grow(limit int64) error {
-	zeros := make([]byte, bulkBytes)
-	for size := min(max(2*f.size, minLogBytes), limit); f.size < size; f.size += int64(len(zeros)) {
-		if _, err := f.WriteAt(zeros, f.size); err != nil {
-			return err
-		}
-		if _, err := f.SyncTo(f.size + bulkBytes); err != nil {
-			return err
-		}
+	had := f.size
+	for size := min(max(2*had, minLogBytes), limit); f.size < size; {
+		f.size += bulkBytes
 	}
-	return f.SyncData()
+	return f.fill(had, f.size)
 }
 
 func wholeBlocks(bytes int) int { return (bytes + blockBytes - 1) / blockBytes * blockBytes }
@@ -132,6 +131,7 @@ func alignedBytes(size int) []byte {
 // switchFiles begins the next layer in the other file, and gives the one that it leaves.
 func (l *log) switchFiles() *logFile {
 	left := l.files[l.file]
+	left.used = max(left.used, l.offset)
 	l.file, l.offset = 1-l.file, 0
 	l.Layers++
 	return left

@@ -15,7 +15,7 @@ import (
 // many layers there have been, and adds one to a tally, which counts only those that Pebble still has.
 
 // These keys are below all of the node's.
-var placeKey, progressKey, droppedKey, tallyKey = []byte{0}, []byte{0, 'p'}, []byte{0, 'r'}, []byte{0, 't'}
+var placeKey, progressKey, endingKey, tallyKey = []byte{0}, []byte{0, 'p'}, []byte{0, 'r'}, []byte{0, 't'}
 
 // mark is a point between two layers.
 type mark struct {

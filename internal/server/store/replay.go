@@ -2,6 +2,7 @@ package store
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -9,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // recover commits what the log holds beyond Pebble, and starts the log afresh so that nothing follows a torn record.
@@ -27,9 +27,11 @@ func (e *engine) recover(l *log, version int) (err error) {
 	}
 	if version < firstCountedFormat {
 		end.Secret = rand.Uint64() | 1
-	} else if ragged, err := l.checkEnd(end); err != nil {
+	} else if err := l.checkEnd(end); err != nil {
 		return err
-	} else if err := e.noteEnd(end, ragged); err != nil {
+	} else if err := e.judgeEnd(l, end); err != nil {
+		return err
+	} else if err := e.setEnding(ending{Dropped: e.ending.Dropped}); err != nil { // the log is about to begin again, over its old records
 		return err
 	}
 	l.mark = mark{hash: rand.Uint64(), progress: progress{end.Secret, end.Record + 1, end.Layers + 1}}
@@ -70,6 +72,7 @@ func (l *log) replay(at mark, into *layer) (end mark, _ error) {
 			}
 			at.hash = claimed
 			at.Record++
+			file.replayed += int64(len(record))
 		}
 	}
 	return at, nil
@@ -83,40 +86,26 @@ func (f *logFile) reader() *bufio.Reader {
 // so any trace of a later one shows that the record at which replay stopped was once whole.
 //
 // That leaves the loss of the very last records. The store is then as it was a moment earlier: an old disk, which its peers expose.
-// The end is ragged if some of the next record is there. That was torn, or else it was once whole and may have been relied on.
-func (l *log) checkEnd(end mark) (ragged bool, _ error) {
+func (l *log) checkEnd(end mark) error {
 	block := make([]byte, blockBytes)
 	for _, file := range l.files {
 		reader := file.reader()
-		for range file.size / blockBytes {
+		file.used = 0
+		for i := range file.size / blockBytes {
 			if _, err := io.ReadFull(reader, block); err != nil {
-				return false, err
+				return err
 			}
-			ragged = ragged || label{end.Record, file.size}.showsIn(block[labelAt:], end.Secret)
+			if !bytes.Equal(block, blank) {
+				file.used = (i + 1) * blockBytes
+			}
 			switch found, ok := readLabel(block[labelAt:], end.Secret); {
 			case !ok:
 			case found.record > end.Record:
-				return false, fmt.Errorf("%w: record %d of its log is lost, and %s goes on to record %d", ErrDamaged, end.Record, file.path, found.record)
-			case found.fileBytes <= file.size:
-				ragged = ragged || found.record == end.Record // it may have lengthened its file
-			default:
-				return false, fmt.Errorf("%w: %s has been cut from %d bytes to %d", ErrDamaged, file.path, found.fileBytes, file.size)
+				return fmt.Errorf("%w: record %d of its log is lost, and %s goes on to record %d", ErrDamaged, end.Record, file.path, found.record)
+			case found.fileBytes > file.size:
+				return fmt.Errorf("%w: %s has been cut from %d bytes to %d", ErrDamaged, file.path, found.fileBytes, file.size)
 			}
 		}
-	}
-	return ragged, nil
-}
-
-// noteEnd keeps the number of the last record that was dropped from a ragged end, for Birth. The log is about to lose its trace.
-func (e *engine) noteEnd(end mark, ragged bool) error {
-	if ragged {
-		e.logger.Warn("the last record of the store's log is torn or damaged, so the disk may lack something that it has said")
-		if err := e.db.Set(droppedKey, binary.LittleEndian.AppendUint64(nil, end.Record), pebble.Sync); err != nil {
-			return err
-		}
-	}
-	if dropped := e.reserved(droppedKey); len(dropped) == 8 {
-		e.droppedRecord = binary.LittleEndian.Uint64(dropped)
 	}
 	return nil
 }

@@ -76,6 +76,9 @@ func Open(opts Options) (*Store, error) {
 	if err = e.recover(s.log, version); err == nil && version < formatVersion {
 		err = writeFormat(e.files, opts.Dir)
 	}
+	if err == nil && opts.Trusted {
+		err = e.blankLog(s.log)
+	}
 	if err != nil {
 		return nil, errors.Join(err, s.log.close(), e.db.Close())
 	}
@@ -223,6 +226,9 @@ func (s *Store) retire(flush bool) {
 		}
 		s.setPace()
 		s.reclaim()
+		if s.ending.Blank {
+			s.check(file.wipe())
+		}
 		if tooSmall {
 			s.check(file.grow(s.limits.log))
 		}

@@ -40,12 +40,14 @@ var watching = sync.OnceValue(func() *loop.Loop {
 	return l
 })
 
-func tryRig(files vfs.FS, dir string) (*rig, error) {
+func tryRig(files vfs.FS, dir string) (*rig, error) { return openRig(files, dir, false) }
+
+func openRig(files vfs.FS, dir string, trusted bool) (*rig, error) {
 	posted, failed := make(chan func(), 1<<16), make(chan error, 1)
 	r := &rig{posted: posted, failed: failed}
 	err := r.try(func() (err error) {
 		r.Store, err = Open(Options{
-			Dir: dir, FS: files, MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler),
+			Dir: dir, FS: files, Trusted: trusted, MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler),
 			Watch: watching().Watch, Post: func(f func()) { posted <- f }, Fail: func(err error) { failed <- err },
 		})
 		return err

@@ -12,4 +12,4 @@
 
 **Test.** `TestAStoreThatDropsItsLastRecordHasAnotherBirth` flips each part of the record.
 
-**Cost.** A power cut that really tears a record has that node await an absent voter, as it would without the flag. A drive that loses the whole first sector of a synced record leaves no trace, and breaks the flag's own condition.
+**Cost.** A power cut that really tears a record has that node await an absent voter, as it would without the flag. A record that has lost its label too needed [a second fix](trusted-disk-votes-with-zeroed-log-end.md).
