@@ -26,6 +26,7 @@ import (
 
 const (
 	joinTimeout         = 5 * time.Second
+	longestJoinWait     = time.Minute
 	seedRetryAfter      = 500 * time.Millisecond
 	maxJoinRequestBytes = 8 << 10
 	maxJoinAnswerBytes  = 1 << 20
@@ -217,35 +218,20 @@ func (l *life) reachedRoot() bool {
 	return held
 }
 
-// replaceEndedCertificate is for a node that has missed a rotation, perhaps with others that it still hears. It needs a join token.
-func (l *life) replaceEndedCertificate() {
-	if l.cfg.JoinToken == "" || len(l.cfg.Seeds) == 0 {
-		return
-	}
-	shutOut := func(n service.Node) bool { return l.network.WasRefused() || !l.counted || n.Status().Isolated }
-	for wait := joinTimeout; sleep(l.ctx, wait); {
-		if out, _ := api.Look(l.ctx, l.api, shutOut); out {
-			l.joinAgain()
-			wait = min(2*wait, time.Minute)
-		} else {
-			wait = joinTimeout
-		}
-	}
-}
-
 // joinAgain takes a new certificate only from the node's own cluster, and only if that has ended the old one.
-func (l *life) joinAgain() {
+func (l *life) joinAgain() (joined bool) {
 	granted, err := join(l.ctx, l.cfg)
 	if err != nil {
-		return // the token may have been rotated since a node that is merely cut off needed it
+		return false // the token may have been rotated since a node that is merely cut off needed it
 	}
 	own := l.keys.Identity()
 	holder, err := own.Holder()
 	if err != nil || holder.Serial >= granted.Trust.RefuseBelow || !bytes.Equal(granted.Identity.Root, own.Root) || granted.Identity.Founding() != holder.Founding {
-		return
+		return false
 	}
 	l.keys.change(func(c *credentials) { c.Identity = granted.Identity })
 	l.cfg.Log.Warn("a rotation had ended the node's certificate, so it has joined again with its token", "unsaved", l.keys.save())
+	return true
 }
 
 func askName(ctx context.Context, address string, root pki.Root) string {

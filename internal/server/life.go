@@ -50,6 +50,8 @@ type life struct {
 	turnsEnded atomic.Uint64
 	stuck      atomic.Bool // see watchTurns
 
+	lockedOut atomic.Bool // see watchCertificate
+
 	// Turns own these.
 	node           *node.Node
 	condemned      bool
@@ -115,7 +117,7 @@ func (p *process) newLife() (_ *life, err error) {
 func (l *life) openStore(memory int64, onWrite func(time.Duration)) error {
 	return l.besideStore(func() (err error) {
 		l.store, err = store.Open(store.Options{
-			Dir: l.folder.store(), MemoryBytes: memory, Post: l.loop.Do, Watch: l.watchDisk, OnWrite: onWrite, Log: l.cfg.Log,
+			Dir: l.folder.store(), MemoryBytes: memory, Trusted: l.cfg.TrustDisk, Post: l.loop.Do, Watch: l.watchDisk, OnWrite: onWrite, Log: l.cfg.Log,
 			Fail: func(err error) { l.fail(fmt.Errorf("the disk under %s failed: %w", l.folder.dir, err)) },
 		})
 		return err
@@ -208,7 +210,8 @@ func (l *life) start(seeds []member.Profile) error {
 		go l.followTrust()
 		go l.becomeReady()
 		go l.keepHandingIn()
-		go l.replaceEndedCertificate()
+		go l.watchCertificate()
+		go l.followDate(time.Now, followDateEvery)
 		for _, seed := range l.cfg.Seeds {
 			if seed.Name == "" && seed.Address != l.cfg.Self.Address {
 				go l.seekSeed(seed.Address)

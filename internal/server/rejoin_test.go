@@ -8,6 +8,20 @@ import (
 	"tagalong/internal/server/transport"
 )
 
+func TestANodeThatIsLockedOutSaysSo(t *testing.T) {
+	c := newCluster(t)
+	edge, admin := c.joiner("e2"), c.r1.admin(c.AdminToken)
+	edge.start().awaitReady().stop()
+	eventually(t, func() error { return admin.SetStanding(t.Context(), "e2", member.Removed) })
+	must(admin.Rotate(t.Context(), "certificates"))
+	must(0, admin.SetStanding(t.Context(), "e2", member.Active))
+	edge.cfg.JoinToken = ""
+	edge.start().awaitLog("start it with a join token")
+	if err := edge.admin(c.AdminToken).Ready(t.Context()); err == nil {
+		t.Error("it says that it is ready")
+	}
+}
+
 func TestNodesThatMissARotationTogetherJoinAgain(t *testing.T) {
 	c := newCluster(t)
 	path := filepath.Join(t.TempDir(), "switchboard")

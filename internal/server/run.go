@@ -194,6 +194,8 @@ func (p *process) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		api.Refuse(w, call.Errorf(call.NoQuorum, "the node is starting"))
 	case l.stuck.Load() && !strings.HasPrefix(r.URL.Path, "/debug/"): // a profile shows where
 		api.Refuse(w, call.Errorf(call.NoQuorum, "the node's work is stuck, as on a disk that hangs: use another node"))
+	case l.lockedOut.Load():
+		api.Refuse(w, call.Errorf(call.NoQuorum, lockedOut))
 	default:
 		l.api.ServeHTTP(w, r)
 	}

@@ -16,13 +16,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tagalong/internal/api"
 	"tagalong/internal/env"
+	"tagalong/internal/service"
 )
 
 const (
 	sharedMemory = "/dev/shm"
 	// A machine that is put back with its memory seems to have booted later, once its clock is set.
-	bootDrift = 2 * time.Second
+	bootDrift       = 2 * time.Second
+	followDateEvery = 2 * time.Second
 )
 
 // memo is a kind of file in shared memory. After the node's bytes it has the time of the machine's boot, and then
@@ -64,11 +67,30 @@ func (l *life) remember(m memo, without string) unsafe.Pointer {
 }
 
 // dateBoot takes the cluster's word for when the machine booted, so that a slow date may be put right without the loss of the memos.
-// It is done once in a run: a machine that is put back later must still seem to have booted later.
+// After that only followDate does it: a machine that is put back must still seem to have booted later.
 func (l *life) dateBoot(now time.Time) {
 	for _, memory := range l.memos {
 		if booted := bootTime(now); booted.After(bootOf(memory)) {
 			setBoot(memory, booted)
+		}
+	}
+}
+
+// followDate takes on a step of the date once the node has run on among its peers for a while.
+// If its machine was put back, those in reach have exposed it by then, or never will.
+func (l *life) followDate(now func() time.Time, every time.Duration) {
+	const looksNeeded = 3
+	dated := bootTime(time.Now())
+	for looks := 0; sleep(l.ctx, every); {
+		booted, heard := bootTime(now()), false
+		if booted.Sub(dated) > bootDrift/2 {
+			heard, _ = api.Look(l.ctx, l.api, func(n service.Node) bool { return !n.Status().Isolated })
+		}
+		if looks++; !heard {
+			looks = 0
+		} else if looks == looksNeeded {
+			dated, looks = booted, 0
+			l.loop.Do(func() { l.dateBoot(now()) })
 		}
 	}
 }

@@ -15,3 +15,7 @@ func (l *life) Watermark() *env.Watermark { return nil }
 func (l *life) PromiseLog() *env.PromiseLog { return nil }
 
 func (l *life) dateBoot(time.Time) {}
+
+const followDateEvery = 0
+
+func (*life) followDate(func() time.Time, time.Duration) {}

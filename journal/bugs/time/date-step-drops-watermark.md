@@ -12,4 +12,4 @@ To store it anew all through the run would also hide a restore of the running ma
 
 **Tests.** `TestAMemoOutlastsAStepOfTheDateThatIsNoSignOfARestore`.
 
-**What is left.** A date that steps beyond the cluster's time still drops it, since that is just what a restore looks like. So does a step in a run that never learnt that time.
+**What was left.** A date that stepped beyond the cluster's time still dropped it, until [a later fix](../disks/date-step-and-kill-stop-groups.md).
