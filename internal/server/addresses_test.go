@@ -2,6 +2,8 @@ package server
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tagalong/internal/member"
@@ -41,4 +43,20 @@ func TestOneSeedIsEnoughWhenEveryAddressChanges(t *testing.T) {
 	for _, b := range c.boxes() {
 		b.wantFirstStore()
 	}
+}
+
+func TestARegionalThatHasMovedFindsOneThatIsStartedEmptyElsewhere(t *testing.T) {
+	c := newCluster(t)
+	c.add(c.e1, "team", 1)
+	for _, b := range []*box{c.r2, c.r3} {
+		b.stop()
+		b.cfg.PeerListen, b.cfg.Seeds = freeAddress(), []member.Profile{{Address: c.r1.cfg.PeerListen}}
+	}
+	// A copy has no excuses, as after a power cut.
+	copied := filepath.Join(t.TempDir(), "r2")
+	must(0, os.CopyFS(copied, os.DirFS(c.r2.cfg.DataDir)))
+	c.r2.cfg.DataDir = copied
+	must(0, os.RemoveAll(filepath.Join(c.r3.cfg.DataDir, "store")))
+	c.r2.start()
+	c.add(c.r3.start().awaitReady(), "team", 2)
 }

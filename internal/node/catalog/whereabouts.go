@@ -42,15 +42,20 @@ func (w *whereabouts) Code(c *wire.Coder) {
 type rumours struct {
 	moved  []relocation
 	tellAt time.Duration
+	heard  bool // from a regional that has moved, since this one last told
 }
 
 func (k *Catalog) tickWhereabouts() {
 	m := k.members[k.Self]
-	if m == nil || m.Kind != member.Regional || m.Address == k.self.Address || m.DiskID != k.identity.diskID || k.Now() < k.rumours.tellAt {
+	if m == nil || m.Kind != member.Regional || k.Now() < k.rumours.tellAt {
 		return
 	}
-	k.rumours.tellAt = k.Now() + tellWhereaboutsEvery
-	k.note(relocation{m.Name, m.Address, k.self.Address, k.Synced()})
+	if m.Address != k.self.Address && m.DiskID == k.identity.diskID {
+		k.note(relocation{m.Name, m.Address, k.self.Address, k.Synced()})
+	} else if !k.rumours.heard {
+		return
+	}
+	k.rumours.tellAt, k.rumours.heard = k.Now()+tellWhereaboutsEvery, false
 	for _, other := range k.Members() {
 		if other.Kind == member.Regional && other.ID != k.Self && other.Standing != member.Removed {
 			k.Links.Send(other.ID, &whereabouts{Moved: k.rumours.moved})
@@ -65,6 +70,7 @@ func (k *Catalog) onWhereabouts(from frames.Sender, w *whereabouts) {
 	for _, r := range w.Moved {
 		if r.Node != k.self.Name && k.note(r) {
 			k.Links.Learn(r.Node, r.To)
+			k.rumours.heard = k.rumours.heard || !w.Reply && member.IDOf(r.Node) == from.ID
 		}
 	}
 	if !w.Reply {
