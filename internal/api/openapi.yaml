@@ -978,6 +978,8 @@ components:
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
                 clock_ahead_ms: {type: integer, description: How far its clock is beyond the cluster's time. Absent within a second.}
+                stopped_by: {$ref: "#/components/schemas/Names"}
+                release: {type: object, description: The versions at which the running program can work., properties: {oldest: {type: integer}, latest: {type: integer}}}
                 unchecked: {type: boolean, description: It has yet to read all the replicas that it started with.}
                 time_doubt: {type: string, description: Why it refuses the work that needs the time. Absent if it does not.}
                 drain_awaits: {type: string}

@@ -139,6 +139,10 @@ type Status struct {
 	TimeDoubt string `json:"time_doubt,omitempty"`
 	// Unexcused are the peers beside which it can't vote until they have vouched for its restart, or been removed.
 	Unexcused []string `json:"unexcused,omitempty"`
+	// StoppedBy are those of them that its replicas still name.
+	StoppedBy []string `json:"stopped_by,omitempty"`
+	// Release is the versions at which the running program can work. Those that lack version 7 don't say.
+	Release version.Range `json:"release,omitzero"`
 	// Unchecked is true until it has read all the replicas that it started with.
 	Unchecked bool `json:"unchecked,omitempty"`
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no voter.

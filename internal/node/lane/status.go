@@ -24,6 +24,7 @@ func (l *Lane) AddTo(s *service.Status) {
 	s.UnderStrength += int64(t.Floored() + l.Copies.AtRisk())
 	s.Remnants += l.Groups.Repairs.Remnants() + int64(l.Copies.Remnants())
 	s.Waiting = joinBacklogs(s.Waiting, l.Groups.WaitingMessages())
+	s.StoppedBy = slices.Compact(slices.Sorted(slices.Values(append(s.StoppedBy, l.Groups.Repairs.StoppedBy()...))))
 	s.Unchecked = s.Unchecked || t.Unchecked()
 	s.Draining = s.Draining || l.Copies.Draining()
 	s.HoldingUp = slices.Compact(slices.Sorted(slices.Values(append(s.HoldingUp, l.Groups.HoldingUp()...))))

@@ -55,6 +55,7 @@ type Guard struct {
 	awaited                            []*peer // asked to vouch
 	unsaved                            []*peer // whose stored count or unconfirmed writes this turn has changed
 	hearing                            hearing
+	strangers                          Excuse // of the peers that no run has met
 	tags                               tags
 	uncleanStarts, uncleanStartsBefore uncleanStarts
 	losses                             uint64 // see Losses

@@ -198,6 +198,22 @@ func TestWhoIsExcused(t *testing.T) {
 	}
 }
 
+func TestOnlyADiskThatHasNeverGoneBackExcusesStrangers(t *testing.T) {
+	const stranger = 9
+	a, _, _ := trio()
+	if a.start(); a.Excuse(stranger).Ground != ByWatermark {
+		t.Error("a disk that holds all that it ever said awaits a stranger")
+	}
+	a.settle()
+	a.memory = env.Watermark{}
+	for start := range 3 {
+		if a.start(); a.Excuse(stranger).Ground != NoExcuse {
+			t.Errorf("start %d after a boot excuses a peer that the disk may have forgotten", start+1)
+		}
+		a.settle()
+	}
+}
+
 func TestOnlyTheWatermarkOfTheLastRunKeepsALineage(t *testing.T) {
 	a, _, _ := trio()
 	lineage, first := a.Lineage(), a.memory

@@ -4,17 +4,39 @@ import (
 	"slices"
 
 	"tagalong/internal/env"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/wire"
 )
 
 // An early promise is all that a run says before its disk holds it. Each raises the watermark above the disk, and is logged beside it
 // as an unconfirmed write. The next run makes the logged ones again, and has then lost nothing that an absent peer could give back.
 
 type promises struct {
-	log *env.PromiseLog // may be nil
-	// These marks cover this run's early promises, and those of them that the log had no room for.
-	latest, unlogged turn.Mark
-	forgotten        []UnconfirmedWrite // the last run's
+	log       *env.PromiseLog    // may be nil
+	latest    turn.Mark          // covers this run's early promises
+	forgotten []UnconfirmedWrite // the last run's
+}
+
+// promiseRoom is what one lane has taken of its part of each page. A promise that doesn't fit waits for its sync.
+type promiseRoom struct {
+	pages [len(env.PromiseLog{}.Pages)]struct {
+		mark  turn.Mark
+		bytes int
+	}
+	coder  wire.Coder
+	record []byte
+}
+
+func (r *promiseRoom) take(promise *markedUnconfirmed, lanes int) bool {
+	const pageBytes = len(env.PromiseLog{}.Pages[0].UnconfirmedWrites)
+	page := &r.pages[int(promise.mark)%len(r.pages)]
+	if page.mark < promise.mark {
+		page.mark, page.bytes = promise.mark, 0
+	}
+	r.record = r.coder.Append(r.record[:0], &promise.UnconfirmedWrite)
+	page.bytes += len(r.record)
+	return page.bytes <= pageBytes/lanes || mutant.On("a promise leaves though its log is full")
 }
 
 func (g *Guard) openPromises() {
@@ -31,8 +53,7 @@ func (g *Guard) promiseEarly(promise *UnconfirmedWrite, mark turn.Mark) {
 		return
 	}
 	if g.record = g.coder.Append(g.record[:0], promise); p.log != nil && !p.add(g.record, mark) {
-		p.unlogged = max(p.unlogged, mark)
-		p.log.Unlogged = max(p.log.Unlogged, uint64(mark))
+		p.log.Unlogged = max(p.log.Unlogged, uint64(mark)) // which promiseRoom should have prevented
 	}
 	p.latest = max(p.latest, mark)
 	g.watermark.Promised = max(g.watermark.Promised, uint64(mark))
@@ -54,8 +75,8 @@ func (p *promises) add(unconfirmed []byte, mark turn.Mark) (logged bool) {
 // notePromises follows each sync.
 func (g *Guard) notePromises() {
 	p := &g.promises
-	if g.watermark.Promised = uint64(p.latest); p.log != nil {
-		p.log.Run, p.log.Unlogged = g.turns.Run, uint64(p.unlogged)
+	if g.watermark.Promised = uint64(p.latest); p.log != nil && p.log.Run != g.turns.Run {
+		p.log.Run, p.log.Unlogged = g.turns.Run, 0
 	}
 }
 

@@ -89,6 +89,10 @@ func (g *Guard) openShutdownRecord(last *shutdownRecord, whole uint64) {
 	}
 	g.stoppedCleanly = last.needs == 0 && (!g.copied || whole != 0 && !mutant.On("whole copy has no excuses"))
 	if g.stoppedCleanly || whole != 0 && (last.needs == whole || last.orNeeds == whole) {
+		// A disk that may ever have gone back could have forgotten a peer, and the groups that it owned.
+		if whole != 0 && g.UncleanStarts() == 0 && !mutant.On("strangers have no excuse") {
+			g.strangers = Excuse{Ground: ByWatermark}
+		}
 		for _, a := range last.peers {
 			p := g.peer(a.peer)
 			p.presentAs, p.presentAge = a.presence, a.presentAge
@@ -155,7 +159,12 @@ func (e Excuse) And(other Excuse) Excuse {
 }
 
 // Excuse gives a peer's.
-func (g *Guard) Excuse(id member.ID) Excuse { return g.peers.Peek(id).excuse }
+func (g *Guard) Excuse(id member.ID) Excuse {
+	if p := g.peers.Peek(id); p.familiar || p.excuse.Ground != NoExcuse {
+		return p.excuse
+	}
+	return g.strangers
+}
 
 // Attests reports whether a voter's disk has been present at each shutdown record since the excuse was made, and has seen no run since but this one.
 func (g *Guard) Attests(voter state.VoterID, e Excuse) bool {
@@ -229,22 +238,23 @@ func (g *Guard) ShutdownRecord(done func()) {
 func (g *Guard) shutdownRecord(answer func(*peer) presence) *shutdownRecord {
 	passedOn, weakest := false, WasAway
 	for _, p := range g.peers.All {
-		if p.excuse.Ground != NoExcuse && p.owes() && !p.diskless {
-			passedOn, weakest = true, min(weakest, p.excuse.Ground)
+		if ground := g.Excuse(p.id).Ground; ground != NoExcuse && p.met && p.owes() && !p.diskless {
+			passedOn, weakest = true, min(weakest, ground)
 		}
 	}
 	f := new(shutdownRecord)
 	for _, p := range g.peers.All {
-		if !p.met {
+		// One that is no fellow voter may be made one while this node is down.
+		if !p.met && !p.vouched && p.seenCount == (seenCount{}) && p.excuse.Ground == NoExcuse {
 			continue
 		}
 		// A peer whose word this run lacks may know of a later disk than the one that it began with.
 		a := attendance{peer: p.id, cleared: g.turns.Fresh || !p.owes() || mutant.On("shutdown record excuses a peer that never vouched"), presence: answer(p)}
-		a.away = a.disk == 0
-		if !a.cleared && p.excuse.Ground != NoExcuse {
+		a.away = a.disk == 0 && p.met
+		if !a.cleared && g.Excuse(p.id).Ground != NoExcuse {
 			a.cleared, a.excuseAge = true, p.excuse.age+1
 		}
-		if !a.cleared {
+		if !a.cleared || !p.met {
 			a.presence = presence{}
 		} else if a.disk != 0 && a.disk == p.presentAs.disk && (!g.mayBeAccomplice(p) || mutant.On("a second restart clears an old volume")) {
 			a.presentAge = p.presentAge + 1

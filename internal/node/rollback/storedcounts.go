@@ -58,7 +58,7 @@ type peer struct {
 	listed            bool    // among the awaited
 
 	seenCount, savedSeenCount seenCount
-	challengeAt               time.Duration
+	challengeAt, heedAt       time.Duration
 	disbelieved               bool // and that has been logged
 
 	vouched, asked    bool // the peer, for us
@@ -269,8 +269,11 @@ func (t *storedCount) refuses(from frames.Sender) bool {
 	return mutant.Zero("vote of an earlier run counts late", t.pass) > 0 && (t.pass != from.Pass || t.passRun != from.Run)
 }
 
+// heed answers a burst of refused messages once, since each answer lists all the unconfirmed writes on that peer.
 func (g *Guard) heed(from frames.Sender) {
-	if t := g.current(from); t == nil || t.refuses(from) {
+	p, now := g.peer(from.ID), g.turns.Now()
+	if t := g.current(from); (t == nil || t.refuses(from)) && (now >= p.heedAt || mutant.On("each refused message is answered")) {
+		p.heedAt = now + introduceEvery
 		g.testify(from)
 	}
 }

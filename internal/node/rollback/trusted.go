@@ -12,7 +12,7 @@ func (g *Guard) trustsDisk(last *shutdownRecord) bool {
 		(last.trusted || mutant.On("trust covers a run that made early promises")) && (!g.copied || mutant.On("copied folder is trusted"))
 }
 
-// MayPromiseEarly is false on a trusted disk: a power cut would take the promise, and its log too.
-func (g *Guard) MayPromiseEarly() bool {
+// mayPromiseEarly is false on a trusted disk: a power cut would take the promise, and its log too.
+func (g *Guard) mayPromiseEarly() bool {
 	return !g.turns.TrustDisk || mutant.On("trusted node promises early")
 }

@@ -20,7 +20,7 @@ type knowledge interface {
 
 	Excuse(member.ID) Excuse
 	Attests(state.VoterID, Excuse) bool
-	MayPromiseEarly() bool
+	Unexcused() []string
 	ForgottenPromises() []UnconfirmedWrite
 
 	UncleanStarts() uint32
@@ -41,6 +41,7 @@ type View struct {
 	unheeded          []frames.Sender
 	unconfirmedWrites []markedUnconfirmed
 	promises          []markedUnconfirmed
+	room              promiseRoom
 	met               []state.VoterID
 	asked             []member.ID
 	surveyed          bool
@@ -113,6 +114,15 @@ func (v *View) Admits(from frames.Sender) bool {
 	return admitted
 }
 
+// StillAdmits is Admits for a message that was kept for later. If it is refused its run is over, so nobody is to be told.
+func (v *View) StillAdmits(from frames.Sender) bool {
+	if mutant.On("each refused message is answered") {
+		return v.Admits(from)
+	}
+	admitted, _ := v.guard.judge(from)
+	return admitted
+}
+
 // Meet remembers, for later runs, that a peer votes in a group with this node, and reports whether it has vouched or been retired.
 func (v *View) Meet(id member.ID, incarnation uint32) bool {
 	g := v.guard
@@ -151,9 +161,14 @@ func (v *View) KeepUnconfirmed(unconfirmed UnconfirmedWrite, until turn.Mark) {
 	v.unconfirmedWrites, v.witnessed = append(v.unconfirmedWrites, markedUnconfirmed{unconfirmed, until}), v.guard.turns.Unsynced()
 }
 
-// PromiseEarly comes before the lane tells of a promise that the disk will hold only from a mark.
-func (v *View) PromiseEarly(promise UnconfirmedWrite, mark turn.Mark) {
+// PromiseEarly reports whether the lane may now tell of a promise that the disk will hold only from a mark.
+func (v *View) PromiseEarly(promise UnconfirmedWrite, mark turn.Mark) bool {
 	v.promises = append(v.promises, markedUnconfirmed{promise, mark})
+	if last := len(v.promises) - 1; !v.guard.mayPromiseEarly() || !v.room.take(&v.promises[last], len(v.guard.views)) {
+		v.promises = v.promises[:last]
+		return false
+	}
+	return true
 }
 
 // SurveyDue reports whether some of the lane's idle voters may have yet to be confirmed.

@@ -25,7 +25,7 @@ func (c *Cluster) AwaitRestart(ctx context.Context, remedy Remedy, domain string
 	})
 }
 
-// DiagnoseRestart is Diagnose without the usual few edges that are out.
+// DiagnoseRestart is Diagnose without the usual few edges that are out, unless the domain's nodes can't vote without them.
 func DiagnoseRestart(status client.ClusterStatus, remedy Remedy, domain string, wereOut ...string) (Health, error) {
 	if !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Domain == domain }) {
 		return Health{}, fmt.Errorf("no node is in a domain named %q: `tagalong status` lists the domains", domain)
@@ -53,6 +53,11 @@ func DiagnoseRestart(status client.ClusterStatus, remedy Remedy, domain string, 
 	if unexpected > max(1, int(usualOutage*float64(edges))) {
 		out = nil
 	}
+	out = slices.DeleteFunc(out, func(edge string) bool {
+		return slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool {
+			return n.Domain == domain && n.Status != nil && !n.Status.Isolated && slices.Contains(n.Status.StoppedBy, edge)
+		})
+	})
 	h := Diagnose(without(status, out), remedy)
 	if h.ClusterStatus = status; len(out) > 0 {
 		h.note("out, which needn't hold up a rolling restart", "replace no disk until a plain `tagalong status --wait` passes", out...)

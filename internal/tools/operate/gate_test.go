@@ -44,6 +44,16 @@ func TestTheGateBearsOnlyWithAFewEdgesOfOtherDomains(t *testing.T) {
 			t.Errorf("e1 was out before, and %v are now: %v, %+v", silent, err, h)
 		}
 	}
+	booted := cluster("e2", "e2")
+	e1 := booted.Nodes[3].Status
+	for _, e1.StoppedBy = range [][]string{nil, {"e2"}} {
+		e1.Unexcused = []string{"e2"}
+		for _, wereOut := range [][]string{nil, {"e2"}} {
+			if h, err := DiagnoseRestart(booted, nil, "d-e1", wereOut...); err != nil || h.Healthy != (e1.StoppedBy == nil) {
+				t.Errorf("e1 has booted, and is stopped by %v: %v, %+v", e1.StoppedBy, err, h.Problems)
+			}
+		}
+	}
 	if _, err := DiagnoseRestart(cluster("r1", "r1"), nil, "d-e1", "r1"); err == nil {
 		t.Error("a regional may be left out")
 	}

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,7 +26,7 @@ func UpgradeOf(status client.ClusterStatus) Upgrade {
 	u := Upgrade{Behind: []string{}, Silent: []string{}, Barred: []string{}}
 	for _, n := range status.Nodes {
 		if n.Status != nil && n.Standing != member.Removed {
-			u.Version, u.Next = max(u.Version, n.Status.Version), max(u.Next, n.Status.Version, n.Versions.Latest)
+			u.Version, u.Next = max(u.Version, n.Status.Version), max(u.Next, n.Status.Version, latestOf(n))
 		}
 	}
 	for _, n := range status.Nodes {
@@ -33,7 +34,7 @@ func UpgradeOf(status client.ClusterStatus) Upgrade {
 		case n.Standing == member.Removed:
 		case n.Status == nil && n.Versions.Latest < u.Version, n.Status != nil && n.Status.Barred != "":
 			u.Barred = append(u.Barred, n.Name)
-		case n.Versions.Latest >= u.Next:
+		case latestOf(n) >= u.Next:
 		case n.Status == nil:
 			u.Silent = append(u.Silent, n.Name)
 		default:
@@ -43,13 +44,32 @@ func UpgradeOf(status client.ClusterStatus) Upgrade {
 	return u
 }
 
+// latestOf prefers a node's own word to its entry in the catalog, which it can't renew while it is cut off from the root.
+func latestOf(n client.NodeStatus) version.Cluster {
+	if n.Status == nil {
+		return n.Versions.Latest
+	}
+	return cmp.Or(n.Status.Release.Latest, min(n.Versions.Latest, version.Second))
+}
+
+// checkHeard fails unless most regionals have answered. An entry that is cut off may know of no upgraded node.
+func checkHeard(status client.ClusterStatus) error {
+	status.Nodes = slices.DeleteFunc(slices.Clone(status.Nodes), func(n client.NodeStatus) bool { return n.Kind != member.Regional || n.Standing != member.Active })
+	if 2*answered(status) <= len(status.Nodes) {
+		return fmt.Errorf("only %d of %d regionals answer this entry, so it can't tell whether an upgrade is under way: use another", answered(status), len(status.Nodes))
+	}
+	return nil
+}
+
 // FinishUpgrade raises the cluster's version as far as every node that answers allows, and gives what it found before.
 func (c *Cluster) FinishUpgrade(ctx context.Context, barSilent bool) (Upgrade, error) {
 	health, err := c.Health(ctx, nil)
 	u := UpgradeOf(health.ClusterStatus)
 	switch {
-	case err != nil || u.Next == u.Version:
+	case err != nil:
 		return u, err
+	case u.Next == u.Version:
+		return u, checkHeard(health.ClusterStatus)
 	case len(u.Behind) > 0:
 		return u, fmt.Errorf("these nodes run a release without version %d, so upgrade them first: %s", u.Next, strings.Join(u.Behind, ", "))
 	case len(u.Silent) > 0 && !barSilent:

@@ -31,6 +31,7 @@ type Repairer struct {
 	entries   entrySearch
 	replicaGC replicaGC
 	sharer    sharer
+	awaited   awaitedSearch
 	departed  []state.VoterID // disks that have left since the last search began
 	auditing  bool
 	lost      []member.ID // nodes that have been down for long
@@ -43,6 +44,7 @@ type Audit func(r *core.Replica, done func())
 // New begins with a search if the cluster has ever lost a disk.
 func New(node *parts.Node, sweeper *sweep.Sweeper, mover *moves.Mover, auditVoter Audit) *Repairer {
 	rp := &Repairer{Node: node, sweeper: sweeper, mover: mover, audit: auditVoter}
+	rp.awaited.at = rp.Now() + searchAwaitedEvery // by when those that are up have vouched
 	frames.Handle(rp.Links.Inbox, func(frames.Sender, *audit) { rp.auditAll() })
 	if slices.ContainsFunc(rp.Catalog.Members(), func(m member.Member) bool { return m.Incarnation > 1 || m.Standing != member.Active }) {
 		rp.Repair()
@@ -66,6 +68,7 @@ func (rp *Repairer) Tick() {
 	rp.tickDepartures()
 	rp.tickRepair()
 	rp.tickEntries()
+	rp.tickAwaited()
 	rp.tickReplicaGC()
 	rp.tickShares()
 	rp.tickSpread()

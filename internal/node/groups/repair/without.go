@@ -25,11 +25,7 @@ type configured struct {
 // StrandedWithout counts the groups that would never have a quorum again if a node's disk were retired too, and names a few.
 // It looks at this lane's voters, and at the entries in its shards, whose groups may have no voter in reach.
 func (rp *Repairer) StrandedWithout(node member.ID, done func(count int, some []state.Group)) {
-	firstLive := map[member.ID]uint32{}
-	for _, m := range rp.Catalog.Members() {
-		firstLive[m.ID] = m.Incarnation
-	}
-	live := func(voter state.VoterID) bool { return voter.Incarnation >= firstLive[voter.Node] }
+	live := rp.unretired()
 	needs := func(config *state.Config) bool {
 		return !config.Quorum(func(voter state.VoterID) bool { return voter.Node != node && live(voter) }) && config.Quorum(live)
 	}
@@ -53,16 +49,32 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(count int, some []
 	})
 }
 
-func eachConfig(disk env.Reader, visit func(state.Group, *state.Config)) {
-	var shards []state.Slot
+// unretired gives a test of voters, by the members as they are now, for any goroutine.
+func (rp *Repairer) unretired() func(state.VoterID) bool {
+	firstLive := map[member.ID]uint32{}
+	for _, m := range rp.Catalog.Members() {
+		firstLive[m.ID] = m.Incarnation
+	}
+	return func(voter state.VoterID) bool { return voter.Incarnation >= firstLive[voter.Node] }
+}
+
+// eachVoter leaves out those of deleted groups.
+func eachVoter(disk env.Reader, visit func(state.Group, *core.Voter)) {
 	disk.Scan(keyspace.Voter.Start(), keyspace.Voter.End(), func(key, value []byte) bool {
 		var voter core.Voter
-		if name := state.Group(key[1:]); wire.Decode(value, &voter) == nil && !voter.Header.Deleted {
-			if visit(name, &voter.Header.Config); (name == directory.Root || isShard(name)) && !mutant.On("a removal overlooks the directory") {
-				shards = append(shards, voter.Slot)
-			}
+		if wire.Decode(value, &voter) == nil && !voter.Header.Deleted {
+			visit(state.Group(key[1:]), &voter)
 		}
 		return true
+	})
+}
+
+func eachConfig(disk env.Reader, visit func(state.Group, *state.Config)) {
+	var shards []state.Slot
+	eachVoter(disk, func(name state.Group, voter *core.Voter) {
+		if visit(name, &voter.Header.Config); (name == directory.Root || isShard(name)) && !mutant.On("a removal overlooks the directory") {
+			shards = append(shards, voter.Slot)
+		}
 	})
 	for _, slot := range shards {
 		directory.Entries(state.Values{Keys: slot.In(disk)}, func(name state.Group, entry *directory.Entry) { visit(name, &entry.Config) })
