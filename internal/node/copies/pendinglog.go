@@ -278,8 +278,8 @@ func (sp *pendingLog) push() {
 			sp.pushed = sp.committed
 			return
 		}
-		// The owner asks again if it has missed the last word.
-		if final && (failed || sp.committed >= through) {
+		// The owner asks again if it has missed the last word, but a drained node may be gone by then.
+		if final && (failed && (!k.Draining() || sp.stranded) || !failed && sp.committed >= through) {
 			sp.final = false
 		}
 		if sp.pressing() || !failed && sp.bytesBetween(sp.pushed, sp.last) > batchBytes {
@@ -324,7 +324,13 @@ func (k *Keeper) expose() {
 func (sp *pendingLog) atRisk() bool { return len(sp.writes) > 0 && sp.committed < sp.exposed }
 
 // Streams counts those that this node has open as a site, or holds uncommitted writes of.
-func (k *Keeper) Streams() int { return len(k.pendingLogs) }
+// It is at least one until a drain has looked for those of earlier runs.
+func (k *Keeper) Streams() int {
+	if k.Draining() && !k.drainage.over {
+		return max(len(k.pendingLogs), 1)
+	}
+	return len(k.pendingLogs)
+}
 
 // AtRisk counts the streams whose saved writes may be on this disk alone.
 func (k *Keeper) AtRisk() (streams int) {

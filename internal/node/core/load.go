@@ -1,12 +1,15 @@
 package core
 
 import (
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tagalong/internal/env"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
 )
@@ -17,11 +20,18 @@ import (
 const (
 	maxPrefetchWaiters = 1024 // more are served at once, which slows the turns and so has the intake refuse calls
 	prefetchBytes      = 16 << 10
+	// Work goes on without a prefetch that takes this long. If the disk hangs, a turn then hangs too, and the host sends the clients away.
+	longestPrefetch = 2 * time.Second
 )
 
 type prefetches struct {
-	waiters map[state.Group][]func()
+	waiters map[state.Group][]prefetchWaiter // has each group that is being read
 	waiting int
+}
+
+type prefetchWaiter struct {
+	deadline time.Duration
+	then     func()
 }
 
 // Cold reports whether work for a group should wait for Prefetch.
@@ -29,16 +39,16 @@ func (t *Table) Cold(group state.Group) bool {
 	return t.Prefetcher != nil && t.Prefetcher.Slow() && t.prefetches.waiting < maxPrefetchWaiters && t.resident.get(group) == nil
 }
 
-// Prefetch calls then in a later turn, once Get would not wait for the device. Those of one group are called in order.
-func (t *Table) Prefetch(group state.Group, then func()) {
+// Prefetch calls then in a later turn, once Get would not wait for the device. Those of one group are called in order, or else at their deadlines.
+func (t *Table) Prefetch(group state.Group, deadline time.Duration, then func()) {
 	p := &t.prefetches
 	if p.waiters == nil {
-		p.waiters = map[state.Group][]func(){}
+		p.waiters = map[state.Group][]prefetchWaiter{}
 	}
 	group = state.Group(strings.Clone(string(group)))
-	p.waiters[group] = append(p.waiters[group], then)
-	p.waiting++
-	if len(p.waiters[group]) > 1 {
+	earlier, reading := p.waiters[group]
+	p.waiters[group] = append(earlier, prefetchWaiter{min(deadline, t.Now()+longestPrefetch), then})
+	if p.waiting++; reading {
 		return
 	}
 	t.Prefetcher.Prefetch(func(disk env.Reader) { readVoter(disk, group) }, func() {
@@ -47,10 +57,26 @@ func (t *Table) Prefetch(group state.Group, then func()) {
 		p.waiting -= len(waiters)
 		t.Arrive()
 		t.Stir()
-		for _, then := range waiters {
-			then()
+		for _, w := range waiters {
+			w.then()
 		}
 	})
+}
+
+func (t *Table) tickPrefetches() {
+	p, now := &t.prefetches, t.Now()
+	if p.waiting == 0 || mutant.On("a prefetch is awaited for ever") {
+		return
+	}
+	for _, group := range slices.Sorted(maps.Keys(p.waiters)) {
+		p.waiters[group] = slices.DeleteFunc(p.waiters[group], func(w prefetchWaiter) bool {
+			if now >= w.deadline {
+				p.waiting--
+				t.Later(w.then)
+			}
+			return now >= w.deadline
+		})
+	}
 }
 
 // readVoter reads a voter's record and its first keys, which for most groups are all.
@@ -72,7 +98,7 @@ func (t *Table) takeUpdate(from frames.Sender, u *update) {
 	if u.Voter.Serial == copySerial || !t.Cold(u.Group) {
 		t.onUpdate(from, u)
 	} else {
-		t.Prefetch(u.Group, t.keepUpdate(from, u, t.onUpdate))
+		t.Prefetch(u.Group, t.Now()+longestPrefetch, t.keepUpdate(from, u, t.onUpdate))
 	}
 }
 
@@ -81,7 +107,7 @@ func (t *Table) keepUpdate(from frames.Sender, u *update, handle func(frames.Sen
 	kept := *u
 	kept.Steps, kept.Header.Config.Voters = slices.Clone(u.Steps), slices.Clone(u.Header.Config.Voters)
 	return func() {
-		if t.Guard.Admits(from) { // it may have restarted meanwhile
+		if t.Guard.StillAdmits(from) { // it may have restarted meanwhile
 			handle(from, &kept)
 		}
 	}

@@ -286,6 +286,7 @@ func (t *Table) Tick() {
 		return r.active
 	})
 	t.tickReleases()
+	t.tickPrefetches()
 	t.tickChecks()
 	t.tickSurveys()
 	t.Evict()

@@ -70,7 +70,7 @@ func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 		a.job.Source = intake.OutboxMessage
 	}
 	if group := l.coldGroup(req.Group); group != "" {
-		l.Table.Prefetch(group, func() { l.Intake.Add(&a.job) })
+		l.Table.Prefetch(group, a.job.Deadline, func() { l.Intake.Add(&a.job) })
 	} else {
 		l.Intake.Add(&a.job)
 	}
@@ -92,7 +92,7 @@ func (d *door) Serve(c *route.Call) {
 		Arrived: c.Arrived, Deadline: c.Arrived + c.Timeout,
 	}
 	if l := d.lane; l.Table.Cold(c.Group) {
-		l.Table.Prefetch(c.Group, func() { l.Intake.Add(&a.job) })
+		l.Table.Prefetch(c.Group, a.job.Deadline, func() { l.Intake.Add(&a.job) })
 	} else {
 		l.Intake.Add(&a.job)
 	}

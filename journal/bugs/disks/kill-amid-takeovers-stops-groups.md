@@ -17,4 +17,4 @@ The log has a page of 16 KB for each of the two syncs that can be awaited. It is
 **Test.** The story "a process is killed as it takes over from a dead owner". The story "the other voter of a bid among three is killed before its sync" loses a write under the mutant "logged promise isn't made again".
 `TestWhoIsExcused` has a log that is full and one that is lost. Its case "an unsynced promise" demanded that nobody be excused, which those two now do. `TestTheLogGivesBackThePromisesOfBothSyncsThatWereAwaited`.
 
-**Cost.** 32 KB of shared memory for each node, and a copy of the group's name for each early promise. A kill with more promises awaiting one sync than a page holds, 100 to 400 for usual names, still counts as a crash of the machine.
+**Cost.** 32 KB of shared memory for each node, and a copy of the group's name for each early promise. Promises that a page has no room for [wait for their sync](kill-amid-many-takeovers-stops-groups.md).

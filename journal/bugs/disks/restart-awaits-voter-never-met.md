@@ -10,4 +10,4 @@
 
 **Test.** The story "a name is minted for strangers, one goes out, and another restarts".
 
-**Dropped as unsafe.** Excusing every peer that the farewell doesn't name. A copy from before a group's birth would excuse its owner, and serve it empty. So a seat that was down while its group took on a voter, which is then out, still waits for that one.
+**Dropped as unsafe.** Excusing every peer that the farewell doesn't name. A copy from before a group's birth would excuse its owner, and serve it empty. [A later fix](clean-restart-awaits-new-voter.md) excuses those for which that is safe.
