@@ -30,7 +30,7 @@ func (n *Node) openLanes(e env.Env) {
 			View: *view, Catalog: n.catalog.NewView(view.Agenda), Locator: n.locator.NewView(view.Agenda),
 			Planner: n.planner, Places: places{n, i}, Prefetcher: prefetcher,
 			Natives: map[string]invoke.Native{
-				directory.Root.Public().Function: n.catalog.RootFunction(view.Disk, viable(view.Health)), directory.ShardFunction: n.catalog.ShardFunction(viable(view.Health)),
+				directory.Root.Public().Function: n.catalog.RootFunction(view.Disk, places{n, i}.makeViable), directory.ShardFunction: n.catalog.ShardFunction(places{n, i}.makeViable),
 				blobFunction: runBlob, feed.Function: feed.Kept.Run,
 			},
 		}, n.config.laneLimits()))

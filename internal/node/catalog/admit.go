@@ -42,10 +42,10 @@ func (k *Catalog) leaves(voter state.VoterID) bool { return !k.stays(voter) }
 
 // admit is Admit for the birth of a shard.
 func (r root) admit(birth *directory.Request) bool {
-	return r.fitsShard(&birth.Entry) && (!slices.ContainsFunc(birth.Entry.Config.Voters, func(voter state.VoterID) bool {
+	return r.fitsShard(&birth.Entry) && r.viable(birth) && (!slices.ContainsFunc(birth.Entry.Config.Voters, func(voter state.VoterID) bool {
 		m := r.memberOf(voter)
 		return m.Incarnation != voter.Incarnation || !takesVoters(&m)
-	}) || mutant.On("shard is born on a lost disk")) && r.viable(birth)
+	}) || mutant.On("shard is born on a lost disk"))
 }
 
 // takesVoters is false of a node that was removed and taken back, until it has joined: its join retires the incarnation that it has now.

@@ -69,7 +69,7 @@ type settingRequest struct {
 	Value []byte
 }
 
-// RootFunction gives the root group's function, for one lane. Viable has the last word on a birth.
+// RootFunction gives the root group's function, for one lane. Viable may give a birth other voters, or put it off.
 func (k *Catalog) RootFunction(disk env.Reader, viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
 	recent := new(recentNames)
 	return func(inv *function.Invocation) function.Outcome {
@@ -79,7 +79,7 @@ func (k *Catalog) RootFunction(disk env.Reader, viable func(*directory.Request) 
 
 // ShardFunction is RootFunction for the shards.
 func (k *Catalog) ShardFunction(viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
-	return directory.Rules{Admit: func(birth *directory.Request) bool { return k.Admit(birth) && viable(birth) }, Names: k}.Run
+	return directory.Rules{Admit: func(birth *directory.Request) bool { return viable(birth) && k.Admit(birth) }, Names: k}.Run
 }
 
 func (k *Catalog) runRoot(r root, inv *function.Invocation) function.Outcome {

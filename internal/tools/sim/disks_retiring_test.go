@@ -135,6 +135,17 @@ var _ = disksStories.tell(
 		s.setStanding(member.Active, added...)
 	}, []string{"a shard is born on dead regionals"}},
 
+	story{"first calls need shards while two regionals reach only the edges", strict, func(s *stage) {
+		for _, m := range s.addTwoRegionals() {
+			for _, other := range s.regionals("r1", "r2", "r3") {
+				s.drop(m, other)
+				s.drop(other, m)
+			}
+		}
+		s.pass(3 * time.Second)
+		s.callNewNames()()
+	}, []string{"a birth keeps its entry's regionals"}},
+
 	story{"first calls need shards while two regionals that were taken back have yet to join", strict, func(s *stage) {
 		added := s.addTwoRegionals()
 		var joins []func()

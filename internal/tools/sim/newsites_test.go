@@ -69,6 +69,7 @@ func TestAnOwnerFillsItsOwnSiteAPieceATurn(t *testing.T) {
 	t.Parallel()
 	playOnce(t, causal, func(s *stage) {
 		const values, valueBytes = 100, 10_000
+		s.keys, s.valueBytes = values, valueBytes // by which the bytes that are copied are judged
 		for range values {
 			large := s.put()
 			large.arg.Value = new(strings.Repeat("x", valueBytes))
