@@ -116,6 +116,9 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 	}
 }
 
+// DroppedAsDamaged is logged for each replica that is emptied. The simulator looks for it.
+const DroppedAsDamaged = "a damaged replica is dropped, and will be copied again"
+
 // blame follows the finding that the fault is this replica's alone.
 func (d *damage) blame() {
 	r, t := d.replica, d.replica.table
@@ -126,6 +129,7 @@ func (d *damage) blame() {
 	t.checks.failed = slices.DeleteFunc(t.checks.failed, func(other *damage) bool { return other == d })
 	r.Pins--
 	if !r.dropped {
+		t.Log.Warn(DroppedAsDamaged, "group", string(r.Group), "values", d.error.Values != 0)
 		r.empty()
 	}
 }
@@ -133,7 +137,6 @@ func (d *damage) blame() {
 // empty has the voter forget its state, and help no candidate that lacks it.
 func (r *Replica) empty() {
 	t := r.table
-	t.Log.Warn("a damaged replica is dropped, and will be copied again", "group", string(r.Group))
 	r.setFloors(append(t.floors.of[r.Group], floor{Position: mutant.Zero("an emptied voter takes back its votes", r.Header.Position)}))
 	r.dropTail()
 	r.lastStep = slot{}

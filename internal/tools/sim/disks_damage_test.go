@@ -30,6 +30,7 @@ func (s *stage) stored(d *disk, slot state.Slot, put *request) string {
 // lose takes what a put wrote out of a machine's replica, beneath any node that runs there.
 func (s *stage) lose(m *machine, put *request) {
 	m.disk.keys.Delete(s.stored(m.disk, m.disk.voterOf(s.g.Group).Slot, put))
+	m.spoilt = true
 }
 
 // putEverywhere makes a write, and lets it reach every disk.

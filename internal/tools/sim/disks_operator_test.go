@@ -53,6 +53,7 @@ func (s *stage) replaceDiskBesideRot() {
 	rotten := pick(s.rand, s.machines...)
 	if voter := rotten.disk.voterOf(s.g.Group); voter != nil {
 		s.stopCleanly(rotten) // as to cut a bad block out
+		rotten.spoilt = true
 		for _, key := range rotten.disk.keysUnder(slotPrefix(voter.Slot)) {
 			rotten.disk.keys.Delete(key)
 		}

@@ -88,6 +88,7 @@ var _ = disksStories.tell(
 		s.settleOn(s.byName["r1"], damaged, replaced)
 		s.putEverywhere()
 		s.stopCleanly(damaged)
+		damaged.spoilt = true
 		for _, key := range damaged.disk.keysUnder(keyspace.Data.Start()) {
 			damaged.disk.keys.Delete(key)
 		}

@@ -7,6 +7,7 @@ import (
 // spoilRunning changes a stored value beneath a running node.
 func (s *stage) spoilRunning(m *machine, put *request) {
 	harms["altered"](s.world, m.disk, nil, s.stored(m.disk, m.disk.voterOf(s.g.Group).Slot, put))
+	m.spoilt = true
 }
 
 var _ = disksStories.tell(

@@ -32,6 +32,7 @@ type machine struct {
 	watermark   env.Watermark
 	promises    env.PromiseLog // counts only beside the watermark
 	oldDisk     bool           // the disk is an old copy, which the node may condemn
+	spoilt      bool           // a story has damaged its replicas' keys
 
 	// If set, these hear what the node tells its clients.
 	onHealth  func(peer string, up bool)

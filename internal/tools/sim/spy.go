@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/core"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/wire"
 )
@@ -43,6 +44,13 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 		s.diskMu.Lock()
 		defer s.diskMu.Unlock()
 		s.noteMessage(record.Message, peer, message)
+	}
+	if record.Message == core.DroppedAsDamaged && !s.oldDisk && !s.spoilt {
+		for a := range record.Attrs {
+			if a.Key == "values" && a.Value.Bool() {
+				s.after(0, func() { s.failf("%s finds damaged values on a sound disk", s.Name) })
+			}
+		}
 	}
 	if s.trace != nil && (message == nil || message.Kind() != wire.Ping && message.Kind() != wire.Pong) {
 		s.traceRecord(record)
