@@ -10,12 +10,15 @@ import (
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
+
+	"tagalong/internal/server/store"
 )
 
 // folder is a node's data folder, locked against other processes.
 type folder struct {
-	dir  string
-	lock *os.File
+	dir   string
+	lock  *os.File
+	birth uint64 // of the lock
 }
 
 func lockFolder(dir string) (*folder, error) {
@@ -38,7 +41,7 @@ func lockFolder(dir string) (*folder, error) {
 		}
 		return nil, fmt.Errorf("lock the data folder %s: %w", dir, err)
 	}
-	return &folder{dir, lock}, nil
+	return &folder{dir, lock, store.FileBirth(lock.Name())}, nil
 }
 
 // makePrivate closes a folder that is the node's alone. One that holds other things is the operator's, and stays as it is.

@@ -24,6 +24,8 @@ type credentials struct {
 	HadStore bool `json:"had_store,omitempty"`
 	// Disks are the IDs of those whose place the folder may take (title.go).
 	Disks []uint64 `json:"disks,omitempty"`
+	// Birth is that of the folder's lock when the root last counted it. A copy of the folder has another.
+	Birth uint64 `json:"birth,omitempty"`
 	// SeedNames are the names of the seeds that were given by address alone.
 	SeedNames map[string]string `json:"seed_names,omitempty"`
 }

@@ -22,12 +22,13 @@ const (
 // Hold and Claim make a life its node's env.Title.
 
 func (l *life) Hold() {
-	disks, own := l.keys.get().Disks, l.node.JoinedDisk()
-	if l.counted = true; slices.Contains(disks, own) && !slices.Contains(disks, anyDisk) {
+	had, own := l.keys.get(), l.node.JoinedDisk()
+	if l.counted = true; slices.Contains(had.Disks, own) && !slices.Contains(had.Disks, anyDisk) && had.Birth == l.folder.birth {
 		return
 	}
-	disks = slices.DeleteFunc(slices.Clone(disks), func(disk uint64) bool { return disk == anyDisk || disk == own })
-	if err := l.keys.setDisks(append(disks, own)); err != nil {
+	disks := slices.DeleteFunc(slices.Clone(had.Disks), func(disk uint64) bool { return disk == anyDisk || disk == own })
+	l.keys.change(func(c *credentials) { c.Disks, c.Birth = append(disks, own), l.folder.birth })
+	if err := l.keys.save(); err != nil {
 		l.stop(err)
 	}
 }
@@ -45,7 +46,7 @@ func (l *life) Claim(holder member.Member, disk uint64, granted func()) {
 func (l *life) claim(holder member.Member, disk uint64) error {
 	own := l.keys.get().Disks
 	switch {
-	case holder.DiskID != 0 && len(own) > 0 && !slices.Contains(own, holder.DiskID) && !slices.Contains(own, anyDisk):
+	case holder.DiskID != 0 && len(own) > 0 && !slices.Contains(own, holder.DiskID) && !slices.Contains(own, anyDisk) && !l.restoredOver(holder):
 		return l.giveWay(fmt.Sprintf("another box, at %s, has taken the name %q", holder.Address, holder.Name))
 	case l.isContested(holder):
 		return l.giveWayToRunning(holder)
@@ -55,6 +56,12 @@ func (l *life) claim(holder member.Member, disk uint64) error {
 		return l.keys.addDisks(disk)
 	}
 	return l.keys.addDisks(holder.DiskID, disk)
+}
+
+// restoredOver reports whether an operator has put a copy of this folder in the holder's place. A box that merely boots has its own files.
+func (l *life) restoredOver(holder member.Member) bool {
+	birth := l.keys.get().Birth
+	return birth != 0 && birth != l.folder.birth && holder.Address == l.cfg.Self.Address
 }
 
 // isContested asks even at this box's own address: a host's name may lead to another box with the same flags.
@@ -82,10 +89,7 @@ func (k *keyring) addDisks(more ...uint64) error {
 			disks = append(disks, disk)
 		}
 	}
-	return k.setDisks(disks[max(len(disks)-disksKept, 0):])
-}
-
-func (k *keyring) setDisks(disks []uint64) error {
+	disks = disks[max(len(disks)-disksKept, 0):]
 	if k.change(func(c *credentials) { c.Disks = disks }); slices.Equal(k.saved.Load().Disks, disks) {
 		return nil
 	}

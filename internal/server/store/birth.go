@@ -6,7 +6,7 @@ import "syscall"
 // Dropping a ragged end of the log gives another too: like a copy, the store may then be behind what it has said.
 func (s *Store) Birth() (birth uint64) {
 	for _, file := range s.log.files {
-		birth = 31*birth + fileBirth(file.path)
+		birth = 31*birth + FileBirth(file.path)
 	}
 	return birth + s.ending.Dropped
 }
@@ -17,8 +17,8 @@ func KeepsBirths(path string) bool {
 	return known && born != 0
 }
 
-// fileBirth prefers that time to the inode, which a new file often inherits.
-func fileBirth(path string) uint64 {
+// FileBirth identifies a file. It prefers its time of birth to the inode, which a new file often inherits.
+func FileBirth(path string) uint64 {
 	if born, known := birthTime(path); known {
 		return born
 	}

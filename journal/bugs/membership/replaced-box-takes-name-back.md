@@ -12,6 +12,8 @@
 
 **Wrong guess.** At first a new folder listed its disk at its first claim. That comes before it has the catalog, so it then gave way to the very box that it was to replace.
 
+The first fix also stopped a node whose folder an operator had restored from an old copy, which the manual allows. A folder with new files, at the holder's own address, now takes the name.
+
 **Tests.** `TestABoxThatWasReplacedWhileOffGivesWayToASilentSuccessor`, and `TestASecondBoxUnderALiveNameStops`.
 
-**Cost.** A replacement that is started too early needs its `DISPLACED` deleted. So does a whole folder that is restored from before its node last rejoined empty.
+**Cost.** A replacement that is started too early needs its `DISPLACED` deleted. So does a volume that is put back to before its node last rejoined empty.
