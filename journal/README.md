@@ -515,6 +515,8 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a failed migration, a client's old write landed last](bugs/deploys/failed-migration-lets-old-write-land-last.md)
 - [A postponed migration that failed was forgotten](bugs/deploys/failed-postponed-migration-is-skipped.md)
 - [A feed kept an overdue group alive for as long as it was written](bugs/deploys/feed-puts-off-life-span.md)
+- [`upgrade finish` exited 0 at an old node that was cut off](bugs/deploys/finish-at-old-node-exits-0.md)
+- [`upgrade finish` barred a node that answered, and didn't name it](bugs/deploys/finish-bars-node-that-answers.md)
 - [A node that couldn't load a function kept its groups](bugs/deploys/full-disk-strands-groups-after-deploy.md)
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
 - [A rollback that had been given up undid a later deploy](bugs/deploys/late-rollback-undoes-later-deploy.md)
@@ -546,13 +548,17 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [One bad block, found during a change of disks, lost every group on both disks](bugs/disks/bad-block-amid-repair-loses-all-groups.md)
 - [A bad block among a node's own records costs its whole disk](bugs/disks/bad-block-in-records-costs-disk.md)
+- [A clean restart stopped a group that had got a new voter meanwhile](bugs/disks/clean-restart-awaits-new-voter.md)
 - [Two clean stops beside an outage stopped a group](bugs/disks/clean-stops-together-stop-group.md)
 - [A folder that was moved by copying stopped its groups beside an outage](bugs/disks/copied-folder-beside-outage-stops-group.md)
+- [After a step of the date, a mere kill stopped groups beside an outage](bugs/disks/date-step-and-kill-stop-groups.md)
 - [A dead edge made a later clean restart stop the root](bugs/disks/dead-stranger-spoils-restarts.md)
 - [An emptied replica was copied again only after a write](bugs/disks/emptied-replica-waits-for-a-write.md)
 - [`status --wait` passed before a restarted node had read its replicas](bugs/disks/healthy-before-replicas-are-checked.md)
 - [`status` blamed the network for a hung disk](bugs/disks/hung-disk-is-blamed-on-network.md)
+- [A call outlasted its timeout behind a prefetch that hung](bugs/disks/hung-prefetch-ignores-timeouts.md)
 - [Idle replicas could rot one after another](bugs/disks/idle-replicas-rot-unseen.md)
+- [A kill amid hundreds of takeovers stopped groups beside an outage](bugs/disks/kill-amid-many-takeovers-stops-groups.md)
 - [A kill amid takeovers stopped every group that was shared with the absent node](bugs/disks/kill-amid-takeovers-stops-groups.md)
 - [A kill during a node's first sync counted as a crash of its machine](bugs/disks/kill-during-start-loses-excuse.md)
 - [A machine that is put back with its memory can lose a write](bugs/disks/machine-put-back-with-its-memory.md)
@@ -562,6 +568,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A group was lost with the two edges that it was moving to](bugs/disks/move-to-dying-edges-loses-group.md)
 - [An old folder went on with a sealed stream, and lost local writes](bugs/disks/old-folder-at-its-own-path-resumes-sealed-stream.md)
 - [Two volumes that were put back excused the third voter](bugs/disks/old-volumes-outvote-absent-voter.md)
+- [After a peer's restart, an edge vouched once for each old message](bugs/disks/peers-restart-floods-edge-with-vouches.md)
 - [A node renewed its promises on a disk that it had just condemned](bugs/disks/promises-renewed-on-a-condemned-disk.md)
 - [A restarted node awaited an absent voter that it had never met](bugs/disks/restart-awaits-voter-never-met.md)
 - [A box that was killed at the wrong moment ran on its retired disk](bugs/disks/retired-disk-runs-after-a-kill.md)
@@ -571,6 +578,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A machine's stale watermark passed an old copy for whole, and a saved write was lost](bugs/disks/stale-watermark-passes-old-copy.md)
 - [A first-release store with a torn manifest was set aside](bugs/disks/torn-manifest-of-first-release.md)
 - [A trusted disk voted though the last record of its log was damaged](bugs/disks/trusted-disk-votes-with-damaged-log.md)
+- [A trusted disk voted though the end of its log read as zeros](bugs/disks/trusted-disk-votes-with-zeroed-log-end.md)
 - [The simulator took two disks from a group of three](bugs/disks/two-bad-disks-were-a-majority.md)
 - [Two copied folders lost a group that was born after the copies](bugs/disks/two-old-folders-lose-newborn.md)
 - [Two old volumes lost an acknowledged write](bugs/disks/two-old-volumes-lose-write.md)
@@ -620,6 +628,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deleted group passed for one that is lost, and failed a drain](bugs/membership/deleted-group-passes-for-lost.md)
 - [The root stayed in one metro after a regional's reboot](bugs/membership/directory-stays-in-one-metro.md)
 - [A drain through a node that was behind said that it was done](bugs/membership/drain-at-lagging-node-says-done.md)
+- [A drain ended while causal groups still awaited the node as a site](bugs/membership/drain-leaves-causal-streams-open.md)
 - [Removing two drained nodes ended groups whose first call had timed out](bugs/membership/drain-overlooks-unborn-groups.md)
 - [A drain didn't end while players used names that were minted before it](bugs/membership/drain-waits-for-spare-names.md)
 - [An edge that was removed in good order counted as a lost disk](bugs/membership/drained-edge-counts-as-lost-disk.md)
@@ -636,6 +645,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A minted group stopped when a small metro's edges were cut off](bugs/membership/minted-group-stops-when-edges-are-cut-off.md)
 - [One lost disk made a minted name begin a second group](bugs/membership/minted-name-begins-two-groups.md)
 - [A drain never ended if a group was just moving to its node](bugs/membership/move-lands-on-draining-node.md)
+- [A regional with a new address never found one that was started empty](bugs/membership/moved-cluster-never-finds-empty-regional.md)
 - [A newborn minted group began again, empty](bugs/membership/newborn-minted-group-begins-again.md)
 - [A crash that is long over stops an unused name while two of its nodes are out](bugs/membership/old-crash-blocks-minted-names.md)
 - [An old disk voted once its witness had been removed](bugs/membership/old-disk-votes-after-witness-removed.md)
@@ -653,6 +663,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a finished repair, one outage blocked unused minted names](bugs/membership/repaired-disk-blocks-minted-names.md)
 - [A box that was replaced beside an outage left `status` under strength](bugs/membership/replaced-box-beside-outage-leaves-under-strength.md)
 - [A replaced box that booted took its name back](bugs/membership/replaced-box-takes-name-back.md)
+- [The gate of a rolling restart passed while the restarted node's groups were stopped](bugs/membership/restart-gate-passes-stopped-groups.md)
 - [A second drain never ended](bugs/membership/second-drain-never-ends.md)
 - [A second call to an unborn shard deposed its first owner](bugs/membership/shard-birth-deposes-its-owner.md)
 - [Shards were born on two dead regionals, and were lost when those were removed](bugs/membership/shard-born-on-dead-regionals.md)
@@ -770,6 +781,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An ended admin token took the cluster back](bugs/security/ended-admin-token-takes-cluster-back.md)
 - [An ended join token was handed the authority](bugs/security/ended-join-token-gets-authority.md)
 - [A data folder that existed kept its mode](bugs/security/existing-folder-stays-open.md)
+- [A node whose certificate had ended said that it was ready](bugs/security/locked-out-node-says-ready.md)
 - [Subjects that differed in a lone surrogate were one player](bugs/security/lone-surrogates-name-one-player.md)
 - [No player is charged for a group that a message creates](bugs/security/messages-create-groups-for-free.md)
 - [Nodes that missed a rotation together stayed out](bugs/security/nodes-that-miss-a-rotation-together-stay-out.md)
