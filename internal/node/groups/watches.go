@@ -311,7 +311,7 @@ func (g *group) givesSame(c *route.Call, job *invoke.Job, run *sharedRun) bool {
 	switch unchanged := g.unchangedFor(c); {
 	case c.Shown == "" || run.outcome.Err != nil:
 		return false
-	case unchanged && run.outcome.Observed == 0:
+	case unchanged && run.outcome.Observed == 0 && g.Header.Level != call.Causal: // where a site may have shown another run at that version
 		return true
 	case !unchanged && (!forAll || g.Header.Level == call.Causal): // whose site would answer in the owner's place
 		return false

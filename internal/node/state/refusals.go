@@ -49,12 +49,12 @@ func intactThrough(keys Keys, stream, seq uint64) uint64 {
 	return whole
 }
 
-// refusedDigest marks the record of a call that a merge has refused. Any run that does count is recorded beside it.
+// refusedDigest marks the record of a call that a merge has refused, or an operator discarded. Any run that does count is recorded beside it.
 func refusedDigest(digest uint64) uint64 { return ^digest }
 
 // recordRefusal keeps a client's resend from running a kept write after its later ones. Only an operator's retry passes it.
 func (d *Draft) recordRefusal(w *Write) {
-	if _, taken := d.Recorded(w.ID); !taken && d.Cluster >= version.Third && !mutant.On("a resend runs a refused write") {
+	if _, taken := d.Recorded(w.ID); !taken && !d.Header.Requests.expired(w.ID) && d.Cluster >= version.Third && !mutant.On("a resend runs a refused write") {
 		d.Record(w.ID, Record{Digest: refusedDigest(w.Record.Digest), Player: w.Record.Player})
 	}
 }

@@ -226,7 +226,7 @@ func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) 
 			record, ok = r.find(keys, id.beside(digest, player))
 		}
 		if !ok && refused {
-			return nil, call.Errorf(call.FunctionError, "a cut-off site took this write, but the function refused it on the group's true state; it is kept for an operator")
+			return nil, call.Errorf(call.FunctionError, "a cut-off site took this write, but the function has refused it on the group's true state, or an operator has discarded it")
 		}
 		if !ok {
 			return nil, call.Errorf(call.Conflict, "this request ID was used with another method, argument or caller")

@@ -126,6 +126,7 @@ func (d *Draft) Discard(ids []string, now int64) (discarded []string, open bool)
 	for _, f := range slices.Backward(chosen) {
 		if f.Kept != nil {
 			d.Unkeep(f.Kept)
+			d.recordRefusal(&f.Kept.Write)
 		} else if f.Timer != nil {
 			d.cancelTimer(f.Timer.Name)
 			d.Header.Version = d.began + 1 // or a patch from an earlier dump would set it again

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -51,6 +52,16 @@ var _ = copiesStories.tell(
 		g.awaitKept(1, "now refused")
 		g.mustHaveCounts(`{"bank":5,"later":7,"safe":1}`)
 	}, []string{"a resend runs a refused write"}},
+
+	story{"a client sends a write again that an operator has discarded", causal, func(s *stage) {
+		const add = `{"key":"n","n":10}`
+		g, back := s.cutOffPurse()
+		g.writeLocally("add", add, "add")
+		g.replaceBox(back)()
+		g.mustReview(service.Review{Action: service.DiscardFailed, IDs: g.awaitKept(1, "retired")})
+		s.mustGet(call.FunctionError, g.callWith("", s.owner, "add", add, "add"))
+		g.mustCount(1)
+	}, nil},
 
 	story{"two sites take different calls under one ID", causal, func(s *stage) {
 		const second = `{"key":"n","n":20}`
