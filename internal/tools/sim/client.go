@@ -46,6 +46,7 @@ type client struct {
 type request struct {
 	hidesTime bool
 	sent      bool // an attempt has been made
+	saved     bool // one has been answered as saved
 
 	*group
 	id        string
@@ -242,6 +243,7 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 	if r.hidesTime || c.plain {
 		req.Sent = untold
 	}
+	req.NoStandby = req.NoStandby || c.plain && c.otherLevels
 	if r.watch {
 		req.Watch, req.After, req.Timeout = true, c.versions[r.group], call.WatchWindow+timeout
 	}
@@ -258,7 +260,7 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 	// Until its answer comes, and for good if none does, the attempt stands in the record as unanswered.
 	op.End, op.Code = op.Start, history.NoAnswer
 	c.records = append(c.records, history.Record{Op: op})
-	writes := r.writes()
+	writes, saved := r.writes(), r.saved
 	if writes {
 		c.openWrites++
 	}
@@ -275,6 +277,9 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 		}
 		if r.forged != "" && (op.Code == call.BadRequest || op.Code == call.SessionLost) {
 			op.Code = call.SessionBehind // the request was not a valid one
+		}
+		if c.otherLevels {
+			c.mustNotDeny(r, saved, reply)
 		}
 		if op.Code == call.SessionLost {
 			c.recoverSession(r, reply)

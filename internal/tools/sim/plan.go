@@ -30,6 +30,7 @@ type plan struct {
 	trustsDisks bool // as the operator says of all nodes, from their next start
 	fed         bool // every function has a feed
 	trades      bool // there are traders
+	otherLevels bool // see LevelsFrom
 	twoBadDisks bool // at a time, and not one
 	blind       bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
 

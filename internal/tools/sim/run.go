@@ -49,6 +49,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(rng)
 	switch {
+	case seed >= LevelsFrom:
+		p = p.withOtherLevels(rng)
 	case seed >= TradeFrom:
 		p = p.withTraders(rng)
 	case seed >= FedFrom:
@@ -95,6 +97,9 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		w.nemesis.heal()
 		if w.answerDoubts(); w.trades {
 			traders.mend()
+		}
+		if w.otherLevels {
+			w.judgeFirstReads()
 		}
 		for _, name := range w.outages {
 			w.serveThrough(name, pick(rng, w.machines...))
