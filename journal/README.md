@@ -380,6 +380,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deleted causal group went on taking writes](bugs/causal/deleted-causal-group-still-takes-writes.md)
 - [A deposed owner refused the repeat of a saved causal write](bugs/causal/deposed-owner-refuses-applied-causal-write.md)
 - [A deposed owner showed old causal state long after healing](bugs/causal/deposed-owner-shows-old-causal-state.md)
+- [A discarded write ran when its client sent it again](bugs/causal/discarded-write-is-resent-and-runs.md)
 - [A drained buddy never looked empty](bugs/causal/drained-buddy-never-looks-empty.md)
 - [A far site applies a second call under a used ID](bugs/causal/far-site-applies-two-calls-under-one-id.md)
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
@@ -395,6 +396,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a cut and a deploy, sites took minutes to agree](bugs/causal/late-writes-take-minutes-to-merge.md)
 - [One cut-off entry reversed two writes of a client](bugs/causal/local-write-jumps-the-line.md)
 - [A group that has outlasted a site refuses its write when that is sent again](bugs/causal/long-absent-site-loses-resent-write.md)
+- [A site that misses an update refuses its sessions once it is cut off](bugs/causal/missed-update-strands-sessions.md)
 - [One cut link held each causal call for 2 s](bugs/causal/one-cut-link-holds-causal-calls.md)
 - [Another call under a used ID was saved, and then dropped](bugs/causal/other-call-under-used-id-is-dropped.md)
 - [A reader went back to a value that it had seen replaced](bugs/causal/reader-goes-back-beside-a-retried-put.md)
@@ -929,6 +931,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A watch froze after the stop of a node that was neither its entry nor its owner](bugs/watches/watch-answered-through-stopped-node.md)
 - [A watch froze while its entry's domain was cut off](bugs/watches/watch-freezes-when-domain-is-cut-off.md)
 - [A watch froze when its group changed owner beside a cut link](bugs/watches/watch-freezes-when-owner-changes-beside-cut-link.md)
+- [A watch went on showing a run that the merge had skipped](bugs/watches/watch-keeps-skipped-run.md)
 - [A causal watch went on giving results without its client's own write](bugs/watches/watch-lacks-own-writes.md)
 - [A watch showed nothing for 9 s at a deposed owner](bugs/watches/watch-lags-behind-deposed-owner.md)
 - [A watch missed a deploy if its group moved just after it](bugs/watches/watch-misses-deploy-after-move.md)
