@@ -63,7 +63,7 @@ func speaksFor(c *guest.Call, player string) bool {
 
 // valid refuses now whatever could make a message fail once a stake is held.
 func (s Stake) valid() bool {
-	return s.N >= 1 && s.Player != "" && max(len(s.Player), len(s.Item)) <= 128
+	return s.N >= 1 && s.Player != "" && max(len(s.Player), len(s.Item)) <= 512
 }
 
 func offer(c *guest.Call, t Trade) (Trade, error) {

@@ -38,7 +38,7 @@ function staked(call: Call, { ok, goods }: Verdict): Trade {
 }
 
 const speaksFor = (call: Call, player: string) => call.caller.kind !== "player" || call.caller.id === player;
-const isName = (name: unknown) => typeof name === "string" && /^\P{Surrogate}{1,128}$/u.test(name);
+const isName = (name: unknown) => typeof name === "string" && /^(\p{ASCII}{1,512}|\P{Surrogate}{1,128})$/u.test(name);
 
 /** Types check nothing at run time. This refuses now whatever could make a message fail once a stake is held. */
 function checked(stake?: Stake): Stake {
