@@ -775,6 +775,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Security
 
 - [Bad tokens made every node fetch the login keys once a second](bugs/security/bad-tokens-flood-login-service.md)
+- [A causal write's randomness can be searched for](bugs/security/causal-write-has-weak-randomness.md)
 - [A crowd of players can fill a node's room for calls (open)](bugs/security/crowd-of-players-fills-room-for-calls.md)
 - [A node that is cut off takes calls under an ended token (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)
 - [One dead connection to the login service locked out new keys](bugs/security/dead-login-connection-locks-out-new-keys.md)
@@ -783,6 +784,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An ended admin token took the cluster back](bugs/security/ended-admin-token-takes-cluster-back.md)
 - [An ended join token was handed the authority](bugs/security/ended-join-token-gets-authority.md)
 - [A data folder that existed kept its mode](bugs/security/existing-folder-stays-open.md)
+- [A guest's `crypto/rand` had only 64 bits](bugs/security/guest-randomness-has-64-bits.md)
 - [A node whose certificate had ended said that it was ready](bugs/security/locked-out-node-says-ready.md)
 - [Subjects that differed in a lone surrogate were one player](bugs/security/lone-surrogates-name-one-player.md)
 - [No player is charged for a group that a message creates](bugs/security/messages-create-groups-for-free.md)

@@ -101,6 +101,8 @@ type Invocation struct {
 
 	// HashSeed, unless zero, stands for Seed in a runtime's own hashing, on which even a blind run may depend.
 	HashSeed uint64
+	// Private says that no other node will repeat the run from its Seed, so its randomness may also depend on a secret of this one.
+	Private bool
 
 	SkippedTicks int64 // of the repeating timer that calls: those that fell due since its last call, besides this one
 

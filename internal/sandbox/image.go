@@ -43,6 +43,7 @@ func readMeta(dir string) (m meta, _ error) {
 // shelf holds what a node's open images share. It is safe on any goroutine.
 type shelf struct {
 	spares spares
+	secret nodeSecret
 
 	mu      sync.Mutex
 	engines map[string]*sharedEngine // by meta.Native
@@ -146,6 +147,9 @@ func (im *image) attempt(in *instance, r run, keep int) (report, *instance) {
 	manifest, ok := im.Functions[r.inv.Code.Export]
 	if !ok {
 		return failed(call.FunctionError, "the module has no function %q", r.inv.Code.Export), in
+	}
+	if r.inv.Private {
+		r.secret = im.shelf.secret
 	}
 	if in == nil {
 		var err error

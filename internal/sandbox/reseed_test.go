@@ -1,8 +1,12 @@
 package sandbox
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"tagalong/internal/knownbug"
 )
 
 func TestMapOrderSelectAndHashSeedsDifferFromCallToCall(t *testing.T) {
@@ -20,4 +24,35 @@ func TestMapOrderSelectAndHashSeedsDifferFromCallToCall(t *testing.T) {
 			t.Errorf("40 calls of %s, after %d draws, gave %v", c[0], len(c[1]), results)
 		}
 	}
+}
+
+// Whoever guesses the 64 bits of a seed can do what the second node does here.
+func TestASeedAloneTellsNothingOfAPrivateRun(t *testing.T) {
+	t.Parallel()
+	module, rigs := build(t, "testdata/probe"), []*rig{newRig(t, Config{}), newRig(t, Config{})}
+	roll := func(node int, private bool) string {
+		r := rigs[node]
+		inv := r.invocation(r.load(module), "probe.dice", ``)
+		inv.Seed, inv.Private = 7, private
+		return string(r.call(inv).Result)
+	}
+	if first := roll(0, true); first == roll(1, true) || first != roll(0, true) {
+		t.Error("a private run must repeat itself on its own node, as when a worker starts it again, and on no other")
+	}
+	if roll(0, false) != roll(1, false) {
+		t.Error("another node can't repeat a causal run")
+	}
+}
+
+func TestACausalWritesRandomnessHasMoreThanItsSeed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	inv := r.invocation(r.load(build(t, "testdata/probe")), "probe.dice", ``)
+	inv.Seed, inv.HashSeed = 7, 1
+	knownbug.Shows(t, "causal-write-has-weak-randomness", func() error {
+		if guess := rand.New(rand.NewChaCha8([32]byte{7})).Uint32(); strings.HasPrefix(string(r.call(inv).Result), fmt.Sprintf("[%d,", guess)) {
+			return fmt.Errorf("the seed alone foretold the roll %d", guess)
+		}
+		return nil
+	})
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	cryptorand "crypto/rand"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -31,6 +32,7 @@ type run struct {
 	result      []byte
 	refusal     *call.Error
 	random      *rand.ChaCha8
+	secret      nodeSecret // zero unless the run is private
 	hashing     *rand.ChaCha8
 	personal    bool   // it has asked for its caller, or for randomness
 	varies      bool   // it has asked for the time, or for randomness
@@ -191,11 +193,20 @@ func (r *run) fillRandom(buffer []byte) {
 	r.fill(buffer, &r.random, r.inv.Seed)
 }
 
+// A nodeSecret makes a seed up to a whole key.
+type nodeSecret [24]byte
+
+func newNodeSecret() (secret nodeSecret) {
+	_, _ = cryptorand.Read(secret[:]) // never fails
+	return secret
+}
+
 // fill draws from one of the run's generators, which it makes at the first draw.
 func (r *run) fill(buffer []byte, generator **rand.ChaCha8, seed uint64) {
 	if *generator == nil {
 		var key [32]byte
 		binary.LittleEndian.PutUint64(key[:], seed)
+		copy(key[8:], r.secret[:])
 		*generator = rand.NewChaCha8(key)
 	}
 	r.charge(4 * len(buffer))

@@ -23,7 +23,7 @@ func (job *Job) Logged(base uint64) state.Run {
 
 // seedHashing follows each choice of a call's code.
 func (job *Job) seedHashing(c *route.Call, header *state.Header) {
-	if job.Write && header.Level == call.Causal {
+	if job.Private = !job.Write || header.Level != call.Causal; !job.Private {
 		job.HashSeed = hashSeed(job.Code, c.Group, c.ID)
 	}
 }
