@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -117,7 +118,7 @@ func dumpCommand() *cobra.Command {
 		if lack := archive.Lack(); lack != nil {
 			cmd.PrintErrln("Warning:", printable(lack.Error()))
 		}
-		return printJSON(cmd, archive.Contents())
+		return printJSON(cmd, archive.Contents(time.Time{}))
 	})
 	return cmd
 }

@@ -8,14 +8,15 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Contents lists the timers and the stored keys. Some of those may have ended, which only the group's own time can tell.
-func (a *Archive) Contents() service.Contents {
+// Contents lists the timers, and the keys that have not ended by now. What may be patched back needs the zero time, since no clock outside the group can tell.
+func (a *Archive) Contents(now time.Time) service.Contents {
 	c := service.Contents{Consistency: a.Level, Version: a.Version, Keys: []service.Key{}, Timers: []service.Timer{}}
 	for _, ch := range a.Keys {
 		switch ch.Key[:1] {
 		case valueKeys:
-			it, _ := decodeItem(ch.Value)
-			c.Keys = append(c.Keys, showKey(ch.Key[1:], it.shown()))
+			if it, _ := decodeItem(ch.Value); !it.Ended(now.UnixMilli()) {
+				c.Keys = append(c.Keys, showKey(ch.Key[1:], it.shown()))
+			}
 		case timerKeys:
 			var t Timer
 			wire.MustDecode(ch.Value, &t)

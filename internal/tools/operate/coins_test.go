@@ -50,7 +50,7 @@ func (m *market) archive(g call.Group) *archives.Archive {
 }
 
 func coinsOf(archive *archives.Archive) (held []string) {
-	for _, key := range archive.Contents().Keys {
+	for _, key := range archive.Contents(time.Time{}).Keys {
 		held = append(held, string(key.Key))
 	}
 	return held

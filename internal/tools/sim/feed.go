@@ -156,11 +156,11 @@ func (f *follower) meddle() {
 // patch drops a key of an archive, and adds another.
 func (f *follower) patch(at *node.Node, g call.Group, exported []byte, done func(*call.Error)) {
 	archive, _ := state.ParseArchive(exported)
-	contents := archive.Contents()
+	contents := archive.Contents(time.Time{})
 	contents.Keys = append(contents.Keys[min(1, len(contents.Keys)):], service.Key{Key: service.Text("c/patch" + strconv.Itoa(f.unique())), Count: new(int64(7))})
 	patch, _ := state.EncodePatch(&contents, contents.Version)
 	at.Patch(g, patch, func(patched service.Patched, err *call.Error) {
-		if err == nil && patched != (service.Patched{Version: contents.Version + 1, Set: 1, Deleted: min(1, len(archive.Contents().Keys))}) {
+		if err == nil && patched != (service.Patched{Version: contents.Version + 1, Set: 1, Deleted: min(1, len(archive.Contents(time.Time{}).Keys))}) {
 			f.failf("a patch of %s at version %d gives %+v", g, contents.Version, patched)
 		}
 		done(err)
@@ -229,7 +229,7 @@ func (f *follower) dump(g call.Group) *history.Dump {
 				at.ContinueExport(g, part, take)
 			default:
 				archive, _ := state.ParseArchive(whole)
-				dump.Contents = archive.Contents()
+				dump.Contents = archive.Contents(time.Time{})
 				done(nil)
 			}
 		}

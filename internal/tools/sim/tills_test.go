@@ -75,7 +75,7 @@ func (ps *tills) export(n *nemesis, _ *machine) func() {
 		at.Export(p.Group, func(data []byte, err *call.Error) {
 			if archive, _ := state.ParseArchive(data); archive != nil && archive.Lack() == nil {
 				ps.stats["whole exports"]++
-				if keys := archive.Contents().Keys; saved > 0 && (len(keys) == 0 || *keys[0].Count < saved) {
+				if keys := archive.Contents(time.Time{}).Keys; saved > 0 && (len(keys) == 0 || *keys[0].Count < saved) {
 					ps.failf("an export of %s lacks some of %d saved writes: %s", p.Group, saved, encode(keys))
 				}
 			}
