@@ -870,6 +870,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After every node was frozen, tokens outlived their ends](bugs/time/expired-tokens-work-after-freeze.md)
 - [A frozen copy passed its bound for a caller with a slow clock](bugs/time/frozen-copy-passes-bound.md)
 - [Keys that a frozen edge set as it woke ended at once](bugs/time/frozen-edge-ends-new-keys.md)
+- [A node whose date was frozen too takes ended tokens as it wakes](bugs/time/frozen-node-takes-ended-tokens.md)
 - [After two regionals were frozen, keys ended when their groups moved](bugs/time/frozen-regionals-end-moved-keys.md)
 - [A node that started with a wrong clock believed it too readily](bugs/time/guesses-of-the-time-end-keys.md)
 - [Half of the regionals' clocks took the date back](bugs/time/half-the-clocks-take-the-date-back.md)

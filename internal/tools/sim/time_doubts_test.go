@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -173,8 +174,7 @@ var _ = timeStories.tell(
 		s.freezeTogether(s.machines)
 		setClocks(s.machines, 0)
 		for range 100 {
-			latest := ask(s.c.process, func(n *node.Node) time.Time { _, latest := n.TimeByClocks(); return latest })
-			if late := epoch.Add(s.now).Sub(latest); late > time.Second {
+			if late := s.c.tokensAreLate(); late > time.Second {
 				s.failf("a token would outlive its end by %v", late)
 			}
 			s.pass(100 * ms)
@@ -257,6 +257,20 @@ func TestAFrozenCopyKeepsItsBoundForACallerThatLagsByTheFreeze(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo(t *testing.T) {
+	showsAt(t, strict, "frozen-node-takes-ended-tokens", func(s *stage) error {
+		s.freeze(s.c, func() { s.pass(frozenFor) }, false)
+		if late := s.c.tokensAreLate(); late > time.Second {
+			return fmt.Errorf("a token would outlive its end by %v", late)
+		}
+		return nil
+	})
+}
+
+func (m *machine) tokensAreLate() time.Duration {
+	return epoch.Add(m.now).Sub(ask(m.process, func(n *node.Node) time.Time { _, latest := n.TimeByClocks(); return latest }))
 }
 
 // A cut-off site has no witness, and must go on without one.

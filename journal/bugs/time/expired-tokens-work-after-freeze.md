@@ -10,4 +10,4 @@
 
 **Tests.** The story "every node is frozen, and wakes with its date set", and `TestNoTokenPassesThatTheClocksMayHaveEnded`.
 
-**Cost.** While most regionals' clocks are wrongly ahead, players whose tokens end within the gap are refused. A node whose date was frozen too takes ended tokens until it hears a peer's time.
+**Cost.** While most regionals' clocks are wrongly ahead, players whose tokens end within the gap are refused. [One case is left](frozen-node-takes-ended-tokens.md).
