@@ -106,6 +106,9 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return
 	}
+	if !may && p.Position.Less(r.Header.Position) {
+		r.outbid(p.Ballot)
+	}
 	if !may || !known || mutant.On("ignore a candidate outside the config") && !slices.Contains(state.Nodes(r.Header.Config.AllVoters()), from.ID) {
 		return
 	}

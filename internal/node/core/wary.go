@@ -25,6 +25,15 @@ func (r *Replica) mayVote() bool {
 	return r.vouched() || r.mayBeWary(witnesses(&r.Header), r.Header.Born)
 }
 
+// outbid is for a voter that may not even tell a candidate that it is behind. Unless it knows of another owner it stands itself, warily if need be.
+// That candidate would otherwise stand for ever, and keep the promises that a wary election needs.
+func (r *Replica) outbid(ballot state.Ballot) {
+	if owner := r.Leader().Owner; !r.Owns() && (owner == r.table.Self || owner == ballot.Owner) && r.mayVote() && !mutant.On("a stale candidate is met with silence") {
+		r.Hear(ballot)
+		r.Campaign(Asked)
+	}
+}
+
 // allPromised reports whether every other voter has promised the voter's campaign.
 func (r *Replica) allPromised() bool {
 	return !slices.ContainsFunc(r.Header.Config.AllVoters(), func(voter state.VoterID) bool {

@@ -47,9 +47,8 @@ func (s *stage) endMoveAtTwoVoters() (lift func()) {
 	return lift
 }
 
-func TestAStaleCandidateStopsNoGroupWhoseNewVotersAreUp(t *testing.T) {
-	t.Parallel()
-	mustShow(t, "stale-candidate-blocks-booted-voters", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
+var _ = disksStories.tell(
+	story{"a dropped voter stands, while the only voters that know of the move's end have booted", strict, func(s *stage) {
 		s.keepsMemory = false
 		lift := s.endMoveAtTwoVoters()
 		s.owner.crash()
@@ -66,5 +65,5 @@ func TestAStaleCandidateStopsNoGroupWhoseNewVotersAreUp(t *testing.T) {
 		liftC()
 		liftD()
 		s.mustWriteAt(s.c, failOverWithin)
-	}})
-}
+	}, []string{"a stale candidate is met with silence"}},
+)

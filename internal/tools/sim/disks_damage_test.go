@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -274,6 +275,23 @@ var _ = disksStories.tell(
 		}
 	}, []string{"shared fault empties every replica"}},
 )
+
+func TestAGroupWithTheSameFaultEverywhereCanBeDeleted(t *testing.T) {
+	t.Parallel()
+	mustShow(t, "shared-fault-blocks-delete", "the delete fails", story{kind: strict, play: func(s *stage) {
+		put := s.putEverywhere()
+		for _, m := range []*machine{s.owner, s.a, s.b} {
+			m.crash()
+			s.lose(m, put)
+		}
+		s.heal()
+		s.pass(5 * time.Second)
+		if err := s.command(s.b, func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) }); err != nil {
+			s.failf("the delete fails: %v", err)
+		}
+		s.groups = nil
+	}})
+}
 
 // exportedKeys fetches every part of the group's archive.
 func (s *stage) exportedKeys() (keys []state.Change, err *call.Error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -155,3 +156,12 @@ var _ = outagesStories.tell(
 		s.setStanding(member.Active, s.c)
 	}, []string{"a drain overlooks the streams of earlier runs"}},
 )
+
+func TestANodeThatHasBootedExcusesANewVoterThatItHasNeverHeardFrom(t *testing.T) {
+	t.Parallel()
+	mustShow(t, "restart-awaits-voter-never-heard", "stuck: after 12s, put", story{kind: strict, play: func(s *stage) {
+		s.remember()
+		s.bootCleanly(s.a)
+		s.moveToStranger(s.addStranger())
+	}})
+}

@@ -8,7 +8,7 @@
 
 **Fix.** The record also names every other peer that has vouched for the run. A disk that has never had an unclean start excuses any stranger too, since it has forgotten nobody. Both need a whole watermark, the attesters and the hearing.
 
-**Not chosen.** Excusing strangers at every whole start. An old copy is whole at its second start, and would excuse the owner that it has forgotten. That case is left.
+**Not chosen.** Excusing strangers at every whole start. An old copy is whole at its second start, and would excuse the owner that it has forgotten. [That case](restart-awaits-voter-never-heard.md) is left.
 
 **Wrong guess.** The first fix passed its stories and failed on real processes. A disk's first run needs no vouching, and it had stored the regional's count without sharing a group, so that was neither a stranger nor in the record.
 

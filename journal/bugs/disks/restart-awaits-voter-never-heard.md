@@ -1,0 +1,11 @@
+# A restarted node awaits a new voter that it has not heard from since its last boot
+
+**Found by** the developer who mended [the wider bug](clean-restart-awaits-new-voter.md).
+
+**How it shows.** A node is down for some seconds, in which one of its groups of three gets a new voter. That one goes out before the node is back, and the two have exchanged no frame since the node's machine last booted. The group stops until the new voter is back or removed.
+
+**Cause.** The disk may have gone back at that boot, and have forgotten votes that only this peer has counted.
+
+**To try.** Have a node ask every member of its metro to vouch after each unclean start, or have a change of voters replace any voter that is down.
+
+**Test.** `TestANodeThatHasBootedExcusesANewVoterThatItHasNeverHeardFrom` is expected to fail.
