@@ -556,6 +556,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a step of the date, a mere kill stopped groups beside an outage](bugs/disks/date-step-and-kill-stop-groups.md)
 - [A dead edge made a later clean restart stop the root](bugs/disks/dead-stranger-spoils-restarts.md)
 - [An emptied replica was copied again only after a write](bugs/disks/emptied-replica-waits-for-a-write.md)
+- [A node panicked when its disk failed as Pebble changed manifests](bugs/disks/failed-folder-sync-panics.md)
 - [`status --wait` passed before a restarted node had read its replicas](bugs/disks/healthy-before-replicas-are-checked.md)
 - [`status` blamed the network for a hung disk](bugs/disks/hung-disk-is-blamed-on-network.md)
 - [A call outlasted its timeout behind a prefetch that hung](bugs/disks/hung-prefetch-ignores-timeouts.md)
@@ -572,8 +573,10 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Two volumes that were put back excused the third voter](bugs/disks/old-volumes-outvote-absent-voter.md)
 - [After a peer's restart, an edge vouched once for each old message](bugs/disks/peers-restart-floods-edge-with-vouches.md)
 - [A node renewed its promises on a disk that it had just condemned](bugs/disks/promises-renewed-on-a-condemned-disk.md)
+- [A restarted node awaits a new voter that it has not heard from since its last boot](bugs/disks/restart-awaits-voter-never-heard.md)
 - [A restarted node awaited an absent voter that it had never met](bugs/disks/restart-awaits-voter-never-met.md)
 - [A box that was killed at the wrong moment ran on its retired disk](bugs/disks/retired-disk-runs-after-a-kill.md)
+- [A group with the same fault on every voter can't be mended or deleted](bugs/disks/shared-fault-blocks-delete.md)
 - [Containers that shared /dev/shm removed each other's watermarks](bugs/disks/shared-shm-loses-watermarks.md)
 - [A slow half of the clocks still took the date back after some restarts](bugs/disks/slow-half-wins-after-restarts.md)
 - [A dropped voter's campaigns stop a group whose new voters are all up](bugs/disks/stale-candidate-blocks-booted-voters.md)

@@ -74,6 +74,15 @@ func (f *files) guard(name string, file vfs.File, err error) (vfs.File, error) {
 	return guardedFile{file, f.check}, nil
 }
 
+// OpenDir guards a folder too: Pebble panics if it can't sync one as it changes manifests.
+func (f *files) OpenDir(name string) (vfs.File, error) {
+	dir, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return guardedFile{dir, f.check}, nil
+}
+
 type guardedFile struct {
 	vfs.File
 	check func(error)

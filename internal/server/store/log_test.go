@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -121,6 +122,21 @@ func TestADiskThatFillsAsPebbleChangesLogsStopsTheStore(t *testing.T) {
 	}))}, "store")
 	full.Store(true)
 	if err := s.try(func() error { fill(s); return nil }); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAFolderThatCannotBeSyncedAsPebbleChangesManifestsStopsTheStore(t *testing.T) {
+	var marked atomic.Bool
+	_, err := tryRig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasPrefix(filepath.Base(op.Path), "marker.manifest") {
+			marked.Store(true)
+		} else if op.Kind == errorfs.OpFileSync && op.Path == "store" && marked.Load() {
+			return &fs.PathError{Op: "sync", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	})), "store")
+	if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -32,6 +32,7 @@ func become(content []byte) damage.Harm {
 // checkAsUncounted checks a store as if it had no tally, which can then judge the verdict.
 func checkAsUncounted(files vfs.FS) error {
 	e := &engine{dir: "store", limits: limitsFor(4 << 20), files: newFiles(files), logger: slog.New(slog.DiscardHandler)}
+	e.files.check = e.check
 	return e.checkManifest()
 }
 
