@@ -602,6 +602,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [`put-back.js` couldn't mend a player named `..`](bugs/examples/put-back-never-mends-dot-names.md)
 - [The shop never asked the store again](bugs/examples/shop-never-asks-again.md)
 - [A trade with an erased player kept the other's stake](bugs/examples/trade-with-erased-player-keeps-stake.md)
+- [The warehouse's test raced a feed's copy](bugs/examples/warehouse-test-races-a-copy.md)
 
 ### Functions
 

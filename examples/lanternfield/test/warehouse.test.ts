@@ -54,7 +54,7 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   const ann = "Ann'); -- 🏮";
   const odd = `\0\\${Array.from({ length: 200 }, () => crypto.randomUUID())}`;
   await call(ann, "grant", { item: "jade", n: 5 }); // before there is a feed
-  // Flo's jade is too far into a large satchel to be copied before the bad version takes it.
+  // Flo's jade is too far into a large satchel to be in the first part of its copy.
   for (let i = 0; i < 50; i++) await call("flo", "grant", { item: `bag${i}${odd}`, n: 1 });
   await call("flo", "grant", { item: "jade", n: 5 });
   await cluster.run("deploy", `${root}functions/inventory`);
@@ -63,7 +63,7 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   for (const player of ["bob", "cy", "di", "ed"]) await call(player, "grant", { item: "jade", n: 3 });
   for (const item of ["shield", "sword"]) await call("gus", "grant", { item, n: 1 });
   await cluster.run("delete", "inventory/ed");
-  await expect.poll(() => owners("jade")).toEqual({ [ann]: 5, bob: 3, cy: 3, di: 3 });
+  await expect.poll(() => owners("jade")).toEqual({ [ann]: 5, bob: 3, cy: 3, di: 3, flo: 5 });
   expect(await owners(odd)).toEqual({ [ann]: 1 });
   await expect.poll(() => owners("sword")).toEqual({ gus: 1 });
 
@@ -71,6 +71,9 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   // As if the feed had dropped Gus's sword before it was read.
   for (const table of ["changes", "writes"])
     await db.query(`delete from ${table} where player = 'gus' and version = 2`);
+  // As if Flo's copy had not come as far as her jade when the bad version took it.
+  await db.query("update changes set partial = true where player = 'flo' and method = '$copy'");
+  await db.query("delete from writes where player = 'flo' and key = 'i/jade'");
   const bad = await deployBadly();
   for (const player of [ann, "bob", "cy", "flo", "gus"]) await call(player, "spend", { item: "jade", n: 1 });
   // Hal and Ida get goods that they have paid for, and Jo a crown from support.
