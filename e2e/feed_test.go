@@ -127,7 +127,8 @@ func patchPutsADumpBack(t *testing.T, c *localtest.Cluster) {
 	} {
 		wantFailure(t, c.Run("patch", "satchel/patched-strict", localtest.WriteFile(t, "bad.json", contents), "--if-version", "5"), cause)
 	}
-	c.Must("patch", "satchel/patched-strict", localtest.WriteFile(t, "escaped.json", `{"keys":[{"key":"a","value":"`+strings.Repeat(`\u0001`, 5<<20)+`"}]}`), "--if-version", "5")
+	c.Create("e1", "kv/escaped", "strict")
+	c.Must("patch", "kv/escaped", localtest.WriteFile(t, "escaped.json", `{"keys":[{"key":"a","value":"`+strings.Repeat(`\u0001`, 5<<20)+`"}]}`), "--if-version", "0")
 	wantFailure(t, c.Run("patch", "satchel/patched-strict"), "--if-version")
 	wantFailure(t, c.Run("patch", "satchel/nobody", localtest.WriteFile(t, "empty.json", `{"keys":[]}`), "--if-version", "0"), "no group")
 }

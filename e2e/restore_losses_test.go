@@ -119,13 +119,11 @@ func TestARestoreGivesEachVersionItsNumber(t *testing.T) {
 
 func TestNoGroupEndsAmidARestoreIntoANewCluster(t *testing.T) {
 	c, file := up(t), filepath.Join(t.TempDir(), "backup")
-	deploy := func(lifespan string) {
-		c.Must("deploy", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, write } from "tagalong";
-			define("duel", { consistency: "strict", `+lifespan+` methods: { poke: write("any", (call) => call.add("n", 1)) } });`)), "--name", "duel")
-	}
-	deploy("")
+	c.Must("deploy", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, write } from "tagalong";
+		define("duel", { consistency: "strict", lifespanMs: 1000, methods: { poke: write("any", (call) => call.add("n", 1)) } });`)), "--name", "duel")
+	c.Create("e1", "duel/park", "strict")
+	wantStatus(t, c.Do("r1", http.MethodPut, "/v1/groups/duel/park/hold", `{"for_ms":600000}`), http.StatusOK) // which puts off its end, and isn't saved
 	c.MustCall("e1", "duel/park", "poke", "")
-	deploy("lifespanMs: 1000,") // which counts from the group's next write, its import
 	c.Must("backup", file)
 
 	fresh := localtest.Up(t, "", "--placement", "static")

@@ -318,6 +318,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore that was overtaken as it ended its holds advised running it again](bugs/backups/overtaken-restore-still-advises-rerun.md)
 - [A backup of a half-restored cluster passed for whole](bugs/backups/partial-backup-hides-mendable-restore.md)
 - [Restoring a partial backup emptied sound groups](bugs/backups/partial-restore-empties-old-groups.md)
+- [A patch refused a group's own dump](bugs/backups/patch-refuses-own-dump.md)
 - [A patch brought back a discarded timer](bugs/backups/patch-revives-discarded-timer.md)
 - [A patch took keys from across a migration after an import](bugs/backups/patch-skips-migration-check-after-import.md)
 - [A patch took keys from across a migration that a restore had undone](bugs/backups/patch-takes-keys-of-undone-migration.md)

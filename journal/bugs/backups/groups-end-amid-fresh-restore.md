@@ -8,6 +8,6 @@
 
 **Fix.** Every group of a function that has had a life span is held, which puts off its end. The restore's release begins its life again.
 
-**Test.** `TestNoGroupEndsAmidARestoreIntoANewCluster`.
+**Test.** `TestNoGroupEndsAmidARestoreIntoANewCluster`, and the story "a restore takes longer than a group's life span".
 
 **Cost.** Two more writes for each such group. A hold lasts a day, so the restore must be finished within that.
