@@ -179,3 +179,34 @@ func TestAnExpiredValueIsRetainedOnlyWhileASiteMayHaveRunOnIt(t *testing.T) {
 		}
 	}
 }
+
+// A peer may send any bytes under the keys that only causal groups have.
+func FuzzAWellFormedCausalKeyCanBeUsed(f *testing.F) {
+	late := func() cutGroup {
+		g := newCutGroup(addFor(1, 3000))
+		g.atSite(putValue("1", 90_000))
+		g.sweepAt(4000)
+		g.change(func(d *Draft) {
+			d.noteRefusal(StreamPosition{Stream: 1, At: 1})
+			d.awaitResends(&Stream{})
+		})
+		return g
+	}
+	for key, value := range late().keys {
+		f.Add(key, value)
+	}
+	f.Fuzz(func(_ *testing.T, key string, value []byte) {
+		if key < refusalKeys || key >= namedKeys || !wellFormed(key, value) {
+			return
+		}
+		g := late()
+		g.keys[key] = value
+		g.header.Judge(&Past{Pending: []StreamPosition{{Stream: 1, At: 1}}}, "f/g", g.keys, StreamPosition{})
+		Values{g.draft().ViewFor(&g.site.pending[0]), 1000}.Scan("", "", func(_, _ []byte) bool { return true })
+		g.converge(g.site)
+		g.change(func(d *Draft) {
+			d.pinned()
+			d.Seal(g.site.stream)
+		})
+	})
+}
