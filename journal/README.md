@@ -497,6 +497,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A WebSocket was closed while it sent a large argument](bugs/connections/socket-cuts-slow-upload.md)
 - [A stalled game server got everyone's large results refused](bugs/connections/stalled-backend-blocks-large-answers.md)
 - [Four players' stalled bodies got every call refused](bugs/connections/stalled-bodies-block-all-calls.md)
+- [Stalled hellos from many hosts keep peers out (open)](bugs/connections/stalled-hellos-keep-peers-out.md)
 - [Strangers' unread answers got players' large ones refused](bugs/connections/strangers-block-large-answers.md)
 - [An unread answer closed a socket at its next upload](bugs/connections/unread-answer-ends-upload.md)
 - [A connection that a proxy had wedged was kept for good](bugs/connections/wedged-connection-is-kept.md)
@@ -695,6 +696,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Every node keeps the methods of each old version in memory](bugs/memory/old-manifests-stay-in-memory.md)
 - [One player took a node's memory](bugs/memory/one-player-fills-a-node.md)
 - [Functions with large tables took an edge past its memory, unseen](bugs/memory/open-modules-hide-from-memory-budget.md)
+- [Strangers at the peers' port could have TLS gather large messages](bugs/memory/peer-handshakes-gather-large-messages.md)
 - [Unfinished heads took a node past its memory](bugs/memory/request-heads-pass-memory-budget.md)
 - [Many writes with large results took a small node past its memory](bugs/memory/retried-large-writes-pass-memory.md)
 - [Large calls over WebSockets took a node past its memory](bugs/memory/socket-uploads-pass-memory-budget.md)
@@ -782,13 +784,15 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Bad tokens made every node fetch the login keys once a second](bugs/security/bad-tokens-flood-login-service.md)
 - [A causal write's randomness can be searched for](bugs/security/causal-write-has-weak-randomness.md)
 - [A crowd of players can fill a node's room for calls (open)](bugs/security/crowd-of-players-fills-room-for-calls.md)
-- [A node that is cut off takes calls under an ended token (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)
+- [A node that is cut off takes calls under an ended token, for up to a day (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)
 - [One dead connection to the login service locked out new keys](bugs/security/dead-login-connection-locks-out-new-keys.md)
+- [Every edge's console asked for the admin token](bugs/security/edges-ask-for-admin-token.md)
 - [An ended admin token deleted a group](bugs/security/ended-admin-token-deletes-group.md)
 - [A mint under an ended admin token ended the new one's development tokens](bugs/security/ended-admin-token-ends-new-dev-tokens.md)
 - [An ended admin token took the cluster back](bugs/security/ended-admin-token-takes-cluster-back.md)
 - [An ended join token was handed the authority](bugs/security/ended-join-token-gets-authority.md)
 - [A data folder that existed kept its mode](bugs/security/existing-folder-stays-open.md)
+- [A token that began past all dates was accepted](bugs/security/far-nbf-is-accepted.md)
 - [A guest's `crypto/rand` had only 64 bits](bugs/security/guest-randomness-has-64-bits.md)
 - [A node whose certificate had ended said that it was ready](bugs/security/locked-out-node-says-ready.md)
 - [Subjects that differed in a lone surrogate were one player](bugs/security/lone-surrogates-name-one-player.md)
@@ -805,6 +809,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A node that ran itself again would have stopped over a bad certificate](bugs/security/renewal-beside-bad-certificate.md)
 - [A reset of the admin token left its development tokens good](bugs/security/reset-admin-token-keeps-old-dev-tokens.md)
 - [A reset by root left credentials that the node couldn't read](bugs/security/reset-by-root-locks-node-out.md)
+- [A node that restarted without the login service served no player](bugs/security/restarted-cut-off-site-lacks-login-keys.md)
 - [A node that had missed a rotation of certificates was locked out](bugs/security/returned-node-is-locked-out-after-rotation.md)
 - [A revoked edge was offered to players](bugs/security/revoked-edge-offered-to-players.md)
 - [A rotated admin token exported groups at a regional that was cut off](bugs/security/rotated-admin-token-exports-groups.md)

@@ -118,7 +118,7 @@ func (s *Server) endpoints() []route {
 	}
 	if s.cfg.Console != nil {
 		toConsole := handOver(http.RedirectHandler("/console/", http.StatusFound).ServeHTTP)
-		routes = append(routes, at("GET /console/...", anyone, handOver(s.cfg.Console.ServeHTTP)), at("GET /console", anyone, toConsole), at("GET /", anyone, toConsole))
+		routes = append(routes, at("GET /console/...", anyone, s.serveConsole), at("GET /console", anyone, toConsole), at("GET /", anyone, toConsole))
 	}
 	return routes
 }

@@ -67,16 +67,17 @@ type Host interface {
 
 // Config is what a Server needs.
 type Config struct {
-	Self     member.Profile
-	Host     Host
-	Crew     *crew.Crew
-	Log      *slog.Logger
-	Version  string
-	SpoolDir string                // where large imports wait; empty means the system's temporary folder
-	Console  http.Handler          // if not nil, served to anyone under /console/
-	Metrics  prometheus.Collector  // the host's own, if not nil
-	Usage    func() function.Usage // if not nil; it is called within a turn
-	Vault    *endpoint.Vault       // nil at an edge
+	Self      member.Profile
+	Host      Host
+	Crew      *crew.Crew
+	Log       *slog.Logger
+	Version   string
+	SpoolDir  string                // where large imports wait; empty means the system's temporary folder
+	Console   http.Handler          // if not nil, served to anyone under /console/
+	Metrics   prometheus.Collector  // the host's own, if not nil
+	Usage     func() function.Usage // if not nil; it is called within a turn
+	Vault     *endpoint.Vault       // nil at an edge
+	LoginKeys players.File          // if not nil, keeps the last that were fetched
 	// DialRegional, at an edge, opens a connection on which a regional serves requests. Until the context ends, it is closed if that falls silent.
 	DialRegional func(context.Context) (net.Conn, error)
 }

@@ -80,7 +80,7 @@ func (p *process) newLife() (_ *life, err error) {
 	l.loop.OnTurn, l.loop.Handles = waits.turned, l.failsOnRecord
 	apiConfig := api.Config{
 		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
-		SpoolDir: p.folder.dir, Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
+		SpoolDir: p.folder.dir, LoginKeys: p.folder.loginKeys(), Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
 	}
 	if p.cfg.Self.Kind == member.Edge {
 		apiConfig.DialRegional = l.dialRegional

@@ -36,9 +36,17 @@ func readKeys(ctx context.Context, settings schema.Players) (*keySet, error) {
 	if settings.JWKSURL == "" {
 		return parseKeySet(settings.JWKS)
 	}
+	text, err := fetch(ctx, settings.JWKSURL)
+	if err != nil {
+		return nil, err
+	}
+	return parseKeySet(text)
+}
+
+func fetch(ctx context.Context, address string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, settings.JWKSURL, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -51,11 +59,7 @@ func readKeys(ctx context.Context, settings schema.Players) (*keySet, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, badStatus{response.Status, retryAfter(response)}
 	}
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxKeySetBytes))
-	if err != nil {
-		return nil, err
-	}
-	return parseKeySet(text)
+	return io.ReadAll(io.LimitReader(response.Body, maxKeySetBytes))
 }
 
 // retryAfter gives how long the login service wants to be left alone.

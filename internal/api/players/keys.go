@@ -15,6 +15,8 @@ import (
 
 const (
 	fetchEvery = 5 * time.Minute // how long a withdrawn key's tokens may still pass
+	keysLast   = 24 * time.Hour  // and how long if every fetch fails
+	saveEvery  = time.Hour       // keys that haven't changed, for their date
 
 	// However many tokens name unknown keys, fetches are spaced out: a little at first, and further after a burst.
 	fetchSpacing      = time.Second
@@ -22,37 +24,78 @@ const (
 	spacingAfterBurst = 10 * time.Second
 )
 
-// Keys holds the login service's keys as they were last read. A fetch that fails leaves them as they are.
+// Keys holds the login service's keys as they were last read. A fetch that fails leaves them as they are, for a day.
 type Keys struct {
 	// Refresh waits until the keys have been read again, or until a deadline.
 	Refresh func(context.Context, time.Time) error
 	// Close stops the regular fetches.
 	Close func()
 
-	current atomic.Pointer[keySet] // nil until first read
+	current atomic.Pointer[keySet] // nil while there are none
+	file    File
+	log     *slog.Logger
+	changed func()
+
+	fetchedAt, savedAt time.Time // the fetch that is running owns these
 }
 
-// NewKeys doesn't block. Changed is called after each change of the keys.
-func NewKeys(ctx context.Context, settings schema.Players, log *slog.Logger, changed func()) *Keys {
+// NewKeys doesn't block. Changed is called after each change of the keys. The file may be nil.
+func NewKeys(ctx context.Context, settings schema.Players, file File, log *slog.Logger, changed func()) *Keys {
 	ctx, stop := context.WithCancel(ctx)
-	k := &Keys{Close: stop, Refresh: func(context.Context, time.Time) error { return nil }}
-	read := func() error {
-		set, err := readKeys(ctx, settings)
-		if err != nil && ctx.Err() == nil {
-			log.Warn("can't read the login keys", "url", settings.JWKSURL, "error", err)
-		} else if err == nil && !reflect.DeepEqual(set, k.current.Load()) {
-			k.current.Store(set)
-			changed()
-		}
-		return err
-	}
+	k := &Keys{Close: stop, Refresh: func(context.Context, time.Time) error { return nil }, file: file, log: log, changed: changed}
 	if settings.JWKSURL != "" {
-		k.Refresh = paced(read).Refresh
+		k.Refresh = paced(func() error { return k.fetch(ctx, settings.JWKSURL) }).Refresh
 		go k.follow(ctx)
 	} else if len(settings.JWKS) > 0 {
-		_ = read() // logged
+		if _, err := k.use(fetched{Keys: settings.JWKS}); err != nil {
+			log.Warn("can't read the login keys", "error", err)
+		}
 	}
 	return k
+}
+
+func (k *Keys) use(f fetched) (news bool, _ error) {
+	set, err := parseKeySet(f.Keys)
+	if err != nil {
+		return false, err
+	}
+	if k.fetchedAt, news = f.At, !reflect.DeepEqual(set, k.current.Load()); news {
+		k.current.Store(set)
+		k.changed()
+	}
+	return news, nil
+}
+
+func (k *Keys) fetch(ctx context.Context, url string) (err error) {
+	f, news := fetched{URL: url, At: time.Now()}, false
+	if f.Keys, err = fetch(ctx, url); err == nil {
+		news, err = k.use(f)
+	}
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		k.log.Warn("can't read the login keys", "url", url, "error", err)
+		k.fallBack(url)
+	case news || f.At.Sub(k.savedAt) > saveEvery:
+		k.savedAt = f.At
+		if err := f.save(k.file); err != nil {
+			k.log.Warn("can't save the login keys", "error", err)
+			k.savedAt = time.Time{}
+		}
+	}
+	return err
+}
+
+// fallBack goes by the last keys, while those last. The saved ones come only after a fetch has failed, since one may have been withdrawn.
+func (k *Keys) fallBack(url string) {
+	if k.fetchedAt.IsZero() {
+		if f, ok := lastFetched(k.file, url); ok && time.Since(f.At) < keysLast {
+			f.At = time.Now().Add(-max(time.Since(f.At), 0)) // by the monotonic clock from here on
+			_, _ = k.use(f)                                  // a damaged file is as good as none
+		}
+	} else if time.Since(k.fetchedAt) > keysLast && k.current.Swap(nil) != nil {
+		k.changed()
+	}
 }
 
 // paced spares the login service, which every node asks, and anyone can make them ask.

@@ -116,6 +116,9 @@ func readClaims(token *jwt.Token, claims jwt.MapClaims, now time.Time, leeway ti
 	if err := validator.Validate(claims); err != nil {
 		return "", expires, err
 	}
+	if begins, _ := claims["nbf"].(float64); begins > 1<<53 { // which overflows the library's dates
+		return "", expires, jwt.ErrTokenNotValidYet
+	}
 	end, _ := claims.GetExpirationTime()
 	if !now.Before(end.Time) { // the leeway is for "nbf" alone
 		return "", expires, jwt.ErrTokenExpired

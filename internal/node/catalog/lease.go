@@ -43,7 +43,7 @@ func (v *View) LeasedBound(d *function.Deployment) time.Duration {
 	return bound
 }
 
-// KnowsAccess reports whether this copy's access rules are recent enough to let a player in.
+// KnowsAccess reports whether this copy's credentials and access rules are recent enough to let a caller in.
 func (v *View) KnowsAccess() bool { return v.lane.Now()-v.catalog.lease.currentAt < accessLease }
 
 // Shown is the latest version of the catalog that a peer has named, which this copy may lack.

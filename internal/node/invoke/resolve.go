@@ -26,11 +26,7 @@ func CheckName(group call.Group) *call.Error {
 // Allows reports whether Resolve would agree at once.
 func (iv *Invoker) Allows(group call.Group, method string, caller call.Caller) bool {
 	_, err := Check(iv.Catalog.Current(group.Function), group, method, caller)
-	return err == nil && CheckName(group) == nil && iv.mayJudge(caller)
-}
-
-func (iv *Invoker) mayJudge(caller call.Caller) bool {
-	return caller.Kind != call.Player || iv.Catalog.KnowsAccess()
+	return err == nil && CheckName(group) == nil && iv.Catalog.KnowsAccess()
 }
 
 // WasWrite reports whether any version of the function has let a caller use a method as a write.
@@ -63,8 +59,8 @@ func (iv *Invoker) Resolve(group call.Group, method string, caller call.Caller, 
 			return nil
 		}
 		_, err := Check(d, group, method, caller)
-		if err == nil && !iv.mayJudge(caller) {
-			return call.Errorf(call.NoQuorum, "the access rules of %q are over a day old", group.Function)
+		if err == nil && !iv.Catalog.KnowsAccess() {
+			return call.Errorf(call.NoQuorum, "the credentials, and the access rules of %q, are over a day old", group.Function)
 		}
 		return err
 	}

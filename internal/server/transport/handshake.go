@@ -69,14 +69,16 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 		c.holder = holder
 		return n.cfg.Credentials.Admits(holder)
 	}
+	rationed := &rationedConn{Conn: socket}
 	if dialed != nil {
 		c.tls = tls.Client(socket, tlsConfig(id, protocols(dialed.lane), check))
 	} else {
-		c.tls = tls.Server(socket, n.withStrangers(tcp, tlsConfig(id, n.acceptedProtocols(laneProtocols), check)))
+		c.tls = tls.Server(rationed, n.withStrangers(tcp, tlsConfig(id, n.acceptedProtocols(laneProtocols), check)))
 	}
 	if err := c.tls.Handshake(); err != nil {
 		return nil, err
 	}
+	rationed.certified = c.holder.Name != ""
 	protocol := c.tls.ConnectionState().NegotiatedProtocol
 	if protocol == joinProtocol {
 		n.cfg.ServeJoiner(c.tls)
@@ -109,7 +111,7 @@ func (n *Network) withStrangers(tcp net.Conn, config *tls.Config) *tls.Config {
 		if !asks(rollCallProtocol) && (n.cfg.ServeJoiner == nil || !asks(joinProtocol)) {
 			return nil, checkRelease(hello.SupportedProtos)
 		}
-		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: config.Certificates, NextProtos: hello.SupportedProtos}, nil
+		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: config.Certificates, NextProtos: hello.SupportedProtos, SessionTicketsDisabled: true}, nil
 	}
 	return config
 }

@@ -94,6 +94,20 @@ var _ = deploysStories.tell(
 			s.failf("after the cut, a player's call gives %v", err)
 		}
 	}, nil},
+
+	story{"edges are cut off for over a day, in which a server's token may have ended", strict, func(s *stage) {
+		req, back := s.closeInCut()
+		req.Caller = call.Caller{Kind: call.Admin}
+		s.mustWork(s.callAt(s.c, req).Err)
+		s.sleep(25 * time.Hour)
+		s.pass(10 * time.Second)
+		if err := s.callAt(s.c, req).Err; err == nil || err.Code != call.NoQuorum {
+			s.failf("a server's call gives %v", err)
+		}
+		back()
+		s.pass(3 * time.Second)
+		s.mustWork(s.callAt(s.c, req).Err)
+	}, nil},
 )
 
 func TestAMethodThatADeployClosesIsClosedInACut(t *testing.T) {

@@ -1,11 +1,11 @@
-# A node that is cut off takes calls under an ended token (no fix)
+# A node that is cut off takes calls under an ended token, for up to a day (no fix)
 
 **Found by** the security review, and stated in the docs.
 
 **How it shows.** A server's token is removed while an edge is cut off. That edge goes on taking method calls under it.
 
 **Why no fix exists.** Take two runs in which the same edge is cut off at the same moment, and the same call then reaches it. In one the token is removed after the cut, and in the other it isn't. The edge has received the same in both, so it answers both alike.
-In the second it must serve the call: a cut-off site goes on reading, for as long as the cut lasts, and after a restart too. So it serves the first.
+In the second it must serve the call: a cut-off site goes on reading, and after a restart too. So it serves the first.
 
 **The ways round it, and what each gives up.**
 
@@ -13,6 +13,10 @@ In the second it must serve the call: a cut-off site goes on reading, for as lon
 | --- | --- |
 | A lease on the credentials, which the removal waits out | Every cut-off site stops when its lease ends, though no token was ended |
 | The removal fails until every node has heard of it | The token is as good at that node as before, and nothing can be ended beside an outage |
+
+**The bound.** It used to last for as long as the cut. The [lease on access rules](../../decisions/deploys/leases-on-the-catalog.md) now covers every caller: a node that hasn't read the root for a day answers calls with 503.
+The day begins again if the node restarts, and status, metrics and logs are exempt, since they are needed to mend a root. A lease of minutes would let an outage of two regionals stop every game server.
+The story "edges are cut off for over a day, in which a server's token may have ended" shows the bound. Its cost is that servers stop, as players do, once the root has been out for a day.
 
 **What holds.** A node hears of the change with its first frames from a peer that has it. Requests that change the cluster [read the root](ended-admin-token-takes-cluster-back.md). Players' tokens expire by themselves.
 

@@ -5,7 +5,7 @@ A deploy may lower a bound or close a method. It can't wait for every node, sinc
 | rule | lasts | then | renewed |
 | --- | --- | --- | --- |
 | A bound | that bound and a minute, less an eighth for a slow clock | A quorum confirms each read, as for a strict group | every 20 s, while the node runs bounded reads |
-| Players' access | a day | The entry answers players with 503 | every hour |
+| Access rules and credentials | a day | The entry answers calls with 503 | every hour |
 
 Regionals read the root every 2 s anyway. By arithmetic, 1,200 busy edges add 60 reads a second, which have no news and so aren't signed. No message changes.
 

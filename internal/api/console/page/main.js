@@ -63,7 +63,7 @@ let known = [];
 function offerOtherNodes() {
   const others = known
     .filter(({ state, url }) => state === "up" && /^https?:/.test(url) && URL.parse(url)?.origin !== location.origin)
-    .toSorted((a, b) => Number(b.kind === "regional") - Number(a.kind === "regional"))
+    .filter(({ kind }) => kind === "regional")
     .slice(0, maxOfferedNodes)
     .map(({ name, url }) => h("p", "", Object.assign(h("a", "", name), { href: `${url}/console/` })));
   refill(byId("faults"), h("p", "bad", "Unknown: this node is not answering. These serve the console too:"), ...others);

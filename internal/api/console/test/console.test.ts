@@ -75,20 +75,21 @@ test("looking for an absent group creates nothing", async () => {
 });
 
 test("faults come and go, the console's own node's included", async () => {
-  const page = await open(`${cluster.node("n-e02").url}/console/#token=${cluster.token}`);
+  const own = cluster.nodes.find(({ kind, name }) => kind === "regional" && name !== "n-r1")?.name ?? "";
+  const page = await open(`${cluster.node(own).url}/console/#token=${cluster.token}`);
   await cluster.run("fault", "kill", "n-e03");
   await page.getByRole("button", { name: "n-e03 silent" }).click();
   await textOf(page, "#facts").toMatch(/silent.*edge in north/s);
   await cluster.run("fault", "kill", "n-e04"); // with the pointer and the focus still on a name
   await textOf(page, "#faults").toContain("n-e04 silent");
   await textOf(page, "#faults :focus").toBe("n-e03 silent");
-  await cluster.run("fault", "kill", "n-e02");
+  await cluster.run("fault", "kill", own);
   await textOf(page, "#link").toContain("not answering");
   await textOf(page, "#faults").toMatch(/^Unknown/);
   expect(await page.getByRole("link", { name: "n-r1" }).getAttribute("href")).toBe(
     `${cluster.node("n-r1").url}/console/`,
   );
-  await cluster.run("fault", "start", "n-e02", "n-e03", "n-e04");
+  await cluster.run("fault", "start", own, "n-e03", "n-e04");
   await textOf(page, "#faults").toBe("Every node is up.");
   await textOf(page, "#link").toBe("Live");
 });
