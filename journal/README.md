@@ -156,6 +156,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Forgetting a sender safely](decisions/messages-and-backups/message-counts.md)
 - [Messages in batches](decisions/messages-and-backups/messages-in-batches.md)
 - [HTTP requests are letters](decisions/messages-and-backups/outbound-requests.md)
+- [Only new work is refused for room](decisions/messages-and-backups/room-for-owed-work.md)
 - [Requests and batches in the simulator's seeds](decisions/messages-and-backups/seeds-with-requests.md)
 - [What a restore must turn back, and what it must not](decisions/messages-and-backups/turning-back.md)
 - [A list waits for the nodes that may hide a newborn](decisions/messages-and-backups/waiting-lists.md)
@@ -717,9 +718,11 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A delete while the feed was off never reached its readers](bugs/messages/feed-never-marks-unfed-delete.md)
 - [A feed's shard with no quorum filled up, and wedged its regional](bugs/messages/feed-shard-fills-without-quorum.md)
 - [The first release's receipt of a dropped message got its group emptied](bugs/messages/first-releases-receipt-gets-group-emptied.md)
+- [Two groups that were full of messages for each other never drained](bugs/messages/full-outboxes-block-each-other.md)
 - [Deleting a causal group dropped a saved message](bugs/messages/group-delete-drops-saved-messages.md)
 - [Large requests to hung endpoints held up those to a sound one](bugs/messages/hung-endpoint-holds-up-the-others.md)
 - [Hung endpoints used up the regionals' open files](bugs/messages/hung-endpoints-stop-regionals.md)
+- [Two groups' mended messages kept each other from running](bugs/messages/jammed-pair-stays-jammed-after-rollback.md)
 - [A late write made a migration send its message again](bugs/messages/late-write-repeats-migration-message.md)
 - [After a postponed migration, a mended message wasn't retried](bugs/messages/mended-message-is-passed-after-postponed-migration.md)
 - [A message was passed after one failure](bugs/messages/message-passed-after-one-failure.md)
@@ -731,7 +734,9 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A function that an old regional had deployed never got its feed](bugs/messages/old-regional-drops-feed.md)
 - [A regional that woke sent requests that a restore had undone](bugs/messages/paused-regional-sends-undone-request.md)
 - [A new request passed those that had waited for their endpoint](bugs/messages/request-passes-mended-ones.md)
+- [Responses took a group far past its limit, and then couldn't run](bugs/messages/responses-fill-group-for-good.md)
 - [An older failed request cut `Retry-After` short](bugs/messages/retry-after-is-cut-short.md)
+- [Failed timers took a group to 50 MiB, and their retry stopped it](bugs/messages/retry-of-many-timers-stops-group.md)
 - [A message both ran and came back](bugs/messages/sendor-runs-and-comes-back.md)
 - [A message that passed the time limit was never counted as failed](bugs/messages/slow-message-blocks-its-pair-unlisted.md)
 - [`status` counted messages that had run](bugs/messages/status-counts-ended-groups-messages.md)
@@ -838,6 +843,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Ended tokens heard of diversions, and a player could stop them](bugs/serving/diverting-and-players.md)
 - [A group stopped with all its voters up, awaiting one that a move had dropped](bugs/serving/dropped-voter-is-awaited.md)
 - [A command sent to an edge waited for ever on a paused regional](bugs/serving/edge-waits-for-paused-regional.md)
+- [A write with a feed fit no frame, and its group stopped](bugs/serving/fed-write-over-frame-limit-stops-group.md)
 - [The lost attempt of a first read could run as a write](bugs/serving/first-read-runs-as-a-write.md)
 - [After 64 calls had timed out, a client could call no new method](bugs/serving/given-up-calls-block-new-methods.md)
 - [Groups went back to a returned edge at five times the budget](bugs/serving/groups-return-past-move-budget.md)
@@ -847,6 +853,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A learner's stamp became a floor that no voter could reach](bugs/serving/learners-stamp-stops-group.md)
 - [An entry on the majority's side refused a write](bugs/serving/majority-side-entry-gets-no-quorum.md)
 - [A node ended or froze with the reader of its log](bugs/serving/node-stops-with-its-log-reader.md)
+- [A snapshot's piece fit no frame](bugs/serving/outsized-piece-stops-group.md)
 - [A node's own outage counted against a peer](bugs/serving/own-outage-counts-against-peer.md)
 - [The pace made an overload of its own, or stopped altogether](bugs/serving/pace-makes-its-own-overload.md)
 - [The pace outlasted a short overload by a few seconds](bugs/serving/pace-outlasts-overload.md)
@@ -857,6 +864,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [In a heavy overload a refusal said that the outcome is unknown](bugs/serving/refusal-in-doubt-without-fault.md)
 - [The repeat of an applied write said "not applied"](bugs/serving/repeat-of-applied-write-says-no.md)
 - [Short-lived request records refused late calls, and lost local writes](bugs/serving/short-lived-records-refuse-late-calls.md)
+- [A snapshot never caught up with a busy group](bugs/serving/snapshot-never-catches-busy-group.md)
 - [Stalls everywhere move groups for nothing](bugs/serving/stalls-everywhere-move-groups.md)
 - [A node whose loop hung with its disk kept its clients waiting](bugs/serving/stuck-loop-answers-nothing.md)
 - [A successor sometimes passed a call on to the owner that was out](bugs/serving/successor-ignores-verdict.md)

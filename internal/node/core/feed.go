@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/env"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/paxos"
@@ -12,6 +13,9 @@ import (
 )
 
 const maxResends = 6 // for a voter that nothing waits on; the group's next call tries again
+
+// maxUpdateBytes leaves a frame room for its other messages. Steps that take more go in slices, or as a snapshot.
+const maxUpdateBytes = env.MaxFrameBytes - 4<<20
 
 // feed sends each voter what it lacks. The nearest quorum gets it at once and the rest lazily, unless all is set.
 // A read asks only the nearest quorum.
@@ -58,7 +62,7 @@ func (r *Replica) feed(all bool) {
 // send brings a link to a header, by steps if the tail or the history has them.
 func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	steps, ok := r.stepsBetween(k.base, header.Base)
-	if !ok && r.lead.handed {
+	if ok = ok && sizeOf(steps) <= maxUpdateBytes; !ok && r.lead.handed {
 		return
 	}
 	if !ok || r.farBehind(steps) && !r.lead.handed {

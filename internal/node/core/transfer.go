@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 const (
 	pieceBytes      = 128 << 10
+	maxPieceBytes   = 4 << 20 // but for its last value
 	transferTimeout = 30 * time.Second
 	loggedBytes     = 4 << 20 // a smaller group is copied too often, and too quickly, to be news
 	// blink is how long a transfer waits for a node that is found to be down, before it would have to begin again.
@@ -22,11 +24,13 @@ const (
 //
 // It needs no frozen view. Each piece carries the next keys as they are now, and the changes made since
 // to keys that were already sent; so the pieces add up to the state at the moment the last one was cut.
+// A piece is larger by twice what was written since the one before, so that it gains on the writer.
 type transfer struct {
 	piece    *piece
 	header   state.Header // when the piece was cut
 	cursor   string
-	missed   btree.Map[string, state.Change] // the last change of each key, so no more than the group holds
+	missed   btree.Map[string, state.Change] // the last change of each key
+	owed     int                             // bytes that the next pieces may have beyond pieceBytes
 	firstAsk uint64                          // of the present piece
 	sent     bool
 
@@ -40,6 +44,7 @@ func (tr *transfer) miss(batch state.Batch) {
 		return
 	}
 	for ch := range batch.All() {
+		tr.owed += 2 * copiedBytes(ch)
 		if ch.Key < tr.cursor {
 			ch.Key, ch.Value = strings.Clone(ch.Key), bytes.Clone(ch.Value) // or each would keep its whole batch
 			tr.missed.Set(ch.Key, ch)
@@ -91,7 +96,7 @@ func (r *Replica) cutPiece(k *link, p *piece) {
 	if shares && p.Last {
 		c.snapshot = wholeSnapshot{r.Header.Base, p.Changes}
 	}
-	*tr = transfer{piece: p, header: r.Header, cursor: tr.cursor}
+	*tr = transfer{piece: p, header: r.Header, cursor: tr.cursor, missed: tr.missed, owed: tr.owed}
 	r.noteSize(k)
 	r.table.countCopied(k.snapshotCause(), first, tr)
 	r.atNextTick()
@@ -107,17 +112,35 @@ func copiedBytes(ch state.Change) int { return 16 + len(ch.Key) + len(ch.Value) 
 
 // read fills a piece with the changes that were missed, and the next keys.
 func (tr *transfer) read(keys state.Keys, below string, p *piece) {
-	p.Changes = tr.missed.Values()
-	size := 0
-	keys.Scan(tr.cursor, below, func(key, value []byte) bool {
-		if size >= pieceBytes {
-			tr.cursor, p.Last = string(key), false
-			return false
+	size, room := 0, min(pieceBytes+tr.owed, maxPieceBytes)
+	add := func(ch state.Change) { p.Changes, size = append(p.Changes, ch), size+copiedBytes(ch) }
+	for tr.missed.Len() > 0 && size < room {
+		_, ch, _ := tr.missed.PopMin()
+		add(ch)
+	}
+	if p.Last = tr.missed.Len() == 0; p.Last {
+		keys.Scan(tr.cursor, below, func(key, value []byte) bool {
+			if size >= room {
+				tr.cursor, p.Last = string(key), false
+			} else {
+				add(state.Change{Key: string(key), Value: bytes.Clone(value)})
+			}
+			return p.Last
+		})
+	}
+	tr.owed -= room - pieceBytes
+}
+
+// Copying counts the groups that this node owns, and that lack a voter until its snapshot ends.
+func (t *Table) Copying() (groups int) {
+	for _, r := range t.active {
+		if r.Owns() && slices.ContainsFunc(r.lead.links, func(k *link) bool {
+			return k.transfer != nil && k.transfer.piece.Number > 0 && r.Header.Config.Has(k.voter)
+		}) {
+			groups++
 		}
-		ch := state.Change{Key: string(key), Value: bytes.Clone(value)}
-		p.Changes, size = append(p.Changes, ch), size+copiedBytes(ch)
-		return true
-	})
+	}
+	return groups
 }
 
 // sendPiece sends the present piece if it is due. The last one installs a state, so it waits until that state may be shown.

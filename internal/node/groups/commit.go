@@ -28,7 +28,10 @@ func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
 			}
 		}
 	}
-	g.Write(d.Header, changes, ended)
+	g.carryOverhead(d)
+	if g.Write(d.Header, changes, ended); d.Retrying != nil {
+		s.goOnRetrying(g, d.Retrying)
+	}
 	s.Table.ReleaseDraft(d)
 	if posts {
 		s.outbox.Deliver(&g.outbox)

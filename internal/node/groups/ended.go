@@ -10,8 +10,8 @@ import (
 )
 
 // awaitsExpiry puts off a write that may fit its group once the keys that have ended are removed, and reports whether it did.
-func (s *Server) awaitsExpiry(g *group, c *route.Call, job *invoke.Job, d *state.Draft, now int64) bool {
-	if invoke.CheckSize(g.Group, &g.Header, &d.Header) == nil || !state.MayFree(d, now, d.Header.Bytes-call.MaxGroupBytes) || mutant.On("ended keys fill a group") {
+func (s *Server) awaitsExpiry(g *group, c *route.Call, job *invoke.Job, d *state.Draft, excess int64) bool {
+	if !state.MayFree(d, s.Health.Time().UnixMilli(), excess) || mutant.On("ended keys fill a group") {
 		return false
 	}
 	later := route.NotNow(call.Overloaded, "%q is full until its keys that have ended are removed", g.Group)

@@ -73,6 +73,24 @@ func (s *Server) review(g *group, c *route.Call) {
 	}
 }
 
+// goOnRetrying does a retry's next slice once the last has committed. What a fault leaves undone is tried after its usual wait.
+func (s *Server) goOnRetrying(g *group, rest *state.Retrying) {
+	g.Pins++
+	g.Read(core.Committed, func(ok bool) {
+		s.betweenRuns(g, func() {
+			switch g.Pins--; {
+			case !g.Owns() || !g.QuorumInReach() || g.Header.Deleted || g.Header.Importing:
+			case !ok:
+				s.goOnRetrying(g, rest)
+			default:
+				d := g.Draft()
+				d.RetrySlice(rest, s.Health.Time().UnixMilli())
+				s.write(g, d, promptly)
+			}
+		})
+	})
+}
+
 // stalled reports whether the IDs name only streams.
 func stalled(g *group, ids []string) bool {
 	streams := 0

@@ -1,8 +1,6 @@
 package groups
 
 import (
-	"cmp"
-
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/groups/feed"
@@ -140,11 +138,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		d.Reach(outcome.Observed, now)
 	}
 	d.Apply(outcome.Effects, now)
-	if s.awaitsExpiry(g, c, job, d, now) {
-		return
-	}
-	if err := cmp.Or(invoke.CheckSize(g.Group, &g.Header, &d.Header), invoke.CheckSends(g.Group, &g.Header, g.Keys(), outcome.Effects)); err != nil {
-		s.refuse(g, c, job, function.Outcome{Err: err})
+	if s.answerUnlessFits(g, c, job, d, outcome.Effects) {
 		return
 	}
 	if err := s.checkRoom(state.Size(d.Changes()) + len(outcome.Result)); err != nil && c.Op == route.Invoke {

@@ -70,7 +70,7 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 		}
 		refusal := s.Invoker.Revert(c, job, &g.Header)
 		if refusal != nil && c.Op == route.Deliver {
-			s.putOffMessage(g, c)
+			s.putOffMessage(g, c, "the migration of")
 		} else if refusal != nil {
 			s.Router.Answer(c, refusal)
 		}
@@ -80,9 +80,9 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 }
 
 // putOffMessage ends an attempt with no outcome, so that its sender's next wake makes it again. The answer shows that the group is in reach.
-func (s *Server) putOffMessage(g *group, c *route.Call) {
+func (s *Server) putOffMessage(g *group, c *route.Call, awaited string) {
 	a := s.answer(g)
-	a.Err = call.Errorf(call.Overloaded, "the message waits for the migration of %q", g.Group)
+	a.Err = call.Errorf(call.Overloaded, "the message waits for %s %q", awaited, g.Group)
 	s.Router.Answer(c, a)
 }
 

@@ -105,7 +105,7 @@ func (s messageTrigger) spend(d *state.Draft, c *route.Call, _ *invoke.Job) {
 
 func (s messageTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	if job.Version < job.Deployed { // the new code may take it, so it keeps its place until that can run
-		s.putOffMessage(g, c)
+		s.putOffMessage(g, c, "the migration of")
 		return
 	}
 	s.bounce(g, c, &state.Bounce{Cause: failures.Cause(outcome.Err), Version: job.Deployed, Overran: outcome.Overran, Missing: outcome.Err.Code == call.NotFound})

@@ -258,8 +258,13 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 
 // CheckSize refuses a write that grows a group past the limit.
 func CheckSize(group state.Group, before, after *state.Header) *call.Error {
-	if after.Bytes > call.MaxGroupBytes && after.Bytes > before.Bytes && !group.System() {
-		return call.Errorf(call.FunctionError, "the write would grow %q to %d bytes, and the limit is %d", group, after.Bytes, call.MaxGroupBytes)
+	return CheckGrowth(group, before.Bytes, after.Bytes)
+}
+
+// CheckGrowth is CheckSize for two sizes.
+func CheckGrowth(group state.Group, before, after int64) *call.Error {
+	if after > call.MaxGroupBytes && after > before && !group.System() {
+		return call.Errorf(call.FunctionError, "the write would grow %q to %d bytes, and the limit is %d", group, after, call.MaxGroupBytes)
 	}
 	return nil
 }
@@ -268,8 +273,8 @@ func CheckSize(group state.Group, before, after *state.Header) *call.Error {
 func CheckSends(group state.Group, header *state.Header, keys state.Keys, effects []function.Effect) *call.Error {
 	for i := range effects {
 		if e := &effects[i]; header.Failing && e.Op == function.Send && state.Jammed(keys, state.GroupOf(e.To)) {
-			return call.Errorf(call.FunctionError, "%q keeps over %d MiB of failed messages to %q, and can send it no more until they arrive or are discarded",
-				group, state.MaxFailedBytes>>20, e.To)
+			return call.Errorf(call.FunctionError, "%s%q keeps over %d MiB of failed messages to %q, and can send it no more until they arrive or are discarded",
+				state.JamCause, group, state.MaxFailedBytes>>20, e.To)
 		}
 	}
 	return nil

@@ -21,7 +21,7 @@ func (l *Lane) AddTo(s *service.Status) {
 	s.InFlight += int64(l.Router.InFlight())
 	s.Unfed += l.Groups.Unfed()
 	s.Failed += l.Groups.Failures.Count()
-	s.UnderStrength += int64(t.Floored() + l.Copies.AtRisk())
+	s.UnderStrength += int64(t.Floored() + t.Copying() + l.Copies.AtRisk())
 	s.Remnants += l.Groups.Repairs.Remnants() + int64(l.Copies.Remnants())
 	s.Waiting = joinBacklogs(s.Waiting, l.Groups.WaitingMessages())
 	s.StoppedBy = slices.Compact(slices.Sorted(slices.Values(append(s.StoppedBy, l.Groups.Repairs.StoppedBy()...))))

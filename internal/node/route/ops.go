@@ -48,14 +48,20 @@ func (op Op) ForOperators() bool {
 // OutboxMessage says which attempt at a message a call is.
 type OutboxMessage struct {
 	Number          uint64
-	OnlyThatVersion bool // no later version than the call's may run it
-	Imported        bool // as state.OutboxMessage has it
+	OnlyThatVersion bool  // no later version than the call's may run it
+	Imported        bool  // as state.OutboxMessage has it
+	SenderMiB       uint8 // its size, if that is over the limit. Zero before version.Third
 }
 
 // Code implements wire.Value.
 func (l *OutboxMessage) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Number)
-	wire.Flags(c, &l.OnlyThatVersion, &l.Imported)
+	full := l.SenderMiB != 0
+	if wire.Flags(c, &l.OnlyThatVersion, &l.Imported, &full); full {
+		wire.Uint(c, &l.SenderMiB)
+	} else {
+		l.SenderMiB = 0
+	}
 }
 
 // Renumbering asks for a config with a higher number than one under which a voter was enlisted.

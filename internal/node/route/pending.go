@@ -109,6 +109,8 @@ func (e *pendingCall) attempt() {
 		own.Arrived, own.Run = now, Run{}
 		r.noteEdge(r.Self, &own)
 		r.Later(func() { r.Groups.Serve(&own) })
+	} else if e.options.Yields && len(c.Argument) > yieldingBytes {
+		r.Links.SendBulk(e.target, c)
 	} else {
 		if c.Op == Invoke && !e.options.Writes {
 			c.ReadAck = r.Groups.ReadAck(c.Group)

@@ -119,6 +119,7 @@ type Options struct {
 	Voters    []state.VoterID // to be born on, if not those that suit this node
 	Writes    bool            // the call may change state, so an unanswered attempt leaves its outcome unknown
 	ReadOnly  bool            // it is refused if the owner takes it for a write
+	Yields    bool            // no caller waits, so a large argument gives way to other frames
 	Bulk      bool            // the directory is asked lazily
 	// Recalls, if not nil, is asked each tick whether the sender wants the call back. A write comes back only once it has expired.
 	Recalls func() bool

@@ -11,3 +11,6 @@ func SlowTransfer(bytes int) time.Duration { return time.Duration(bytes) * 2 * t
 
 // TimeoutFor suits a call with so large an argument that is made again until it is answered. It leaves time for one repeat.
 func TimeoutFor(bytes int) time.Duration { return call.DefaultTimeout + 2*SlowTransfer(bytes) }
+
+// yieldingBytes would hold up beats and calls on such a link for over 100 ms.
+const yieldingBytes = 64 << 10

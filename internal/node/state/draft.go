@@ -14,6 +14,8 @@ type Draft struct {
 	Steps      []Step
 	// Leapt, unless zero, is the version that Leap gave the state before the draft's writes.
 	Leapt uint64
+	// Retrying, unless nil, is for the owner to go on with once the draft has committed.
+	Retrying *Retrying
 	// Reached says that the draft depends on the Header's Time.
 	Reached bool
 	// Cluster is the version whose formats an owner's draft may use.
@@ -35,6 +37,7 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
+	d.Retrying = nil
 	d.Cause, d.Reached, d.KeepsSteps, d.Steps, d.Leapt, d.applied, d.revived = Cause{}, false, false, nil, 0, false, false
 }
 

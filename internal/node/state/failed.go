@@ -19,9 +19,12 @@ const (
 	holdFor, heldAttempts        = 30_000, 8 // whose backoffs add up to about that
 	heldOverruns                 = 3         // as do these runs, of 10 s each
 
-	maxCauseBytes = 1 << 10
+	// Causes are kept whether or not the group has room, so one with many failures keeps short ones.
+	maxCauseBytes, shortCauseBytes, manyFailures = 1 << 10, 64, 100
 	// MaxFailedBytes bounds the failed messages for one receiver, which would otherwise leave their sender no room.
 	MaxFailedBytes = 2 << 20
+	// JamCause begins the error of a run that sends past that.
+	JamCause = "jammed: "
 )
 
 // Failure is the history of a message or a timer that has failed.
@@ -42,11 +45,23 @@ func (f *Failure) Code(c *wire.Coder) {
 
 // again gives the history with one more failure. The receiver may be nil.
 func (f *Failure) again(cause string, version uint64, now int64) *Failure {
-	next := &Failure{strings.Clone(strings.ToValidUTF8(cause[:min(len(cause), maxCauseBytes)], "")), version, 1, now}
+	next := &Failure{strings.Clone(clip(cause, maxCauseBytes)), version, 1, now}
 	if f != nil {
 		next.Attempts, next.Since = f.Attempts+1, f.Since
 	}
 	return next
+}
+
+func clip(cause string, bytes int) string {
+	return strings.ToValidUTF8(cause[:min(len(cause), bytes)], "")
+}
+
+// causeBytes is how much of a message's or a timer's cause a state has room for.
+func causeBytes(keys Keys) int {
+	if FailedCount(keys) > manyFailures {
+		return shortCauseBytes
+	}
+	return maxCauseBytes
 }
 
 func (f *Failure) backoff() int64 {
@@ -85,6 +100,19 @@ func Jammed(keys Keys, to Group) bool {
 		ch.Young != 0 && ch.FailedBytes+ch.Waiting > MaxFailedBytes && passesFailed(keys, &OutboxMessage{To: to, Number: ch.Young})
 }
 
+// StillFails reports whether a receiver's first failed messages have failed under a version, and by their own fault.
+// If not, they may be waiting for nothing but this group, which the receiver is jammed toward in its turn.
+func StillFails(keys Keys, to Group, version uint64) (fails bool) {
+	queue, looks := queueOf(failedKeys, to), 64
+	keys.Scan(queue, after(queue), func(_, value []byte) bool {
+		var l OutboxMessage
+		wire.MustDecode(value, &l)
+		fails, looks = l.Failure.Version >= version && !strings.HasPrefix(l.Failure.Cause, JamCause), looks-1
+		return fails && looks > 0
+	})
+	return fails
+}
+
 func (l *OutboxMessage) bytes() int64 {
 	return int64(len(l.key(failedKeys)) + len(l.To) + len(l.Method) + len(l.Argument))
 }
@@ -115,7 +143,7 @@ func (d *Draft) removeMessage(ch *channel, kind string, l *OutboxMessage) {
 // failMessage moves a message from the outbox to the failed ones.
 func (d *Draft) failMessage(ch *channel, l *OutboxMessage, bounce *Bounce, now int64) *Failure {
 	d.removeMessage(ch, outboxKeys, l)
-	l.Failure = l.Failure.again(bounce.Cause, bounce.Version, now)
+	l.Failure = l.Failure.again(clip(bounce.Cause, causeBytes(d)), bounce.Version, now)
 	if mutant.On("failed message is dropped") {
 		return l.Failure
 	}
@@ -142,7 +170,8 @@ func missingForLong(keys Keys, l *OutboxMessage, now int64) (found bool) {
 		var earlier OutboxMessage
 		wire.MustDecode(value, &earlier)
 		f := earlier.Failure
-		found = f.Cause == l.Failure.Cause && f.Version == l.Failure.Version && f.Attempts > heldAttempts && f.Since <= now-holdFor
+		found = (strings.HasPrefix(f.Cause, l.Failure.Cause) || strings.HasPrefix(l.Failure.Cause, f.Cause)) && // either may be short
+			f.Version == l.Failure.Version && f.Attempts > heldAttempts && f.Since <= now-holdFor
 		return !found
 	})
 	return found
@@ -225,7 +254,7 @@ func (d *Draft) retryIfDue(to Group, now int64) {
 
 // FailTimer keeps a timer whose call has failed, and sets a time for the next attempt.
 func (d *Draft) FailTimer(t Timer, cause string, version uint64, now int64) *Failure {
-	t.Failure = t.Failure.again(cause, version, now)
+	t.Failure = t.Failure.again(clip(cause, causeBytes(d)), version, now)
 	wait := t.Failure.backoff()
 	if t.Every > 0 {
 		wait = min(wait, t.Every)

@@ -33,3 +33,14 @@ func WaitingMessages(header *Header, keys Keys) (w Waiting) {
 	})
 	return w
 }
+
+// QueueExceeds reports whether the messages for a receiver, failed ones too, take over so many bytes.
+func QueueExceeds(keys Keys, to Group, bytes int) bool {
+	for _, queue := range []string{queueOf(failedKeys, to), queueOf(outboxKeys, to)} {
+		keys.Scan(queue, after(queue), func(key, value []byte) bool {
+			bytes -= len(key) + len(value)
+			return bytes >= 0
+		})
+	}
+	return bytes < 0
+}

@@ -70,29 +70,51 @@ func decodeFailed(key string, value []byte) Failed {
 	return f
 }
 
+// Retrying is what is left of a Retry that didn't fit one write.
+type Retrying struct {
+	pick func(Failed) bool
+	from string // a Failed's Key
+}
+
 // Retry makes the failed timers that pick chooses due at once, and all failed messages to the receivers of those that it chooses.
-// It gives how many it chose, which is all if RetriesArePutOff.
+// It gives how many it chose, which is all if RetriesArePutOff. If they are many, it leaves some in the draft's Retrying.
 func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
-	var timers []Timer
-	var stalls []*Stall
-	var receivers []Group
 	l, all := ledgerOf(d), RetriesArePutOff(d, now)
 	if all {
 		l.Planned = now
 		d.setLedger(l)
 	}
+	r := &Retrying{pick: func(f Failed) bool { return (all || pick(f)) && !f.unsure() && f.Kept == nil }}
 	ScanFailed(d, "", func(f Failed) bool {
+		if r.pick(f) {
+			chosen++
+		}
+		return true
+	})
+	d.RetrySlice(r, now)
+	return chosen
+}
+
+// RetrySlice goes on with a Retry.
+func (d *Draft) RetrySlice(r *Retrying, now int64) {
+	var timers []Timer
+	var stalls []*Stall
+	var receivers []Group
+	const itemBytes = 256 // for its entries in the index, or its channel
+	room := 256 << 10
+	ScanFailed(d, r.from, func(f Failed) bool {
 		switch {
-		case !all && !pick(f), f.unsure(), f.Kept != nil:
-			return true
+		case !r.pick(f), f.OutboxMessage != nil && len(receivers) > 0 && receivers[len(receivers)-1] == f.OutboxMessage.To:
+		case room <= 0:
+			d.Retrying = &Retrying{r.pick, f.Key}
+			return false
 		case f.Timer != nil:
-			timers = append(timers, *f.Timer)
+			timers, room = append(timers, *f.Timer), room-itemBytes-len(f.Key)-len(f.Timer.Argument)
 		case f.Stall != nil:
 			stalls = append(stalls, f.Stall)
-		case len(receivers) == 0 || receivers[len(receivers)-1] != f.OutboxMessage.To:
-			receivers = append(receivers, f.OutboxMessage.To)
+		default:
+			receivers, room = append(receivers, f.OutboxMessage.To), room-itemBytes-int(f.OutboxMessage.bytes())
 		}
-		chosen++
 		return true
 	})
 	for _, t := range timers {
@@ -109,7 +131,6 @@ func (d *Draft) Retry(pick func(Failed) bool, now int64) (chosen int) {
 		d.setChannel(to, &ch)
 		d.retryIfDue(to, now)
 	}
-	return chosen
 }
 
 // Discard drops the failed messages and kept writes, and cancels the failed timers, that have the IDs. It gives the IDs of those,

@@ -89,7 +89,7 @@ func (r *runner) run(inv *function.Invocation) function.Outcome {
 		return function.Outcome{Err: call.Errorf(call.Overloaded, "it ran for too long"), Overran: true}
 	}
 	if result == nil {
-		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused"), Observed: c.observed}
+		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused%s", c.reason), Observed: c.observed}
 	}
 	return function.Outcome{Result: encode(result), Effects: c.effects, Shareable: !c.personal, Observed: c.observed, Blind: !keys.read && c.observed == 0}
 }
@@ -112,7 +112,8 @@ type invocation struct {
 
 	personal bool
 	observed int64
-	overruns bool // the limit on its time
+	reason   string // of a refusal
+	overruns bool   // the limit on its time
 }
 
 // readState notes whether a run has read a key.

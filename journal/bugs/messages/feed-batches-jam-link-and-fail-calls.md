@@ -8,6 +8,8 @@
 
 **Fix.** The router allows for an argument's time on a slow link before it repeats any call. Batches of changes, and of messages, get a timeout that grows likewise. A node begins no batch while 1 MiB of them is under way. Shards that have failed to take their last batch have a window of their own.
 
+That was not enough: 5 of 27 writes still failed. A large batch also shared the connection of beats and calls. Over 64 KiB it now takes the one for bulk, and then no call failed.
+
 **Test.** `TestALargeBatchIsNotRepeatedWhileItMayBeOnItsWay`.
 
 **Cost.** A lost call of 1 MB is repeated 2 s later, unless a verdict comes first. A node ships about 1 MiB for each round trip to its shards.

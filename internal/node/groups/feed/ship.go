@@ -168,7 +168,7 @@ func (q *queue) send(w *window) {
 	c := &route.Call{Group: q.shard, Method: appendMethod, Argument: f.packer.pack(batch.Written())}
 	bytes := len(c.Argument)
 	w.bytes += bytes
-	f.Router.Send(c, route.Options{Writes: true, Timeout: route.TimeoutFor(bytes)}, func(a *route.Answer) {
+	f.Router.Send(c, route.Options{Writes: true, Yields: true, Timeout: route.TimeoutFor(bytes)}, func(a *route.Answer) {
 		if w.bytes -= bytes; len(w.held) > 0 {
 			f.soon(func() { f.fill(w) })
 		}

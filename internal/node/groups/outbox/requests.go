@@ -17,6 +17,12 @@ import (
 // An HTTP request is a message whose receiver is an endpoint. A regional sends it: the owner of its sender's shard of the directory,
 // which spreads the work, and lets the router find another if that one fails. journal/decisions/messages-and-backups/outbound-requests.md has the reasons.
 
+// awaitsResponses reports whether a request must wait for earlier responses to run, since its own would be stored whether or not the group has room.
+func awaitsResponses(g *Group, l *state.OutboxMessage) bool {
+	return l.To.Endpoint() && l.Reply != "" && g.Header.Bytes > call.MaxGroupBytes*3/4 && state.QueueExceeds(g.Keys(), g.Group, call.MaxGroupBytes/8) &&
+		!mutant.On("requests leave while responses pile up")
+}
+
 // request is post for a message to an endpoint.
 func (o *Outbox) request(p *posting) {
 	attempt, version := p.batch[0], o.VersionOf(p.to)

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"math"
 	"slices"
 
 	"tagalong/guest/entry/outward"
@@ -59,7 +60,7 @@ func (o *Outbox) search(g *Group) {
 			first = to
 		}
 		if !slices.Contains(g.delivering, to) && o.deliveries.roomAt(to, o.Now()) {
-			if batch := state.NextBatch(g.Keys(), to); batch != nil {
+			if batch := state.NextBatch(g.Keys(), to); batch != nil && !awaitsResponses(g, batch[0].OutboxMessage) {
 				o.attempt(g, batch)
 			}
 		}
@@ -72,12 +73,13 @@ func (o *Outbox) search(g *Group) {
 
 // A posting is a batch on its way, or a single attempt.
 type posting struct {
-	from, to state.Group
-	batch    []state.Attempt
-	began    uint64                // the version of the catalog, by which a restore's barrier knows it
-	barrier  state.Barrier         // the sender's
-	replies  []state.OutboxMessage // that the sender sends itself as it takes in the outcome
-	finish   func(*state.Progress) // with nil if no outcome has come
+	from, to  state.Group
+	batch     []state.Attempt
+	began     uint64                // the version of the catalog, by which a restore's barrier knows it
+	barrier   state.Barrier         // the sender's
+	senderMiB uint8                 // as route.OutboxMessage has it
+	replies   []state.OutboxMessage // that the sender sends itself as it takes in the outcome
+	finish    func(*state.Progress) // with nil if no outcome has come
 }
 
 // bounce ends the posting with that outcome of its first attempt.
@@ -108,6 +110,9 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 	to, epoch, bytes := batch[0].OutboxMessage.To, g.Header.Epoch, 0
 	// It begins before the read, which shows that no restore has held the group since.
 	p := &posting{from: g.Group, to: to, batch: batch, began: o.Links.CatalogVersion(), barrier: state.BarrierOf(g.Keys())}
+	if g.Header.Bytes > call.MaxGroupBytes && o.Catalog.Version() >= version.Third {
+		p.senderMiB = uint8(min(g.Header.Bytes>>20, math.MaxUint8))
+	}
 	g.delivering = append(g.delivering, to)
 	g.Pins++
 	for _, a := range batch {
@@ -167,7 +172,7 @@ func (p *posting) call(version uint64) *route.Call {
 	}
 	messages := make(route.OutboxMessages, len(p.batch))
 	for i, a := range p.batch {
-		messages[i] = route.Enclosed{OutboxMessage: route.OutboxMessage{Number: a.Number, OnlyThatVersion: passes, Imported: a.OutboxMessage.Imported}, Method: a.OutboxMessage.Method, Argument: a.OutboxMessage.Argument}
+		messages[i] = route.Enclosed{OutboxMessage: route.OutboxMessage{Number: a.Number, OnlyThatVersion: passes, Imported: a.OutboxMessage.Imported, SenderMiB: p.senderMiB}, Method: a.OutboxMessage.Method, Argument: a.OutboxMessage.Argument}
 	}
 	if first := messages[0]; len(messages) == 1 {
 		c.Op, c.OutboxMessage, c.Method, c.Argument = route.Deliver, first.OutboxMessage, first.Method, first.Argument
@@ -197,7 +202,7 @@ func (p *posting) progressIn(result []byte) *state.Progress {
 func (o *Outbox) post(p *posting) {
 	d := o.Catalog.Current(p.to.Public().Function)
 	c := p.call(d.Version)
-	o.Router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true, Timeout: route.TimeoutFor(len(c.Argument))}, func(answer *route.Answer) {
+	o.Router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true, Yields: true, Timeout: route.TimeoutFor(len(c.Argument))}, func(answer *route.Answer) {
 		o.deliveries.note(p.to, answer.Err == nil || answer.Deleted || answer.Level != 0, o.Now())
 		switch {
 		case answer.Deleted:

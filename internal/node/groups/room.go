@@ -1,0 +1,103 @@
+package groups
+
+import (
+	"cmp"
+	"slices"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/version"
+)
+
+// A group's mail can leave only as other groups run it. So if mail kept a group from running messages, a ring of full ones would never drain.
+// Only new work is refused for that. journal/decisions/messages-and-backups/room-for-owed-work.md has the reasons.
+
+// maxMailBytes stops messages that keep breeding.
+const maxMailBytes = 4 * call.MaxGroupBytes
+
+// overhead is kept only while a group is near its limit, since the first count reads all its mail.
+type overhead struct {
+	state.Overhead
+	// These name the state that it is of.
+	checksum state.Checksum
+	bytes    int64
+}
+
+func (o *overhead) isOf(h *state.Header) bool {
+	return o != nil && o.checksum == h.Checksum && o.bytes == h.Bytes
+}
+
+func (g *group) countOverhead() state.Overhead {
+	if !g.overhead.isOf(&g.Header) {
+		g.overhead = &overhead{state.CountOverhead(g.Keys()), g.Header.Checksum, g.Header.Bytes}
+	}
+	return g.overhead.Overhead
+}
+
+// carryOverhead comes just before a draft is written.
+func (g *group) carryOverhead(d *state.Draft) {
+	if g.overhead.isOf(&g.Header) && d.Header.Bytes > call.MaxGroupBytes/2 {
+		*g.overhead = overhead{d.OverheadFrom(g.overhead.Overhead), d.Header.Checksum, d.Header.Bytes}
+	} else {
+		g.overhead = nil
+	}
+}
+
+// sizesFor gives a group's size before and after a run, as that is judged.
+func (g *group) sizesFor(c *route.Call, d *state.Draft) (before, after int64) {
+	if before, after = g.Header.Bytes, d.Header.Bytes; after <= call.MaxGroupBytes || c.Op == route.Invoke || mutant.On("owed work is refused for room") {
+		return before, after
+	}
+	was := g.countOverhead()
+	is := d.OverheadFrom(was)
+	if c.Op == route.Fire && is.Mail > was.Mail { // no other group waits for a timer
+		return before - was.Causes, after - is.Causes
+	}
+	return before - was.Causes - was.Mail, after - is.Causes - is.Mail
+}
+
+// answerUnlessFits refuses or puts off a run that its group has no room for, and reports whether it did.
+func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *state.Draft, effects []function.Effect) bool {
+	before, after := g.sizesFor(c, d)
+	tooLarge := invoke.CheckGrowth(g.Group, before, after)
+	if tooLarge != nil && s.awaitsExpiry(g, c, job, d, after-call.MaxGroupBytes) {
+		return true
+	}
+	relays := c.Op == route.Deliver && slices.ContainsFunc(effects, func(e function.Effect) bool { return e.Op == function.Send })
+	if tooLarge == nil && relays && s.awaitsRoomForMail(g, c) {
+		s.putOffMessage(g, c, "room in")
+		return true
+	}
+	if relays && d.Header.Bytes > maxMailBytes && d.OverheadFrom(g.countOverhead()).Mail > maxMailBytes {
+		tooLarge = call.Errorf(call.FunctionError, "%q would have over %d MiB of messages to send: they breed faster than they run", g.Group, maxMailBytes>>20)
+	}
+	err := cmp.Or(tooLarge, s.checkSends(g, c, effects))
+	if err != nil {
+		s.refuse(g, c, job, function.Outcome{Err: err})
+	}
+	return err != nil
+}
+
+// awaitsRoomForMail lets a group that is full of mail take more only from one that is as full. So the fullest of a ring can always send,
+// and a receiver that is out makes none grow without end.
+func (s *Server) awaitsRoomForMail(g *group, c *route.Call) bool {
+	if g.Header.Bytes <= call.MaxGroupBytes || s.Catalog.Version() < version.Third || mutant.On("a full group takes any message") {
+		return false
+	}
+	mail := g.countOverhead().Mail
+	return mail > call.MaxGroupBytes && mail>>20 > int64(mutant.Zero("a full group takes no message from a fuller one", c.OutboxMessage.SenderMiB))
+}
+
+// checkSends lets owed work add to failed messages that only await their turn.
+func (s *Server) checkSends(g *group, c *route.Call, effects []function.Effect) *call.Error {
+	if g.Header.Failing && (c.Op == route.Deliver || c.Op == route.Migrate) && !mutant.On("mended messages jam their sender") {
+		effects = slices.DeleteFunc(slices.Clone(effects), func(e function.Effect) bool {
+			return e.Op != function.Send || !state.StillFails(g.Keys(), state.GroupOf(e.To), s.VersionOf(state.GroupOf(e.To)))
+		})
+	}
+	return invoke.CheckSends(g.Group, &g.Header, g.Keys(), effects)
+}

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node"
+	"tagalong/internal/outbound"
+	"tagalong/internal/wire"
+)
+
+// A depot's parcels pass along a route, and grow a little at each stop. The broken release fails all that no client has called.
+func init() {
+	const parcelBytes = 100_000
+	owed := func(write func(*invocation)) method {
+		return method{true, func(c *invocation) object {
+			if c.Code.Module == fmt.Sprint("release", brokenRelease) {
+				c.reason = strings.Repeat(", no", 250)
+				return nil
+			}
+			write(c)
+			return object{}
+		}}
+	}
+	pass := func(c *invocation, route, content string) {
+		next, rest, _ := strings.Cut(route, ",")
+		c.emit(function.Effect{Op: function.Send, To: depot(next), Method: "take", Value: encode(argument{Key: rest, Value: &content})})
+	}
+	each := func(do func(c *invocation, key string)) method {
+		return method{true, func(c *invocation) object {
+			for n := range c.arg.N {
+				do(c, strconv.FormatInt(n, 10))
+			}
+			return object{}
+		}}
+	}
+	functions["depot"] = native{call.Strict, "", map[string]method{
+		"ship": each(func(c *invocation, _ string) { pass(c, c.arg.Key, strings.Repeat("x", parcelBytes)) }),
+		"take": owed(func(c *invocation) {
+			if c.arg.Key == "" {
+				c.add("done", 1)
+			} else {
+				pass(c, c.arg.Key, *c.arg.Value+strings.Repeat("x", parcelBytes/10))
+			}
+		}),
+		"order": each(func(c *invocation, key string) {
+			r := outbound.Request{Key: key, Method: "GET"}
+			c.emit(function.Effect{Op: function.Send, To: named(outbound.Function, "store"), Method: r.Method, Value: wire.Encode(&r), Key: "note"})
+		}),
+		"arm": each(func(c *invocation, key string) {
+			c.emit(function.Effect{Op: function.SetTimer, Key: key, Method: "note", Value: []byte("{}"), At: c.now() + 1})
+		}),
+		"note":  owed(func(c *invocation) { c.put(fmt.Sprint(c.add("done", 1)), "noted") }),
+		"count": {false, func(c *invocation) object { return object{"done": c.count("done")} }},
+	}}
+}
+
+func depot(name string) call.Group { return named("depot", name) }
+
+func (s *stage) deployDepots(release int) { s.demand("deploy", deployment("depot", release)) }
+
+func (s *stage) holdDepots(d time.Duration, names ...string) {
+	for _, name := range names {
+		s.write(depot(name), "ship", argument{})
+		s.demand("hold", func(n *node.Node, done func(*call.Error)) { n.HoldMessages(depot(name), d, done) })
+	}
+}
+
+func (s *stage) awaitDone(name string, want int64) {
+	s.await(time.Minute, func() string {
+		var got struct{ Done int64 }
+		if _ = json.Unmarshal(s.callAt(s.d, invoking(depot(name), "count", "{}", "")).Result, &got); got.Done != want {
+			return fmt.Sprintf("depot %s has done %d of %d", name, got.Done, want)
+		}
+		return ""
+	})
+}
+
+func (s *stage) mustKeepDepotWithin(name string, bytes int64) {
+	for _, m := range s.machines {
+		if voter := m.disk.voterOf(depot(name)); voter != nil && voter.Header.Bytes > bytes {
+			s.failf("depot %s has %d bytes", name, voter.Header.Bytes)
+		}
+	}
+}
+
+var _ = outboxStories.tell(story{
+	name: "each group of a ring is full of messages that make more", kind: strict,
+	catches: []string{"owed work is refused for room", "a full group takes no message from a fuller one"},
+	play: func(s *stage) {
+		ring := []string{"a", "b", "c"}[:1+s.rand.IntN(3)]
+		s.deployDepots(0)
+		s.holdDepots(time.Hour, ring...)
+		for i, name := range ring {
+			s.write(depot(name), "ship", argument{Key: ring[(i+1)%len(ring)] + "," + ring[(i+2)%len(ring)], N: 83})
+		}
+		for _, name := range ring {
+			s.b.operate(func(n *node.Node, done func(*call.Error)) { n.HoldMessages(depot(name), 0, done) }, func(*call.Error) {})
+		}
+		for _, name := range ring {
+			s.awaitDone(name, 83)
+		}
+	},
+}, story{
+	name: "groups send through a hub to one that takes nothing for a while", kind: strict, catches: []string{"a full group takes any message"},
+	play: func(s *stage) {
+		s.deployDepots(0)
+		s.holdDepots(time.Hour, "end")
+		for _, name := range []string{"a", "b"} {
+			s.write(depot(name), "ship", argument{Key: "hub,end", N: 50})
+		}
+		s.pass(4 * time.Second)
+		s.mustKeepDepotWithin("hub", call.MaxGroupBytes+200_000)
+		s.holdDepots(0, "end")
+		s.awaitDone("end", 100)
+	},
+}, story{
+	name: "two groups' failed messages to each other are mended", kind: strict, catches: []string{"mended messages jam their sender"},
+	play: func(s *stage) {
+		lacking := functions["depot"].manifest()
+		delete(lacking.Methods, "take")
+		s.demand("deploy", func(n *node.Node, done func(*call.Error)) {
+			n.Deploy("depot", function.Code{Module: "lacking", Export: "depot"}, lacking, func(_ function.Deployment, err *call.Error) { done(err) })
+		})
+		s.write(depot("a"), "ship", argument{Key: "b,a", N: 25})
+		s.write(depot("b"), "ship", argument{Key: "a,b", N: 25})
+		s.pass(40 * time.Second)
+		s.deployDepots(0)
+		s.awaitDone("a", 25)
+		s.awaitDone("b", 25)
+	},
+}, story{
+	name: "large responses come while their method fails", kind: strict, catches: []string{"requests leave while responses pile up"},
+	play: func(s *stage) {
+		s.service = func(*outbound.Request) (outbound.Response, time.Duration) {
+			return outbound.Response{Status: 200, Body: []byte(strings.Repeat("x", 120_000))}, ms
+		}
+		s.nameStore(0)
+		s.deployDepots(brokenRelease)
+		s.write(depot("a"), "order", argument{N: 80})
+		s.pass(15 * time.Second)
+		s.mustKeepDepotWithin("a", call.MaxGroupBytes)
+		s.deployDepots(0)
+		s.awaitDone("a", 80)
+	},
+})
+
+func TestThousandsOfFailedTimersKeepShortCausesAndAllRingAfterADeploy(t *testing.T) {
+	t.Parallel()
+	playOnce(t, strict, func(s *stage) {
+		const timers = 2500
+		s.deployDepots(brokenRelease)
+		s.write(depot("a"), "arm", argument{N: timers})
+		s.pass(140 * time.Second) // so that their own next attempts are minutes off
+		s.mustKeepDepotWithin("a", timers*200)
+		s.deployDepots(0)
+		s.awaitDone("a", timers)
+	})
+}
