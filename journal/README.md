@@ -787,6 +787,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Security
 
 - [Bad tokens made every node fetch the login keys once a second](bugs/security/bad-tokens-flood-login-service.md)
+- [A node whose machine boots in a cut serves no player (open)](bugs/security/booted-cut-off-node-refuses-players.md)
 - [A causal write's randomness can be searched for](bugs/security/causal-write-has-weak-randomness.md)
 - [A crowd of players can fill a node's room for calls (open)](bugs/security/crowd-of-players-fills-room-for-calls.md)
 - [A node that is cut off takes calls under an ended token, for up to a day (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)
@@ -818,6 +819,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A node that had missed a rotation of certificates was locked out](bugs/security/returned-node-is-locked-out-after-rotation.md)
 - [A revoked edge was offered to players](bugs/security/revoked-edge-offered-to-players.md)
 - [A rotated admin token exported groups at a regional that was cut off](bugs/security/rotated-admin-token-exports-groups.md)
+- [`rotate certificates` fails while any node is out (open)](bugs/security/rotation-waits-for-every-node.md)
 - [A node that missed a rotation while it ran stayed out](bugs/security/running-node-stays-out-after-rotation.md)
 - [A second box takes the name of one that is only cut off](bugs/security/second-box-takes-a-cut-off-name.md)
 - [A second box took a name from one that answered](bugs/security/second-box-with-same-address-wins.md)

@@ -78,6 +78,8 @@ type Config struct {
 	Usage     func() function.Usage // if not nil; it is called within a turn
 	Vault     *endpoint.Vault       // nil at an edge
 	LoginKeys players.File          // if not nil, keeps the last that were fetched
+	// TimeByUptime, if not nil, is the cluster's time as counted on from an earlier run, or zero. It is called within a turn.
+	TimeByUptime func() time.Time
 	// DialRegional, at an edge, opens a connection on which a regional serves requests. Until the context ends, it is closed if that falls silent.
 	DialRegional func(context.Context) (net.Conn, error)
 }

@@ -33,6 +33,11 @@ func (s *Server) onClusterClock(t time.Time) time.Time {
 
 func (s *Server) learnTime(n service.Node) (now time.Time) {
 	cluster, latest := n.TimeByClocks()
+	if latest.IsZero() && s.cfg.TimeByUptime != nil {
+		if latest = s.cfg.TimeByUptime(); !latest.IsZero() && latest.Before(cluster) { // the uptime may have stood still
+			latest = cluster
+		}
+	}
 	now, sure := time.Now(), n.SureOfTime()
 	if !sure {
 		s.sureOfTime.Store(false)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/api/apitest"
+	"tagalong/internal/knownbug"
 )
 
 func TestPlayersLogInWhileTheClustersTimeIsBehindTheClocks(t *testing.T) {
@@ -81,4 +82,22 @@ func TestATokenStaysRefusedUntilAnOperatorPutsTheTimeBack(t *testing.T) {
 	}
 	standAt(end.Add(-time.Minute))
 	callAs(t, n, token).want(t, 200)
+}
+
+func TestANodeWithNoTimeCountsFromItsLastRun(t *testing.T) {
+	t.Parallel()
+	c, key := apitest.Start(t, "a"), newLoginKey("k")
+	n := c.Nodes[0]
+	c.Turn(func() { c.Unsure, c.NoClocks = true, true })
+	pasteKeys(t, n, key.jwk("")).want(t, 200)
+	knownbug.Shows(t, "booted-cut-off-node-refuses-players", func() error {
+		if a := callAs(t, n, key.token()); a.StatusCode != 200 {
+			return fmt.Errorf("with no earlier run, a player gets %s", a.Status)
+		}
+		return nil
+	})
+	c.Turn(func() { c.ByUptime = time.Now().Add(3 * time.Hour) })
+	pasteKeys(t, n, key.jwk("")).want(t, 200)
+	callAs(t, n, key.sign("", claimsOf("alice", time.Hour))).want(t, 503)
+	callAs(t, n, key.sign("", claimsOf("alice", 6*time.Hour))).want(t, 200)
 }

@@ -58,6 +58,7 @@ type life struct {
 	catalogVersion uint64
 	publishedAs    pki.SignedTrust
 	memos          [][]byte // in shared memory
+	uptime         uptimeClock
 	bootIsDated    bool
 }
 
@@ -78,9 +79,11 @@ func (p *process) newLife() (_ *life, err error) {
 	shares := shareOut(p.cfg.Self)
 	waits := newWaits()
 	l.loop.OnTurn, l.loop.Handles = waits.turned, l.failsOnRecord
+	l.uptime = l.newUptimeClock()
 	apiConfig := api.Config{
 		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
-		SpoolDir: p.folder.dir, LoginKeys: p.folder.loginKeys(), Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
+		SpoolDir: p.folder.dir, LoginKeys: p.folder.loginKeys(), TimeByUptime: l.uptime.now,
+		Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
 	}
 	if p.cfg.Self.Kind == member.Edge {
 		apiConfig.DialRegional = l.dialRegional
@@ -238,6 +241,9 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 	if !l.bootIsDated && l.node.SureOfTime() {
 		l.bootIsDated = true
 		l.dateBoot(l.node.Time())
+	}
+	if l.node.SureOfTime() {
+		l.uptime.follow(l.node.Time)
 	}
 	l.network.EndTurn()
 	l.store.EndTurn()

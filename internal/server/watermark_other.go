@@ -19,3 +19,9 @@ func (l *life) dateBoot(time.Time) {}
 const followDateEvery = 0
 
 func (*life) followDate(func() time.Time, time.Duration) {}
+
+type uptimeClock struct{}
+
+func (*life) newUptimeClock() uptimeClock    { return uptimeClock{} }
+func (*uptimeClock) follow(func() time.Time) {}
+func (*uptimeClock) now() time.Time          { return time.Time{} }

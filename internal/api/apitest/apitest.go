@@ -38,6 +38,7 @@ type Cluster struct {
 	Skew        time.Duration // of the cluster's clock; change it within a Turn
 	Guessing    bool          // the nodes have yet to learn the time; likewise
 	Unsure      bool          // they have asked for it in vain, and go by Skew; likewise
+	ByUptime    time.Time     // what an earlier run says of the time; likewise
 	NoClocks    bool          // nor have they heard most regionals' clocks; likewise
 	ClocksAhead time.Duration // of the cluster's time, at most regionals; likewise
 	StandsAt    time.Time     // the cluster's time, unless this is zero; likewise
@@ -92,7 +93,10 @@ func Start(t testing.TB, names ...string) *Cluster {
 		n := &Node{Cluster: c, Name: name, HTTP: httptest.NewUnstartedServer(nil)}
 		n.URL = "http://" + n.HTTP.Listener.Addr().String()
 		self := member.Profile{Name: name, Kind: member.Edge, Domain: "hub-" + name, Lat: float64(i), MemoryMiB: 128, URL: n.URL}
-		n.API = api.New(api.Config{Self: self, Host: n, Crew: &n.Crew, Log: slog.New(slog.DiscardHandler), Version: "test", Vault: endpoint.NewVault(nil)})
+		n.API = api.New(api.Config{
+			Self: self, Host: n, Crew: &n.Crew, Log: slog.New(slog.DiscardHandler), Version: "test", Vault: endpoint.NewVault(nil),
+			TimeByUptime: func() time.Time { return c.ByUptime },
+		})
 		n.HTTP.Config.Handler, n.HTTP.Listener = n.API, api.Listener(n.HTTP.Listener, self, nil)
 		api.Guard(n.HTTP.Config)
 		n.API.Greet(n.HTTP.Listener)
