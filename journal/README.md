@@ -780,6 +780,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A script's scan altered keys that weren't UTF-8](bugs/scripts/script-scan-mangles-go-keys.md)
 - [A script's scan visited a key that the call had deleted](bugs/scripts/script-scan-shows-deleted-key.md)
 - [A script sent half an emoji as bytes that aren't UTF-8](bugs/scripts/script-sends-broken-utf8.md)
+- [A script could sort a frozen array](bugs/scripts/script-sorts-frozen-array.md)
 - [A text that looked like a declaration stopped a deploy](bugs/scripts/script-template-line-breaks-deploy.md)
 - [A stricter `put` ran out of fuel on a large value](bugs/scripts/script-with-tojson-runs-out-of-fuel.md)
 - [A return from a loop's pattern didn't close its iterator](bugs/scripts/script-yield-in-loop-binding-skips-clean-up.md)

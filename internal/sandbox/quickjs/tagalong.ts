@@ -282,14 +282,15 @@ const platform = globalThis as unknown as {
 };
 
 const host = platform.__tagalong_host;
+
 // Another copy may be of a release whose calls of the host meant something else.
-Object.defineProperty(platform, "__tagalong_host", {
-  get() {
-    const message = 'the script holds a second copy of the SDK: import it as "tagalong", and leave that out of any bundle of your own';
-    host.fail(message); // even if the script catches this
-    throw new Error(message);
-  },
-});
+platform.__tagalong_host = new Proxy(refuseCopy, { get: () => refuseCopy }) as unknown as Host;
+
+function refuseCopy(): never {
+  const message = 'the script holds a second copy of the SDK: import it as "tagalong", and leave that out of any bundle of your own';
+  host.fail(message); // even if the script catches this
+  throw new Error(message);
+}
 
 const functions = new Map<string, { definition: Definition; methods: Map<string, Method> }>();
 const callerKinds = ["admin", "player", "group", "timer"] as const;

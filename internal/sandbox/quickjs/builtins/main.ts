@@ -36,6 +36,16 @@ patch(String.prototype, {
   },
 });
 
+// The engine writes only the elements that move, so it wouldn't notice that a sorted array is frozen.
+const engineSort = Array.prototype.sort;
+patch(Array.prototype, {
+  sort(this: unknown[], compare?: (a: unknown, b: unknown) => number) {
+    const sorted = engineSort.call(this, compare);
+    if (sorted.length > 1 && !Object.isExtensible(sorted) && Object.isFrozen(sorted)) throw new TypeError("a frozen array can't be sorted");
+    return sorted;
+  },
+});
+
 // Node keeps a target until the job ends, and no memory outlasts a call. The engine would drop it at once.
 const targets: object[] = [];
 patch(globalThis, {

@@ -159,6 +159,15 @@ export const cases = {
     }
     return later.map((read) => `${read()}`);
   },
+  frozen() {
+    return [[1, 2], [2, 1], [1], []].map((array) => {
+      try {
+        return `${Object.freeze(array).sort()}`;
+      } catch (error) {
+        return error.name;
+      }
+    });
+  },
   hangul() {
     const texts = ["\uac00\u11a7", "\u1100\u1161\u11a7\u11a8", "\u11a7\u0301e\u0301\uac00\u11a8", ""];
     return texts.flatMap((text) => [undefined, "NFC", "NFD", "NFKC", "NFKD"].map((form) => text.normalize(form)));
