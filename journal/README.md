@@ -499,6 +499,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A stalled game server got everyone's large results refused](bugs/connections/stalled-backend-blocks-large-answers.md)
 - [Four players' stalled bodies got every call refused](bugs/connections/stalled-bodies-block-all-calls.md)
 - [Stalled hellos from many hosts keep peers out (open)](bugs/connections/stalled-hellos-keep-peers-out.md)
+- [One player's stalled requests took all of a node's connections](bugs/connections/stalled-requests-keep-their-places.md)
 - [Strangers' unread answers got players' large ones refused](bugs/connections/strangers-block-large-answers.md)
 - [An unread answer closed a socket at its next upload](bugs/connections/unread-answer-ends-upload.md)
 - [A connection that a proxy had wedged was kept for good](bugs/connections/wedged-connection-is-kept.md)

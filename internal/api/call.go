@@ -25,7 +25,7 @@ func (s *Server) call(x *exchange) *call.Error {
 		x.arrived = time.Now().Add(-x.checking)
 	}
 	c := s.newCall(&req, x.arrived)
-	if err := s.admit(&c.ticket, &x.who, httpCallBytes+head); err != nil {
+	if err := s.admit(&c.ticket, &x.who, max(httpCallBytes, head)); err != nil {
 		refusal := &call.Reply{Err: err}
 		c.end(refusal)
 		x.respond(s.responseTo(&x.who.grant, refusal))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -25,16 +26,18 @@ const (
 // An exchange is one HTTP request and its answer.
 type exchange struct {
 	*http.Request
-	server   *Server
-	w        http.ResponseWriter
-	kept     *keptConn     // in place of w, if it came on one
-	arrived  time.Time     // a call, whole
-	checking time.Duration // what its token's check took
-	names    []string      // from the path, in order
-	who      identity
-	held     int  // bytes of the request budget
-	consumed bool // the body
-	hurried  bool // there is no room for it to wait for its token's check
+	server    *Server
+	w         http.ResponseWriter
+	kept      *keptConn     // in place of w, if it came on one
+	arrived   time.Time     // a call, whole
+	checking  time.Duration // what its token's check took
+	names     []string      // from the path, in order
+	who       identity
+	held      int         // bytes of the request budget
+	consumed  bool        // the body
+	vouched   *clientConn // while net/http serves it, and it is not among the idle
+	largeHead bool
+	hurried   bool // there is no room for it to wait for its token's check
 }
 
 // conn is nil for a request that came through no Listener.
@@ -68,14 +71,33 @@ func (x *exchange) takeSpare(n int) *call.Error {
 	return nil
 }
 
-// payForHead moves a large head's cost from the strangers' budget to the caller's, once its token is known to be good.
+// payForHead makes the connection and its head the caller's, once its token is known to be good.
 func (x *exchange) payForHead() *call.Error {
-	if conn := connOf(x.Request); conn != nil {
-		if bytes := conn.vouch(); bytes > 0 {
-			return x.take(bytes)
-		}
+	if x.vouched = connOf(x.Request); x.vouched == nil {
+		return nil
+	}
+	bytes := x.vouched.vouch()
+	if x.largeHead = bytes > 0; x.largeHead || x.who.player != nil {
+		return x.take(httpCallBytes + bytes)
 	}
 	return nil
+}
+
+// forgetHead drops a large head that has been used. net/http would keep it while the client sends the rest, or reads the answer.
+func (x *exchange) forgetHead() {
+	if r := x.Request; x.largeHead {
+		r.Header, r.Trailer, r.URL, r.RequestURI, r.Host = nil, nil, new(url.URL), "", ""
+		r.Method, r.Proto = strings.Clone(r.Method), strings.Clone(r.Proto) // which were parts of the request's line
+	}
+}
+
+// dismiss has the connection make room again, since nothing pays for what is left of its exchange.
+func (x *exchange) dismiss() {
+	if x.release(); x.vouched != nil {
+		x.forgetHead()
+		x.vouched.listener.noteIdle(x.vouched, true)
+		x.vouched = nil
+	}
 }
 
 // header is Header.Get for a name that is already canonical.
@@ -215,14 +237,18 @@ func (x *exchange) respond(r response) {
 	var outgoing outflow
 	r, reserved := outgoing.fit(r, x.who.in(&x.server.answers))
 	defer outgoing.written(reserved)
+	if x.forgetHead(); reserved == 0 {
+		x.dismiss()
+	}
 	r.writeTo(x.w)
 }
 
 func (x *exchange) refuse(err *call.Error) {
-	x.release()
+	unasked := x.Header.Get("Expect") == ""
+	x.dismiss()
 	reply := call.Reply{Err: err}
 	x.server.screen(&x.who.grant, &reply)
-	if !x.consumed && x.ContentLength != 0 && x.Header.Get("Expect") == "" {
+	if !x.consumed && x.ContentLength != 0 && unasked {
 		x.limitReading(0)
 		_, _ = io.CopyN(io.Discard, x.Body, maxDiscardBytes)
 	}

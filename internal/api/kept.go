@@ -69,6 +69,7 @@ func (s *Server) keep(x *exchange) *keptConn {
 		k.count(-1)
 		return nil
 	}
+	x.vouched = nil
 	k.free, k.abandoned = make(chan struct{}, 1), make(chan struct{})
 	k.outgoing.payer = k.opener.in(&s.answers)
 	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})

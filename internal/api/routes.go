@@ -170,7 +170,7 @@ func (s *Server) dispatchForPage(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 	x := &exchange{server: s, Request: r, w: w, arrived: time.Now(), who: identity{account: s.strangerOn(connOf(r))}}
-	defer x.release()
+	defer x.dismiss()
 	w.Header()["X-Content-Type-Options"] = []string{"nosniff"}
 	method := r.Method
 	if method == http.MethodHead {

@@ -135,3 +135,39 @@ func TestAWatchThatCannotBeHeldReadsPlainly(t *testing.T) {
 	k.next(record.Result)
 	k.next(record.Error) // rather than show old state in silence
 }
+
+func TestOnePlayersStalledRequestsLeavePlacesForOthers(t *testing.T) {
+	for name, stalled := range map[string]func(token string) string{
+		"a tiny body":     func(token string) string { return callHead(token, "g") + "Content-Length: 1\r\n\r\n" },
+		"a refused body":  func(token string) string { return callHead(token, "g") + "Content-Length: 9000000\r\n\r\n" },
+		"an ignored body": entriesWithABody,
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := apitest.Start(t, "a").Nodes[0]
+			alice, bob := mint(t, n, "alice"), mint(t, n, "bob")
+			request(t, n, "PUT /v1/players", `{"call_burst":5000}`).want(t, 200)
+			for range 2800 { // the node has places for 2,730
+				connect(t, n, stalled(alice))
+				request(t, n, "GET /healthz", "") // so that the node keeps up, and closes none for want of a token
+			}
+			serveQuietPlayer(t, n, bob)
+		})
+	}
+}
+
+func entriesWithABody(token string) string {
+	return "GET /v1/entries HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\nAuthorization: Bearer " + token + "\r\n\r\n"
+}
+
+func TestARefusedRequestKeepsNoHeadWhileItsBodyIsAwaited(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	head := callHead(mint(t, n, "alice"), "g") + "Content-Length: 30000000\r\n" + shortLines(7000) + "\r\n" + strings.Repeat("x", 12*mebibyte)
+	before := liveHeap()
+	for range 30 {
+		connect(t, n, head) // which ends only once the node is reading the body
+	}
+	if grown := liveHeap() - before; grown > 8*mebibyte {
+		t.Errorf("they keep %d MiB", grown/mebibyte)
+	}
+	runtime.KeepAlive(head)
+}
