@@ -24,6 +24,7 @@ type change struct {
 	urgent       bool
 	amongVoters  bool   // the voters stay the same
 	besideOutage bool   // a voter is out, so the others must first show that they can vote
+	grows        bool   // to five, so the old voters must first answer among three, which confirms any that has booted (survey.go)
 	since        uint64 // an ask: only answers to later ones count
 
 	snapshot wholeSnapshot
@@ -51,6 +52,7 @@ func (r *Replica) Reconfigure(nodes []member.ID, reason string, urgent bool, don
 		}
 	}
 	c.besideOutage = !c.amongVoters && slices.ContainsFunc(witnesses(&r.Header).Voters, t.absent)
+	c.grows = len(nodes) == maxVoters && len(config.Voters) < maxVoters && !mutant.On("booted voters first hear of a move to five")
 	c.since, c.progressAt = t.ask(), t.Now()
 	r.lead.change = c
 	t.changes.Add(1)
@@ -143,7 +145,7 @@ func (r *Replica) nudgeChange() {
 // and an idle group makes none. A handoff among voters waits only for the next owner. The change may be nil.
 func (c *change) mustAsk(k *link) bool {
 	return c != nil && k.asked <= max(c.since, k.rewound) &&
-		(k.voter.Node == c.nodes[0] || c.besideOutage || !c.amongVoters && slices.Contains(c.nodes, k.voter.Node))
+		(k.voter.Node == c.nodes[0] || c.besideOutage || c.grows || !c.amongVoters && slices.Contains(c.nodes, k.voter.Node))
 }
 
 // Settle carries on a change of voters that an earlier owner began.
@@ -181,7 +183,7 @@ func (r *Replica) advanceChange() {
 		r.advanceHandoff()
 	case c.under != config.Number:
 		r.endChange(l)
-	case !r.caughtUp(c.voters[0]) || !(&state.Config{Voters: c.voters}).Quorum(r.caughtUp) || c.besideOutage && !config.Quorum(r.caughtUp):
+	case !r.caughtUp(c.voters[0]) || !(&state.Config{Voters: c.voters}).Quorum(r.caughtUp) || (c.besideOutage || c.grows) && !config.Quorum(r.caughtUp):
 	case c.besideOutage && r.strands(c.voters):
 		r.endChange(l)
 	default:

@@ -23,10 +23,27 @@ func (s *stage) moveToFiveAfterTwoBoots() {
 	s.pass(time.Second)
 }
 
-func TestAMoveAfterTwoBootsNeedsNoDirectory(t *testing.T) {
+func (s *stage) amidMove(m *machine) bool {
+	voter := m.disk.voterOf(s.g.Group)
+	return voter != nil && voter.Header.Config.Joint()
+}
+
+func TestAMoveAmidTwoBootsNeedsNoDirectory(t *testing.T) {
 	t.Parallel()
 	mustShow(t, "move-after-boots-needs-directory", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
-		s.moveToFiveAfterTwoBoots()
+		s.keepsMemory, s.blind = false, false
+		s.settleOn(s.b, s.a, s.c)
+		s.do(s.b, s.put())
+		s.pass(3 * time.Second)
+		s.drop(anyone, anyone, wire.Consultation, wire.Consulted)
+		lift := s.once(s.sever(&cut{blocks: func(from, _ *machine) bool { return (from == s.a || from == s.c) && s.amidMove(from) }}))
+		s.voter(s.g, s.b, s.owner, s.d, s.a, s.c)
+		s.within(3*time.Second, func() bool { return s.amidMove(s.a) && s.amidMove(s.c) })
+		for _, m := range []*machine{s.a, s.c} {
+			s.drop(m, anyone, wire.Call)
+			s.restart(m)
+		}
+		lift()
 		s.mustWriteAt(s.b, failOverWithin)
 	}})
 }
@@ -48,6 +65,11 @@ func (s *stage) endMoveAtTwoVoters() (lift func()) {
 }
 
 var _ = disksStories.tell(
+	story{"a group moves to five voters after two boots, without the directory", strict, func(s *stage) {
+		s.moveToFiveAfterTwoBoots()
+		s.mustWriteAt(s.b, failOverWithin)
+	}, []string{"booted voters first hear of a move to five"}},
+
 	story{"a dropped voter stands, while the only voters that know of the move's end have booted", strict, func(s *stage) {
 		s.keepsMemory = false
 		lift := s.endMoveAtTwoVoters()

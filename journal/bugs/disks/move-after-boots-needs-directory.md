@@ -1,6 +1,6 @@
 # A move just after two boots needs the directory
 
-**Found by** an independent tester (a model), in the simulator. `TestRegionalsRestartWhileOthersAreGone` failed in 4 of 150 takes, as it did in the third release. Two had this cause, and a third seems to. The fourth had [another](stale-candidate-blocks-booted-voters.md). It is open.
+**Found by** an independent tester (a model), in the simulator. `TestRegionalsRestartWhileOthersAreGone` failed in 4 of 150 takes, as it did in the third release. Two had this cause, and a third seems to. The fourth had [another](stale-candidate-blocks-booted-voters.md). It is fixed in part.
 
 **How it shows.** Two of three voters boot, the directory is stopped, and a move to five seats begins. The group stops with every voter up. Without the move, or with the directory, it goes on.
 
@@ -15,6 +15,8 @@ Letting a voter that the move leaves behind skip the survey cures the story too 
 Suppose that the move is called off, a second one keeps that voter among five, and its disk goes back to the first. It could confirm itself while idle, and vote among five with no survey. That is an argument, with no story yet, and we left the patch out.
 It also doesn't help voters that stay. The patch has a story for those, with a boot amid the move.
 
-**Fix to try.** The owner has each voter acknowledge one update under the old config before it writes the joint one. For a boot amid the move, a seat that waits for the directory should stand aside, as one that waits for an absent voter does.
+**Fix.** Before a move to five, the owner has most old voters acknowledge an update under the old config, which confirms them. That costs two small messages, beside the learners' copies.
 
-**Test.** `TestAMoveAfterTwoBootsNeedsNoDirectory` is expected to fail. A boot amid the move has no story yet.
+**Open.** Boots amid the move. A seat that waits for the directory should stand aside, as one that waits for an absent voter does. That wasn't tried.
+
+**Test.** The story "a group moves to five voters after two boots, without the directory", with its mutant. `TestAMoveAmidTwoBootsNeedsNoDirectory` is expected to fail.
