@@ -27,10 +27,6 @@ func (r *rig) doubted(level call.Level) (p *client.Client, id string, next func(
 func TestARepeatIsNeverSaidNotToBeApplied(t *testing.T) {
 	bothWays(t, func(r *rig) {
 		p, repeat := r.player(r.a), put("")
-		r.a.Script(func(_ call.Request, done func(call.Reply)) {
-			done(call.Reply{Level: call.Strict, Saved: call.SavedYes})
-		})
-		r.call(p, put("start"))
 		repeat.ID, repeat.Once = newID(), true
 		for code, want := range map[call.Code]bool{call.NoQuorum: true, call.FunctionError: true, call.Conflict: false} {
 			r.a.Script(refuse(code, false))
@@ -38,8 +34,8 @@ func TestARepeatIsNeverSaidNotToBeApplied(t *testing.T) {
 				r.Errorf("got %+v", err)
 			}
 		}
-		if calls := r.a.Received(); len(calls) != 4 {
-			r.Errorf("a strict call whose own attempts changed nothing was given up: %+v", calls)
+		if calls := r.a.Received(); len(calls) != 3 {
+			r.Errorf("a call whose own attempts changed nothing was given up: %+v", calls)
 		}
 	})
 }

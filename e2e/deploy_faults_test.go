@@ -26,6 +26,17 @@ func TestADeployThatNarrowsAccessNamesTheNodesThatItMisses(t *testing.T) {
 	}
 }
 
+func TestARollbackThatMissesNodesSucceeds(t *testing.T) {
+	c := up(t)
+	c.Must("deploy", purseOpenTo(t, "none"), "--name", "purse")
+	c.Must("deploy", purseOpenTo(t, "own"), "--name", "purse")
+	c.Fault("partition", "e1,e2")
+	got := localtest.Run(t, "rollback", "purse", "--url", c.Node("r1").URL, "--token", c.Token)
+	if got.Code != 0 || !strings.Contains(got.Stderr, "may not be in force at e1, e2") {
+		t.Errorf("it gives %v", got)
+	}
+}
+
 func TestARollbackThatWasGivenUpUndoesNoLaterDeploy(t *testing.T) {
 	c := up(t)
 	c.Must("deploy", purseOpenTo(t, "none"), "--name", "purse")

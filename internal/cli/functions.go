@@ -63,7 +63,8 @@ func rollbackCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cmp.Or(printDeployment(cmd, deployed, *asJSON), checkAware(cmd, deployed))
+		warnIfUnaware(cmd, deployed)
+		return printDeployment(cmd, deployed, *asJSON)
 	})
 	return cmd
 }

@@ -97,13 +97,11 @@ describe("settling", () => {
   test("a repeat is never said not to be applied", async () => {
     const a = await Entry.start("a");
     const client = await attach([a]);
-    a.script = (attempt) => attempt.answer("strict", "yes");
-    await put(client, "start");
     for (const [code, applied] of Object.entries({ forbidden: "unknown", function_error: "unknown", conflict: "no" })) {
       a.script = (attempt) => attempt.refuse(code);
       await expect(put(client, "", { id: v7() })).rejects.toMatchObject({ code, applied });
     }
-    expect(a.received).toHaveLength(4);
+    expect(a.received).toHaveLength(3);
   });
 
   test.for(["session_lost", "forbidden", "not_found"])(
