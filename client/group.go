@@ -25,6 +25,7 @@ type group struct {
 	used        time.Duration // on the Pool's monotonic clock
 	pausedUntil time.Duration // the same; an overloaded node has asked for no calls before
 	site        *link         // the entry that gave a causal group's last token
+	addedAt     time.Time     // of the last added session, by the later of the clocks that an ID may have
 	unsaved     *unsavedWrites
 	mendings    uint64 // of the session: passes over unsaved writes that have ended, and losses that were told
 	line        line
@@ -148,6 +149,7 @@ func (c *Client) AddSession(function, name, token string) {
 	if token != "" {
 		g := c.group(call.Group{Function: function, Name: name})
 		held := g.session
+		g.addedAt = time.UnixMilli(max(time.Now().UnixMilli(), c.pool.web.clock.now().UnixMilli()))
 		if g.session, g.causal = withAdded(held, token), true; g.session != held {
 			g.renewWatches(nil)
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 )
 
@@ -29,7 +30,7 @@ func (op *operation) standIn(end *call.Reply) *operation {
 		return nil
 	case known && !writes: // one attempt has met code that reads, and another may have met code that writes
 		stub.callOff = true
-	case !op.doubtful() && end.Err.Code == FunctionError: // its caller has been told so, and expects no further run
+	case !op.doubtful(): // only another Client's run is in doubt, and the caller expects no further one
 		stub.callOff = true
 	}
 	if stub.callOff {
@@ -44,8 +45,14 @@ func (op *operation) unsettled(err *Error) bool {
 	return op.doubtful() && op.sentInLine || op.mayRepeatLocalWrite() && err != nil && err.Code != Conflict
 }
 
-// mayRepeatLocalWrite reports whether a site may hold an earlier call's run under this one's ID.
-func (op *operation) mayRepeatLocalWrite() bool { return op.reused && !op.group.ownerRunsWrites() }
+// mayRepeatLocalWrite reports whether a site may hold another Client's run under this call's ID. Such an ID is older than the session that came with it.
+func (op *operation) mayRepeatLocalWrite() bool {
+	if !op.reused || op.group.ownerRunsWrites() || op.group.addedAt.IsZero() {
+		return false
+	}
+	made, dated := schema.TimeOfID(op.request.ID)
+	return !dated || !made.After(op.group.addedAt)
+}
 
 // barred reports whether a call's method is gone, or is no longer the caller's to call.
 func barred(err *Error) bool { return err != nil && (err.Code == Forbidden || err.Code == NotFound) }

@@ -452,9 +452,11 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After the phone's date was set, a hedged write failed as bad_request](bugs/clients/phone-clock-step-fails-hedged-write.md)
 - [Over plain HTTP, a redial kept a call from its third entry](bugs/clients/redial-keeps-call-from-third-entry.md)
 - [A local write that was refused when sent again replaced the next one](bugs/clients/refused-local-write-lands-after-next.md)
+- [One refusal under an app's own ID stopped its writes beside an outage](bugs/clients/refused-own-id-blocks-later-writes.md)
 - [A repeat that failed as unknown was never settled](bugs/clients/refused-repeat-lands-after-next.md)
 - [A refused repeat leaves an earlier client's strict write free to land](bugs/clients/refused-strict-repeat-fences-nothing.md)
 - [Retries of refused watches used up a player's calls](bugs/clients/refused-watches-use-up-players-calls.md)
+- [A purchase that its function had refused ran before the next write](bugs/clients/refused-write-runs-before-next.md)
 - [Writes that another client repeats lack what was seen between them](bugs/clients/repeated-writes-lack-what-was-seen.md)
 - [A move or a minted name failed if its token ended just after a login](bugs/clients/request-fails-just-after-login.md)
 - [A request ID could arrive as another](bugs/clients/request-id-changes-on-the-way.md)
@@ -477,6 +479,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After an app woke, moves and minted names failed as unauthenticated](bugs/clients/woken-app-fails-unauthenticated.md)
 - [A node never used a seed that it hadn't met](bugs/clients/working-seed-is-never-used.md)
 - [A write that may have run ended as `unauthenticated`](bugs/clients/write-in-doubt-ends-unauthenticated.md)
+- [A write that had got session_lost ran all the same](bugs/clients/write-runs-after-session-lost.md)
 
 ### Connections
 
@@ -516,6 +519,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deploy that renamed a counter lost acknowledged adds](bugs/deploys/deploy-loses-causal-adds.md)
 - [A deploy didn't retry the failures of a dead owner's idle groups](bugs/deploys/deploy-retries-nothing-of-dead-owner.md)
 - [A deposed owner refused calls for a migration that had since succeeded](bugs/deploys/deposed-owner-gives-migration-error.md)
+- [A rollback that had worked exited 1](bugs/deploys/done-rollback-exits-1.md)
 - [One call hung a node that lacked the module of a postponed migration](bugs/deploys/dropped-migration-hangs-new-owner.md)
 - [After a deploy, a repeat replaced an early answer](bugs/deploys/early-answer-across-deploy.md)
 - [After a failed migration, a client's old write landed last](bugs/deploys/failed-migration-lets-old-write-land-last.md)

@@ -42,6 +42,7 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a flush tries the standby, and names every refused write", flushing)
 		tell("a kept write follows one that was refused when sent again", refusedKeptWrite)
 		tell("a repeat that fails is settled before the next write", failedRepeat)
+		tell("a refused write under a new ID holds up no other", refusalOfANewID)
 		tell("a group stays with its cut-off site from the next cell", siteIsKeptInTheNextCell)
 		tell("a flush leaves a session that the cut-off site serves", flushKeepsTheSite)
 		tell("a flush leaves a session that other sites serve", flushLetsThePlayerLeave)

@@ -1,6 +1,10 @@
 package conformance
 
 import (
+	"time"
+
+	"github.com/google/uuid"
+
 	"tagalong/internal/call"
 	"tagalong/internal/session"
 )
@@ -32,27 +36,44 @@ func refusedKeptWrite(s *stage) {
 
 // A site that is cut off may hold the run of another client's call under the same ID.
 func failedRepeat(s *stage) {
-	for _, code := range []call.Code{call.FunctionError, call.Forbidden, call.RequestExpired} {
+	for _, code := range []call.Code{call.FunctionError, call.Forbidden, call.RequestExpired, call.SessionLost} {
 		e := s.newEntry("a")
-		e.plays(func(a *attempt) {
-			if a.is("old") && !a.Order.GivenUp || a.is("fresh") {
-				a.refuse(code)
-			} else {
-				save(a)
-			}
-		})
-		p := s.attach(e)
-		p.call(g, "put", "start")
-		equal(s, "applied", p.startWith(g, "put", "old", timeout, "repeat").fails(string(code)).applied, "unknown")
-		fresh := p.start(g, "put", "fresh").fails(string(code))
+		p := refusing(s, e, code)
+		p.addSession(g, "handed")
+		equal(s, "applied", p.startWith(g, "put", "refused", timeout, "repeat").fails(string(code)).applied, "unknown")
 		p.call(g, "put", "new")
-		settling := e.got(func(a *attempt) bool { return a.ID == "repeat" && a.Order.GivenUp })
-		equal(s, "the repeat was settled", len(settling) > 0, true)
-		equal(s, "it was called off after "+string(code), settling[0].Order.CallOff, code == call.FunctionError)
-		if fresh.applied == "no" {
-			equal(s, "attempts to settle a write that was not applied", len(e.got(func(a *attempt) bool { return a.ID == fresh.id && a.Order.GivenUp })), 0)
-		}
+		settling := e.got(givenUp)
+		equal(s, "the repeat was settled", len(settling) > 0 && settling[0].ID == "repeat", true)
+		equal(s, "it was called off after "+string(code), settling[0].Order.CallOff || code == call.RequestExpired, true) // which can't run
 	}
+}
+
+// Settling waits for every site, so a program that makes its own IDs must not pay it for each refusal.
+func refusalOfANewID(s *stage) {
+	p := refusing(s, s.a, call.FunctionError)
+	p.startWith(g, "put", "refused", timeout, "mine").fails("function_error")
+	p.addSession(g, "stored")
+	time.Sleep(100 * time.Millisecond)
+	p.startWith(g, "put", "refused", timeout, uuid.Must(uuid.NewV7()).String()).fails("function_error")
+	p.call(g, "put", "new")
+	if len(s.a.got(with("refused"))) == 2 { // an attempt that a busy machine has lost is rightly settled
+		equal(s, "attempts to settle", len(s.a.got(givenUp)), 0)
+	}
+}
+
+func givenUp(a *attempt) bool { return a.Order.GivenUp }
+
+func refusing(s *stage, e *entry, code call.Code) *phone {
+	e.plays(func(a *attempt) {
+		if a.is("refused") && !givenUp(a) {
+			a.refuse(code)
+		} else {
+			save(a)
+		}
+	})
+	p := s.attach(e)
+	p.call(g, "put", "start")
+	return p
 }
 
 // Each call that ran beside the failed one has left a token from before the loss. The tokens are real, since a client may merge them.

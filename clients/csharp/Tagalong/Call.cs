@@ -78,8 +78,8 @@ namespace Tagalong
 
         private bool GivenUp => place?.GivenUp == true;
 
-        /// <summary>A site may hold an earlier call's run under this one's ID.</summary>
-        private bool MayRepeatLocalWrite => !Fresh && !Past.OwnerRunsWrites;
+        /// <summary>A site may hold another client's run under this call's ID. Such an ID is older than the session that came with it.</summary>
+        private bool MayRepeatLocalWrite => !Fresh && !Past.OwnerRunsWrites && Clock.TimeOf(id) <= Past.AddedAt;
 
         public async Task<T> Run<T>(Func<Delivery, T> wrap, CancellationToken token)
         {
@@ -139,8 +139,8 @@ namespace Tagalong
             }
             else if (place != null && CouldLandLater(error))
             {
-                // The caller of a repeat that was refused expects no further run.
-                place.CallOff |= doubtful == 0 && error.Code == ErrorCode.FunctionError;
+                // If only another client's run is in doubt, the caller expects no further one.
+                place.CallOff |= doubtful == 0 && !GivenUp;
                 GiveUp();
             }
             else place?.Leave();

@@ -38,6 +38,10 @@ namespace Tagalong
             if (clusterTime > lead.Time + sinceMs - StepMs || sinceMs > LeadLastsMs) lead = (clusterTime, loop.Now);
         }
 
+        /// <summary>Gives zero for any ID but a UUIDv7.</summary>
+        public static double TimeOf(string id) =>
+            Guid.TryParse(id, out var uuid) && uuid.ToString("N") is var digits && digits[12] == '7' ? Convert.ToInt64(digits.Substring(0, 12), 16) : 0;
+
         /// <summary>Makes a UUIDv7.</summary>
         public string NewId()
         {

@@ -63,7 +63,12 @@ namespace Tagalong
         /// <summary>Makes later calls see all that a session stands for. Throws after some 10,000 with no call in between.</summary>
         public void AddSession(string session)
         {
-            if (!string.IsNullOrEmpty(session)) context.Loop.Run(() => Past.Add(session));
+            if (string.IsNullOrEmpty(session)) return;
+            context.Loop.Run(() =>
+            {
+                Past.Add(session);
+                Past.AddedAt = Math.Max(context.Loop.Date, context.Clock.Now);
+            });
         }
 
         internal static string CheckName(string what, string text) => SizeOf($"the {what}'s name", text) <= MaxNameBytes

@@ -44,6 +44,9 @@ namespace Tagalong
 
         public double UsedAt { get; set; } = double.NegativeInfinity;
 
+        /// <summary>Of the last added session, by the later of the clocks that an ID may have.</summary>
+        public double AddedAt { get; set; } = double.NegativeInfinity;
+
         /// <summary>An overloaded node has asked for no calls before then.</summary>
         public double PausedUntil { get; set; } = double.NegativeInfinity;
 

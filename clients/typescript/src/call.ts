@@ -1,3 +1,4 @@
+import { timeOfId } from "./clock.js";
 import { type Connection, carryMs } from "./connection.js";
 import { isSessionLost, TagalongError } from "./error.js";
 import type { Holder, Place } from "./line.js";
@@ -103,9 +104,9 @@ export class Call<T> extends Operation implements Holder {
     return this.context.writes.get(this.#kind) === true;
   }
 
-  /** A site may hold an earlier call's run under this one's ID. */
+  /** A site may hold another client's run under this call's ID. Such an ID is older than the session that came with it. */
   get #mayRepeatLocalWrite(): boolean {
-    return !this.fresh && !this.past.ownerRunsWrites;
+    return !this.fresh && !this.past.ownerRunsWrites && timeOfId(this.#id) <= this.past.addedAt;
   }
 
   override start(): void {
@@ -347,8 +348,8 @@ export class Call<T> extends Operation implements Holder {
       if (isBarred(error)) this.#lender?.fail(error);
       this.#giveUp();
     } else if (place && this.#couldLandLater(error)) {
-      // The caller of a repeat that was refused expects no further run.
-      place.callOff ||= this.#doubtful === 0 && error.code === "function_error";
+      // If only another client's run is in doubt, the caller expects no further one.
+      place.callOff ||= this.#doubtful === 0 && !place.givenUp;
       this.#giveUp();
     } else place?.leave();
     const id = this.fresh && this.#attempts === 0 ? undefined : this.#id;

@@ -162,7 +162,9 @@ export class Client {
       },
       session: () => this.#past(name).sessionAt(undefined),
       addSession: (session) => {
-        if (session) this.#past(name).add(session);
+        if (!session) return;
+        this.#past(name).add(session);
+        this.#past(name).addedAt = Math.max(Date.now(), this.now());
       },
     };
   }

@@ -1,4 +1,4 @@
-import { v7 } from "uuid";
+import { v7, validate, version } from "uuid";
 
 const stepMs = 1000;
 /** The longest bound that a function may have. */
@@ -38,4 +38,9 @@ export class Clock {
   newId(): string {
     return v7({ msecs: this.now() });
   }
+}
+
+/** Gives zero for any ID but a UUIDv7. */
+export function timeOfId(id: string): number {
+  return validate(id) && version(id) === 7 ? Number.parseInt(id.slice(0, 8) + id.slice(9, 13), 16) : 0;
 }

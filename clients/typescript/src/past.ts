@@ -63,6 +63,8 @@ export class Past {
   /** Calls and watches under way. */
   users = 0;
   usedAt = -Infinity;
+  /** Of the last added session, by the later of the clocks that an ID may have. */
+  addedAt = -Infinity;
   /** An overloaded node has asked for no calls before then. */
   pausedUntil = -Infinity;
   readonly line = new Line();

@@ -168,7 +168,7 @@ func (r *replica) finishAlone(q *Request, run *run) {
 		q.answer.Err = r.pendingLog(q, run)
 	}
 	// The copy's lack of a record proves nothing: an earlier attempt may have run on the other side of the cut.
-	if err := q.answer.Err; err != nil && err.Code == call.FunctionError && q.UsedID && !mutant.On("a site denies a write that it may have missed") {
+	if err := q.answer.Err; err != nil && err.Code == call.FunctionError && q.UsedID && !q.Call.Order.ProgramsID() && !mutant.On("a site denies a write that it may have missed") {
 		q.Call.Tainted = true
 	}
 	switch {

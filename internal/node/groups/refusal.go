@@ -20,7 +20,7 @@ const hearSitesWithin = 500 * time.Millisecond
 // Without that word the outcome is unknown.
 func (s *Server) checkRefusal(g *group, c *route.Call, job *invoke.Job, err *call.Error) *call.Error {
 	// One that was given up waits for the sites behind its fence.
-	if g.Header.Level != call.Causal || !job.Write || !c.UsedID || c.Order.GivenUp || err.MaybeApplied || !s.everSavedLocally(g) ||
+	if g.Header.Level != call.Causal || !job.Write || !c.UsedID || c.Order.GivenUp || c.Order.ProgramsID() || err.MaybeApplied || !s.everSavedLocally(g) ||
 		mutant.On("an owner denies a write that a site may hold") {
 		return err
 	}

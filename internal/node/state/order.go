@@ -24,6 +24,10 @@ type Order struct {
 	Firm, GivenUp, Read, CallOff, Unsure bool
 }
 
+// ProgramsID reports whether a client has sent the call under an ID that its program gave. It then reports any refusal as unknown by itself,
+// and takes an entry's doubt to be about this very attempt, which it would go on to run.
+func (o *Order) ProgramsID() bool { return o.Nonce > 1 }
+
 // Earlier names a call.
 type Earlier struct {
 	ID    RequestID

@@ -117,6 +117,15 @@ var _ = copiesStories.tell(
 		s.mustBeRefused(g.callWith("", s.owner, "spend", spendOne, "another"), false)
 	}, []string{"an owner denies a write that a site may hold"}},
 
+	story{"a write under a program's own ID is refused beside a site that is out", causal, func(s *stage) {
+		g, _ := s.cutOffPurse()
+		for _, entry := range []*machine{s.owner, s.c} {
+			spend := invoking(g.Group, "spend", `{"key":"n","n":2}`, s.timedID(0))
+			spend.Order.Nonce = 2
+			s.mustBeRefused(s.callAt(entry, spend), false)
+		}
+	}, nil},
+
 	story{"an entry passes on the news of a delete that its site has missed", causal, func(s *stage) {
 		g := s.carefulAt(s.c)
 		s.drop(anyone, s.c, wire.Update, wire.Hint)

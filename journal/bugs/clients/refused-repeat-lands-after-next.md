@@ -6,9 +6,11 @@
 
 **Cause.** A client reported a call under its caller's ID as unknown, but kept its place in the line only if one of its own attempts was in doubt.
 
-**Fix.** Unless the group is known to be strict or bounded, such a call is given up like any other of unknown outcome, even if it was never sent. For that it needs its place, so it is sent during a pause for overload too.
-If the function has refused it, it is called off and not run again, since the manual lets its caller take that refusal for the end of the matter.
+**Fix.** Unless the group is known to be strict or bounded, such a call is called off before the next write, even if it was never sent. For that it needs its place, so it is sent during a pause for overload too.
+A call counts as a repeat if its group was given a session after its ID was made, as the manual asks. An ID with no time counts as old.
 
-**Test.** The conformance story "a repeat that fails is settled before the next write". `TestARepeatIsNeverSaidNotToBeApplied` and its twin in TypeScript forbade this at any level, and now do so for strict groups.
+**Wrong guess.** The first fix took every ID of the program's own for a repeat, and ran most such writes again. That caused [one wrong answer](write-runs-after-session-lost.md), and [refused ordinary work](refused-own-id-blocks-later-writes.md). An older test forbade it, and was changed where it should have been believed. It is back as it was.
 
-**Cost.** In a causal group, the write after a failed one with the program's own ID takes a round trip more. If the function refused that, it also waits while a site that may hold writes is out. Calls whose IDs the client makes pay nothing.
+**Test.** The conformance story "a repeat that fails is settled before the next write".
+
+**Cost.** The write after a failed repeat takes a round trip more, and waits while a site that may hold writes is out.
