@@ -227,7 +227,7 @@ func feedFollowsARestore(t *testing.T, c *localtest.Cluster) {
 		spare.Create("e1", "satchel/"+name, level)
 		spare.MustCall("e1", "satchel/"+name, "find", "")
 		lines := slices.DeleteFunc(awaitFeed(t, spare, "satchel", name), func(line changeLine) bool { return line.Group != name })
-		if first := lines[0]; !first.Reset || first.Version < 1<<40 {
+		if first := lines[0]; !first.Reset || first.Gap || first.Version < 1<<40 {
 			t.Errorf("a restored cluster begins a new group with %+v", first)
 		}
 	}

@@ -6,9 +6,9 @@
 
 **Cause.** Only an import made a version leap, and the backup had nothing of hers to import.
 
-**Fix.** In a cluster that has had a restore, a fed group whose version has never leapt does so before its next write, merge, patch or delete. The feed reports a `$copy` with `gap` and `reset` first. That also covers a function whose feed is switched on later.
+**Fix.** In a cluster that has had a restore, a group's version leaps before the feed first reports it, or resumes after a gap, unless it has leapt before. That report is a `$copy` with `reset`. That also covers a function whose feed is switched on later.
 
-A `reset` alone would not do, since readers skip by the version before they look at it.
+A `reset` alone would not do, since readers skip by the version before they look at it. At first that `$copy` also had `gap`, and groups that the feed already followed leapt too. An independent checker (a model's) reported 466 needless gaps, since none of those groups had missed a write.
 
 **Test.** "A restore begins each group again" in `TestFeed`.
 

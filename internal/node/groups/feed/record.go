@@ -42,8 +42,13 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	case feeds && d.Header.Deleted:
 		f.leap(d)
 		d.Header.Version++
-		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header) || d.Leapt != 0, Reset: true}, nil, true)
+		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Reset: true}, nil, true)
 	case feeds && hasRoom(b):
+		if d.Leapt == 0 { // the platform's own writes don't ask
+			if f.leap(d); d.Leapt != 0 && raised {
+				d.Header.Version++
+			}
+		}
 		w.report(r)
 	case raised || d.Cause.Method == state.ImportMethod:
 		if feeds && b.Whole {
@@ -72,8 +77,9 @@ func (f *Feeder) Leap(r *core.Replica, d *state.Draft) {
 	}
 }
 
+// leap leaves alone a group that this cluster's feed already follows.
 func (f *Feeder) leap(d *state.Draft) {
-	if f.Catalog.Barrier() != 0 && len(d.Steps) == 0 {
+	if f.Catalog.Barrier() != 0 && !d.Header.Backlog.Whole && len(d.Steps) == 0 {
 		d.Leap(f.Health.Time().UnixMilli())
 	}
 }
@@ -101,7 +107,7 @@ func (w recording) report(r *core.Replica) {
 		return
 	}
 	if h.Backlog.Whole = true; missed(was) || w.Leapt != 0 {
-		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: true, Reset: true}, r.Keys(), "")
+		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: missed(was), Reset: true}, r.Keys(), "")
 	}
 	for _, step := range w.Steps {
 		w.add(head{Version: step.Version, FunctionVersion: step.FunctionVersion, Cause: step.Cause}, step.Values, false)
