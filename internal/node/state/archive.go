@@ -121,11 +121,11 @@ func NewArchive(header *Header) Archive {
 
 // Part gives the archive with a part's worth of a state's keys, from the given one on.
 func (a *Archive) Part(keys Keys, from string) *Archive {
-	part, room := *a, partRoom{}
+	part, room, lastImport := *a, partRoom{}, LastImport(keys)
 	part.From, part.Next, part.Keys = from, "", nil
 	scanArchived(keys, from, EndOfKeys, func(key, value []byte) bool {
 		switch {
-		case bytes.HasPrefix(key, []byte(dueKeys)):
+		case bytes.HasPrefix(key, []byte(dueKeys)), undoneRecord(lastImport, key, value):
 		case room.take(len(key) + len(value)):
 			part.Keys = append(part.Keys, Change{Key: string(key), Value: bytes.Clone(value)})
 		default:

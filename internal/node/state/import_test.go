@@ -70,3 +70,18 @@ func TestAPostponedMigrationMustBeWhereItsArchiveGoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportHasNoRequestThatAnImportHasUndone(t *testing.T) {
+	group, restored, id := busyGroup(), newReplica(), ParseRequestID("order 2")
+	early := exported(group)
+	group.change(0, func(d *Draft) {
+		d.Header.Version++
+		d.Record(id, Record{Version: d.Header.Version})
+		d.NoteImport()
+	})
+	group.importAll(t, early, 2000)
+	restored.importAll(t, exported(group), 3000)
+	if taken := restored.header.Requests.Taken; taken(restored.keys, id) || !taken(restored.keys, ParseRequestID("order 1")) {
+		t.Error("the export has the undone order, or lacks the one that stands")
+	}
+}

@@ -20,3 +20,17 @@ func (d *Draft) NoteImport() { d.set(importedKey, binary.AppendUvarint(nil, d.He
 func (a *Archive) Overtaken(keys Keys) bool {
 	return a.Fenced && LastImport(keys) > a.Seen
 }
+
+// undoneBy reports whether an import, as LastImport gives it, has taken back a request's effects. Only nodes repeat the IDs that they mint.
+func (r *Record) undoneBy(lastImport uint64, id RequestID) bool {
+	return r.Version != 0 && r.Version < lastImport && !id.Minted()
+}
+
+// undoneRecord is undoneBy for any stored key. No archive has such a record, which would pass for one that stands.
+func undoneRecord(lastImport uint64, key, value []byte) bool {
+	if lastImport == 0 || string(key) < namedKeys {
+		return false
+	}
+	record, _ := decodeRecord(value)
+	return record.undoneBy(lastImport, RequestID(key))
+}

@@ -231,7 +231,7 @@ func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) 
 		if !ok {
 			return nil, call.Errorf(call.Conflict, "this request ID was used with another method, argument or caller")
 		}
-		if !id.Minted() && record.Version != 0 && record.Version < LastImport(keys) {
+		if record.undoneBy(LastImport(keys), id) {
 			return nil, &call.Error{Code: call.RequestExpired, MaybeApplied: true, Detail: "this request was applied, and an import has since undone it: use a new ID to apply it again"}
 		}
 		return record, nil
