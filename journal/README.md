@@ -328,6 +328,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore that was run again kept linked groups](bugs/backups/rerun-restore-keeps-linked-group.md)
 - [A resend hid that an import had undone the player's write](bugs/backups/resend-hides-write-that-import-undid.md)
 - [A restore stopped half way in a cluster whose upgrade was unfinished](bugs/backups/restore-before-finish-stops-half-way.md)
+- [A restore made good a request that an import had undone](bugs/backups/restore-confirms-undone-request.md)
 - [A restore took back a deleted group's gift](bugs/backups/restore-drops-deleted-senders-messages.md)
 - [A restore in place lost what ended groups had held](bugs/backups/restore-drops-ended-groups.md)
 - [An archive forgot that its group's migration was postponed](bugs/backups/restore-drops-postponed-migration.md)
