@@ -79,6 +79,7 @@ func TestACaseMayCallAFunctionThatALaterOneDeclares(t *testing.T) {
 			case text(): exports.v = [text.name, json.name, [...log()]]; break
 			default: function text(a = {}, b = function () { return 1 }) { return b() } async function json() {} function* log() { yield 2 } }`, `["text","json",[2]]`},
 		{"late.js", `export let v; switch (1) { case 1: try { f() } catch (e) { v = e.name } break; case 2: let f = function () {} }`, `"ReferenceError"`},
+		{"late.js", `export let v; switch (1) { case 1: let f = function (o = {}) { return this }.bind(2), n = function () { return 3 }.call(), g = function g() {}; v = [f(), n, g.name] }`, `[2,3,"g"]`},
 	} {
 		if err := f.check(r); err != nil {
 			t.Error(err)

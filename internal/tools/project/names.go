@@ -71,7 +71,7 @@ func restoreNames(script []byte) ([]byte, error) {
 		case spells(rest, "function", "*", "", "("):
 			b.exists[rest[2].text] = b.start
 		case spells(rest, "", "=", "function"), spells(rest, "", "=", "async", "function"): // as a declaration in an inner block is rewritten
-			if before := tokens[i-1]; b.cases && b.parens == 0 && (before.text == "let" || before.text == ",") {
+			if before := tokens[i-1]; b.cases && b.parens == 0 && (before.text == "let" || before.text == ",") && isBare(rest[2:]) {
 				b.exists[t.text], edits = b.start, append(edits, redeclare(before, rest)...)
 			} else {
 				b.pending = append(b.pending, t.text)
@@ -81,6 +81,23 @@ func restoreNames(script []byte) ([]byte, error) {
 		}
 	}
 	return apply(script, edits), nil
+}
+
+// isBare reports whether a function is its variable's whole value. The bundler wraps each such one of the script's own in a call that names it.
+func isBare(function []token) bool {
+	depth := 0
+	for i, t := range function {
+		switch t.text {
+		case "(", "{":
+			depth++
+		case ")", "}":
+			depth--
+		}
+		if depth == 0 && t.kind == js.CloseBraceToken {
+			return spells(function[i:], "}", ";") || spells(function[i:], "}", ",")
+		}
+	}
+	return false
 }
 
 // redeclare turns `let f = function` back into a declaration. The bundler can't move it to the top of a switch, where other cases would see it.
