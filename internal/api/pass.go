@@ -33,9 +33,9 @@ func (s *Server) groupAtRegional(serve func(*exchange) *call.Error) func(*exchan
 	}
 	return onGroup(func(x *exchange, _ call.Group) *call.Error {
 		if x.Method == http.MethodGet { // as before a change, so that it goes to a regional that has the root
-			if err := s.readRoot(x); err != nil {
-				return err
-			}
+			ctx, cancel := context.WithTimeout(x.Context(), time.Second)
+			_ = s.cfg.Host.CatchUp(ctx) // the regional reads the root itself, and says if it can't
+			cancel()
 		}
 		return s.pass(x)
 	})

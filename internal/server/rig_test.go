@@ -224,7 +224,12 @@ func (c *cluster) joiner(name string) *box {
 // add counts one more through a node, once, and checks the total.
 func (c *cluster) add(through *box, group string, want int) {
 	c.t.Helper()
-	request := client.Request{Function: "score", Group: group, Method: "add", Argument: []byte(`{"n":1}`), ID: fmt.Sprint("add-", want)}
+	c.addUnder(fmt.Sprint("add-", want), through, group, want)
+}
+
+func (c *cluster) addUnder(id string, through *box, group string, want int) {
+	c.t.Helper()
+	request := client.Request{Function: "score", Group: group, Method: "add", Argument: []byte(`{"n":1}`), ID: id}
 	admin := through.admin(c.AdminToken)
 	var reply client.Reply
 	eventually(c.t, func() (err error) { reply, err = admin.Call(c.t.Context(), request); return err })

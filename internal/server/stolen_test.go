@@ -106,7 +106,7 @@ func TestAnEdgePassesAnOperatorsRequestWhole(t *testing.T) {
 			return nil
 		})
 	}
-	c.add(c.e1, name, 2)
+	c.addUnder("after the import", c.e1, name, 2)
 	if status, answer := c.e1.send(c.AdminToken, http.MethodPut, path+"/archive", strings.NewReader("no archive")); status != http.StatusBadRequest {
 		t.Errorf("a bad archive gives %d %s", status, answer)
 	}

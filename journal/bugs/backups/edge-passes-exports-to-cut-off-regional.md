@@ -10,6 +10,6 @@
 
 **Cost.** Changes and batches through an edge go to the root's owner, which may be in another metro, and are no longer spread. That wasn't measured.
 
-**Exports.** One group's export and the list of its failed messages were at first left out, since they worked without the root. They now need it to confirm the token, so the edge reads it first for them too.
+**Exports.** One group's export and the list of its failed messages were at first left out, since they worked without the root. They now need it to confirm the token, so the edge reads it first for them too, for a second at most.
 
 **Test.** `TestAnEdgePassesNoChangeToARegionalThatIsCutOffFromTheRoot` and `TestAnEdgePassesNoExportToARegionalThatIsCutOffFromTheRoot`.
