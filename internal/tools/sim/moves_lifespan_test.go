@@ -37,12 +37,16 @@ func init() {
 
 // deployBrief deploys one of the simulator's functions under the name "brief".
 func (s *stage) deployBrief(export string, level call.Level, span time.Duration) {
+	s.demand("deploy", s.briefly(export, level, span))
+	s.pass(time.Second)
+}
+
+func (s *stage) briefly(export string, level call.Level, span time.Duration) func(*node.Node, func(*call.Error)) {
 	manifest := functions[export].manifest()
 	manifest.Level, manifest.Lifespan, manifest.Feed, manifest.LocalWrites = level, span, s.fed, true
-	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
+	return func(at *node.Node, done func(*call.Error)) {
 		at.Deploy("brief", function.Code{Module: "brief" + span.String(), Export: export}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
-	})
-	s.pass(time.Second)
+	}
 }
 
 func (s *stage) mintBrief(at *machine) call.Group { return named("brief", s.mint(at, "brief")) }
@@ -233,8 +237,8 @@ var _ = movesStories.tell(
 		g := s.mintBrief(s.owner)
 		s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
 		back := s.isolate(s.owner, s.a, s.c, s.d)
-		s.deployBrief("kv", call.Strict, 0)
-		s.pass(30 * time.Second)
+		s.mustWork(s.command(s.b, s.briefly("kv", call.Strict, 0)))
+		s.pass(31 * time.Second)
 		back()
 		s.pass(10 * time.Second)
 		s.expect(s.owner.Name, invoking(g, "add", `{"key":"n","n":1}`, "second"), `{"count":2}`)
