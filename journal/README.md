@@ -385,6 +385,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deposed owner showed old causal state long after healing](bugs/causal/deposed-owner-shows-old-causal-state.md)
 - [A discarded write ran when its client sent it again](bugs/causal/discarded-write-is-resent-and-runs.md)
 - [A drained buddy never looked empty](bugs/causal/drained-buddy-never-looks-empty.md)
+- [Early writes take a group past its limit](bugs/causal/early-writes-pass-group-limit.md)
 - [A far site applies a second call under a used ID](bugs/causal/far-site-applies-two-calls-under-one-id.md)
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
 - [Held reads kept no causal site](bugs/causal/held-reads-keep-no-causal-site.md)
@@ -691,6 +692,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [Each damaged store stayed in memory](bugs/memory/damaged-stores-stay-in-memory.md)
 - [Deploys while a site was down took edges past their memory](bugs/memory/deploys-beside-absent-site-pass-memory.md)
+- [One page of a feed took a regional past its memory](bugs/memory/feed-page-passes-memory-budget.md)
 - [On a full tmpfs a read crashed its node](bugs/memory/full-tmpfs-crashes-node.md)
 - [Held reads kept their heads uncounted](bugs/memory/held-reads-keep-uncounted-heads.md)
 - [Checks of tokens outlived their connections](bugs/memory/hung-up-token-checks-pass-memory.md)
@@ -706,6 +708,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Strangers at the peers' port could have TLS gather large messages](bugs/memory/peer-handshakes-gather-large-messages.md)
 - [Unfinished heads took a node past its memory](bugs/memory/request-heads-pass-memory-budget.md)
 - [Many writes with large results took a small node past its memory](bugs/memory/retried-large-writes-pass-memory.md)
+- [An edge of 128 MiB stayed over its budget under an ordinary load](bugs/memory/small-edge-stays-over-budget.md)
 - [Large calls over WebSockets took a node past its memory](bugs/memory/socket-uploads-pass-memory-budget.md)
 - [Timers with large arguments that fell due together took a node past its memory](bugs/memory/timers-due-together-pass-memory.md)
 - [Answers to TLS key updates queued without bound](bugs/memory/tls-key-updates-queue-without-bound.md)
@@ -745,6 +748,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Failed timers took a group to 50 MiB, and their retry stopped it](bugs/messages/retry-of-many-timers-stops-group.md)
 - [A message both ran and came back](bugs/messages/sendor-runs-and-comes-back.md)
 - [A message that passed the time limit was never counted as failed](bugs/messages/slow-message-blocks-its-pair-unlisted.md)
+- [A regional that stalls as it sends can deliver a request late](bugs/messages/stalled-regional-repeats-request-late.md)
 - [`status` counted messages that had run](bugs/messages/status-counts-ended-groups-messages.md)
 - [Messages to a group that was out starved a node's others](bugs/messages/stuck-messages-starve-the-others.md)
 - [Messages that waited for a migration starved other senders](bugs/messages/waiting-messages-starve-a-sound-receiver.md)

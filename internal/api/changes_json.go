@@ -17,7 +17,7 @@ func pageJSON(page service.ChangePage) []byte {
 		size += 192
 		for _, k := range c.Keys {
 			if size += 32 + len(k.Key); k.Value != nil {
-				size += len(*k.Value) * 5 / 4
+				size += escapedBytes(string(*k.Value))
 			}
 		}
 	}
@@ -26,6 +26,19 @@ func pageJSON(page service.ChangePage) []byte {
 	rest := mustJSON(page)[len(opening+"null"):]
 	out := appendList(append(make([]byte, 0, size), opening...), changes, appendChange)
 	return append(append(out, rest...), '\n')
+}
+
+// escapedBytes is about how long a text is in JSON. It counts the escapes of a long one, or the buffer would be copied many times as it grew.
+func escapedBytes(text string) int {
+	size := len(text) * 5 / 4
+	if len(text) > 64<<10 {
+		for i := range len(text) {
+			if b := text[i]; b < ' ' || b == '<' || b == '>' || b == '&' {
+				size += len("u0000")
+			}
+		}
+	}
+	return size
 }
 
 func appendList[T any](out []byte, items []T, appendItem func([]byte, *T) []byte) []byte {

@@ -82,3 +82,11 @@ func (p Profile) SpareBytes() int64 {
 	const restingMiB = 64
 	return int64(max(p.MemoryMiB-restingMiB, restingMiB)) << 20
 }
+
+// CacheBytes is what the caches of groups and keys take their shares of. A node keeps three modules open however small it is.
+// Those take more than their third of the smallest nodes' SpareBytes, and only the caches can make up for that.
+func (p Profile) CacheBytes() int64 {
+	const modulesBytes = 32 << 20
+	spare := p.SpareBytes()
+	return spare - max(3*modulesBytes-spare, 0)
+}

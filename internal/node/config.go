@@ -33,7 +33,7 @@ func (c *Config) residentBytes() int64 {
 	if c.MemoryBytes > 0 {
 		return c.MemoryBytes
 	}
-	return c.Self.SpareBytes() / 10
+	return c.Self.CacheBytes() / 10
 }
 
 func (c *Config) routes() int   { return min(c.mebibytes()*100, 400_000) }

@@ -22,7 +22,7 @@ type shares struct {
 
 func shareOut(self member.Profile) shares {
 	spare := self.SpareBytes()
-	return shares{store: spare / 8, sandbox: int64(self.MemoryMiB) << 20 / 8, modules: spare / 3, queue: min(max(spare/64, 2<<20), 64<<20)}
+	return shares{store: self.CacheBytes() / 8, sandbox: int64(self.MemoryMiB) << 20 / 8, modules: spare / 3, queue: min(max(spare/64, 2<<20), 64<<20)}
 }
 
 const (

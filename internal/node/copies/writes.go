@@ -68,6 +68,16 @@ func (r *replica) write(q *Request, job *invoke.Job, when occasion) {
 	})
 }
 
+// checkShare leaves it to the owner to fill a group. The copy doesn't show what the owner and the other sites are adding,
+// so a site's early writes that have yet to commit may take only a part of the room that it sees.
+func (r *replica) checkShare(when occasion, latest *state.Header) *call.Error {
+	const parts = 16
+	if when == early && latest.Bytes-r.Header.Bytes > max(call.MaxGroupBytes-r.Header.Bytes, 0)/parts {
+		return call.Errorf(call.Overloaded, "only the owner of %q can tell whether the write fits", r.group)
+	}
+	return nil
+}
+
 // pendingLog adds a run to the site's stream, and completes its answer, unless it would pass a limit of the group.
 func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 	sp, a := r.site.pendingLog, &q.answer
@@ -79,7 +89,7 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 	latest, _ := r.viewFor(true)
 	before := latest.Header
 	latest.Merge(&w, 0)
-	if err := cmp.Or(invoke.CheckSize(r.group, &before, &latest.Header), invoke.CheckSends(r.group, &r.Header, r, w.Effects)); err != nil {
+	if err := cmp.Or(invoke.CheckSize(r.group, &before, &latest.Header), r.checkShare(ran.when, &latest.Header), invoke.CheckSends(r.group, &r.Header, r, w.Effects)); err != nil {
 		r.latest = view{}
 		return err
 	}

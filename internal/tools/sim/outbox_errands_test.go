@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/outbound"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
@@ -83,3 +87,31 @@ var _ = outboxStories.tell(
 		}
 	}, nil},
 )
+
+func TestARegionalThatStallsJustAfterItsGroupsWordKeepsTheRequestsOrder(t *testing.T) {
+	t.Parallel()
+	var order []string
+	playOnce(t, posting, atStore(func(s *store) {
+		s.service = func(r *outbound.Request) (outbound.Response, time.Duration) {
+			order = append(order, r.Key)
+			return outbound.Response{Status: 200, Body: r.Body}, ms
+		}
+		s.openStore()
+		s.ask()
+		s.pass(time.Second)
+		gateway := s.gateway()
+		question := s.delay(gateway, s.owner, wire.Call, s.ask)
+		resume := s.once(gateway.pause())
+		question()
+		s.ask()
+		s.within(progressWithin, func() bool { return len(order) == 3 })
+		resume()
+		s.pass(time.Second)
+	}))
+	knownbug.Shows(t, "stalled-regional-repeats-request-late", func() error {
+		if len(order) > 3 {
+			return fmt.Errorf("the service has had %v", order)
+		}
+		return nil
+	})
+}

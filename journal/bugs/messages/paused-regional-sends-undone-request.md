@@ -14,4 +14,4 @@ A deadline in the errand was not built. It must be longer than a failover, so a 
 
 **Cost.** Each request waits for a round among the shard's voters, and a confirmed read at its group. A group's requests to one endpoint go one at a time, so their rate falls; that wasn't timed.
 
-A regional that stops between that word and the service's receipt can still deliver a repeat late, as the network can. Only the service can drop that, by the request's key.
+A regional that stops between that word and the service's receipt [can still deliver a request late](stalled-regional-repeats-request-late.md).

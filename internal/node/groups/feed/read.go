@@ -15,6 +15,9 @@ import (
 // readTimeout is how long a silent shard holds up the others' changes.
 const readTimeout = 2 * time.Second
 
+// pageBytes bounds the batches of a page, unless one shard's first is larger.
+const pageBytes = 3 << 20
+
 // Send is a router's.
 type Send func(*route.Call, route.Options, func(*route.Answer))
 
@@ -68,6 +71,7 @@ type reading struct {
 	function string
 	cursor   cursor
 	batches  [][]byte
+	bytes    int
 	page     service.ChangePage
 	failure  *call.Error
 }
@@ -80,7 +84,10 @@ func (r *reading) take(shard int, a *route.Answer) {
 	case a.Err != nil || wire.Decode(a.Result, &x) != nil:
 		r.failure = call.Errorf(call.NoQuorum, "shard %d of the feed of %q is out of reach", shard, r.function)
 		r.page.Silent++
+	case r.bytes > 0 && len(x.Batches) > 0 && r.bytes+x.bytes() > pageBytes:
+		r.page.More = true
 	default:
+		r.bytes += x.bytes()
 		r.cursor[shard], r.batches = x.Next, append(r.batches, x.Batches...)
 		r.page.Gap, r.page.More = r.page.Gap || x.Gap, r.page.More || x.More
 	}

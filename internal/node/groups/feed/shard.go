@@ -78,6 +78,15 @@ func (e *excerpt) Code(c *wire.Coder) {
 	wire.Flags(c, &e.Gap, &e.More)
 }
 
+func (e *excerpt) bytes() (sum int) {
+	for _, batch := range e.Batches {
+		sum += plainBytes(batch)
+	}
+	return sum
+}
+
+func plainBytes(batch []byte) int { return max(len(batch), unpackedBytes(batch)) }
+
 func batchKey(position uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(batchKeys), position))
 }
@@ -131,7 +140,7 @@ func (e *extent) read(keys function.State, from uint64) *excerpt {
 	scanBatches(keys, x.Next, func(position uint64, batch []byte) bool {
 		if x.More = size >= excerptBytes || size > 0 && position != x.Next; !x.More {
 			x.Batches, x.Gap = append(x.Batches, bytes.Clone(batch)), x.Gap || position != x.Next
-			x.Next, size = position+uint64(len(batch)), size+max(len(batch), unpackedBytes(batch))
+			x.Next, size = position+uint64(len(batch)), size+plainBytes(batch)
 		}
 		return !x.More
 	})

@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -70,6 +71,8 @@ func (o *Outbox) checkErrand(e *route.Errand) *route.Answer {
 	switch {
 	case o.Outbound == nil:
 		return route.NotNow(call.NoQuorum, "%s is no regional", o.Links.Name(o.Self))
+	case e.From != "" && (e.From.System() || invoke.CheckName(e.From.Public()) != nil): // an edge may have been stolen
+		return route.Refusal(call.BadRequest, "%.80q can make no request", e.From)
 	case (o.Links.CatalogVersion() < e.Catalog || o.Catalog.MayLackBarrier(0)) && !mutant.On("a request leaves by a regional that is behind"):
 		o.Catalog.Refresh(nil)
 		return route.NotNow(call.Timeout, "%s has yet to hear the latest of endpoints and restores", o.Links.Name(o.Self))

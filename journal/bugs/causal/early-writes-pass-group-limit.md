@@ -1,0 +1,13 @@
+# Early writes take a group past its limit
+
+**Found by** an independent tester (a model), working on sizes and limits.
+
+**How it showed.** One write nearly filled a causal group. Before their copies showed it, three far sites each answered a write of 7 MB, and the group ended with 28 MB.
+
+**Cause.** A site checks a write's size against its own copy, and the owner can't refuse what has been answered.
+
+**Fix.** In part. A site's early writes that have yet to commit may grow the group by a sixteenth of the room that its copy shows. Any more goes to the owner. So each site can still add up to 512 KiB to a group that is filled at that moment. To rule that out, leases would have to reserve room, which absent sites would then hold. That was not built.
+
+**Test.** `TestAFarSiteLeavesALargeShareOfItsGroupsRoomToTheOwner`. For the rest, `TestASmallEarlyWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled` is expected to fail.
+
+**Cost.** A far write that adds much, or adds to a nearly full group, waits for the owner.
