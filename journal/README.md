@@ -951,6 +951,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A cancelled watch sent one more result](bugs/watches/cancelled-watch-answers-again.md)
 - [A cancelled watch still answered](bugs/watches/cancelled-watch-still-answers.md)
 - [Cancelled watches filled their player's share](bugs/watches/cancelled-watches-fill-players-share.md)
+- [An honest crowd of watchers kept losing its sockets](bugs/watches/crowd-of-watchers-closes-honest-sockets.md)
 - [A watch at a cut-off site showed a key for 10 s after its end](bugs/watches/cut-off-watch-shows-ended-key.md)
 - [A few players ended everybody's watches](bugs/watches/few-players-end-all-watches.md)
 - [A forged session ended other players' watches](bugs/watches/forged-session-ends-others-watches.md)

@@ -14,7 +14,8 @@ const (
 	// A player that holds less than modestBytes of a budget may take the last of it. A server or the admin counts as several.
 	modestBytes  = 32 << 10
 	serverWeight = 4
-	// One that holds muchBytes has nobody closed. No claim counts for more, so a first one of any size may fill three quarters.
+	// One that holds muchBytes has nobody closed, and may be closed itself.
+	// No claim counts for more, so a first one of any size may fill three quarters.
 	muchBytes = 8 * modestBytes
 	// evictionGrace is how long a token's connection may hold bytes without a break, before others may have it closed for them.
 	evictionGrace = time.Second
@@ -83,9 +84,13 @@ func (b *budget) take(who stakeholder, n int) bool {
 	limit, used := int(b.limit), int(b.used.Load())
 	held, claim := who.weigh(b.held[who.payer]), who.weigh(n)
 	ceiling := quota.Ceiling(limit, (held+min(claim, muchBytes))/modestBytes, who.steps())
+	heavy := 2 * (held + claim)
+	if who.role != 0 { // or each newcomer of an honest crowd would have one of its like closed, who then comes back
+		heavy = max(heavy, muchBytes)
+	}
 	// What has been evicted is about to be free, so up to a quarter of the budget is lent against it.
 	for used > 0 && used+n-min(b.evicted, limit/4) > ceiling {
-		if held >= muchBytes || b.evicted >= limit/4 || !b.evictAbove(2*(held+claim)) {
+		if held >= muchBytes || b.evicted >= limit/4 || !b.evictAbove(heavy) {
 			return false
 		}
 	}
