@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"testing"
 	"time"
 
 	"tagalong/internal/wire"
@@ -67,3 +68,16 @@ var _ = movesStories.tell(
 		s.writeOnBothSides()
 	}, []string{"a move stays revocable past any takeover"}},
 )
+
+func TestAGroupOutlivesItsNextVotersOnceOneHasTakenItOver(t *testing.T) {
+	t.Parallel()
+	mustShow(t, "handed-over-move-loses-group", "stuck: after 12s, put", story{kind: strict, play: func(s *stage) {
+		s.moveUntilJoint(s.owner, s.c, s.d, s.byName["r1"])
+		for _, m := range []*machine{s.owner, s.a, s.b} {
+			s.within(3*time.Second, func() bool { return m.disk.voterOf(s.g.Group).Header.Position.Ballot.Owner == s.c.id() })
+		}
+		s.destroy(s.c)
+		s.destroy(s.d)
+		s.mustWriteAt(s.a, 2*failOverWithin)
+	}})
+}

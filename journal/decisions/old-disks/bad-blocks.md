@@ -12,4 +12,4 @@
 | Waiting with the rejoin until the repair is over | The repair needs this disk's votes |
 | Cutting out whole tables | A table of the first level spans all slots, and the node's records too |
 
-**Limit.** A block of the first level may span many slots, and all those replicas are copied again.
+**Limit.** A block of the first level may span many slots, and all those replicas are copied again. An independent tester (a model) saw one flipped bit in a young table empty all 300 idle replicas of its node, in 6 tries of 6.
