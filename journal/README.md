@@ -633,6 +633,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The compiler gave wrong results for nine forms of code](bugs/functions/miscompiled-code.md)
 - [On a small edge some functions were never opened again](bugs/functions/module-starves-at-load-gate.md)
 - [`Near` placed a value by another field than its `lat`](bugs/functions/near-reads-another-field.md)
+- [An older Go folder still swapped saves](bugs/functions/old-go-folder-still-swaps-saves.md)
 - [The parts of one decoded text are freed together](bugs/functions/parts-of-one-json-text-are-freed-together.md)
 - [Go's `select` chose alike in every call](bugs/functions/select-chooses-alike.md)
 - [Recursion with wide frames ran far past the stack's limit](bugs/functions/wide-frames-pass-stack-limit.md)

@@ -1,10 +1,15 @@
 package sandbox
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"tagalong/internal/function"
 	"tagalong/internal/sandbox/quickjs"
+	"tagalong/internal/tools/project"
 )
 
 func TestAScriptRunsOnNoOtherCopyOfTheSDK(t *testing.T) {
@@ -30,4 +35,23 @@ func TestAScriptMayLookThroughItsGlobals(t *testing.T) {
 	if err := (sample{packageFile, `exports.v = typeof { ...globalThis }`, `"object"`}).check(newRig(t, Config{})); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestGoroutinesGetTheirOwnKeysWithAnOlderSDK(t *testing.T) {
+	t.Parallel()
+	r, dir := newRig(t, Config{}), t.TempDir()
+	file := filepath.Join(dir, "sdk/guest/internal/abi/platform_wasip1.go")
+	err := project.Init(dir)
+	main, _ := os.ReadFile("testdata/goroutines/main.go")
+	sdk, _ := os.ReadFile(file)
+	get := func(room string) *function.Invocation {
+		take := "func (p *Platform) take(ask func() int32) []byte {\nlength := ask()\n" + room + "\nhostTake(unsafe.Pointer(unsafe.SliceData(b)))\nreturn b\n}\n"
+		older := strings.Replace(string(sdk), ") take(", ") newer(", 1) + take
+		if err := errors.Join(err, os.WriteFile(filepath.Join(dir, "main.go"), main, 0o600), os.WriteFile(file, []byte(older), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		return r.invocation(r.load(build(t, dir)), "goroutines.get", ``)
+	}
+	r.want(get("b := p.Room(int(length))"), ``)
+	r.wantFailure(get("b := make([]byte, length)"), "deploy it again") // which the build doesn't mend, as if it were an earlier release's
 }

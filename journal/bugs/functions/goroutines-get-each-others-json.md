@@ -16,6 +16,6 @@ A module that was built before this can't be mended. But the host sees a convers
 
 **Test.** `TestGoroutinesGetTheirOwnAnswers` runs four goroutines under a collector that never rests. Each of its parts failed before. `TestWhatJSONAllocatesIsFreed` has the loop of `Marshal`. Their guests also passed once under Go 1.24 and 1.25.
 
-**Cost.** A list of 200 values that are decoded into one variable went from 904,000 fuel to 938,000. Goroutines that use one `Call` at once need this release's SDK in their folder.
+**Cost.** A list of 200 values that are decoded into one variable went from 904,000 fuel to 938,000. At first it missed [folders with an older SDK](old-go-folder-still-swaps-saves.md).
 
 **Not chosen.** To use Go's library whenever a second goroutine exists is shorter. But it costs ten times the fuel, so calls that work today would pass their limit.
