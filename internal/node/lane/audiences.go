@@ -62,7 +62,7 @@ func (r *request) topic() uint64 {
 // watch takes a watching read to its owner, along with others if it can.
 func (l *Lane) watch(p *passage, c *route.Call, req *call.Request, level call.Level) {
 	w := &watcher{*p, *c, l.Now() + c.Watch}
-	r := request{c.Group, c.Method, string(c.Argument), "", string(wire.Encode(&p.options.Route)), c.After, c.Shown, c.FunctionVersion, c.Watch, req.Timeout}
+	r := request{c.Group, c.Method, string(c.Argument), "", string(wire.Encode(&w.options.Route)), c.After, c.Shown, c.FunctionVersion, c.Watch, req.Timeout}
 	if level == call.Causal || c.Past.NextVersion != 0 {
 		r.past = string(wire.Encode(new(mutant.Zero("watchers share whatever their sessions", c.Past))))
 	}
