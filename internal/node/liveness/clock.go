@@ -35,6 +35,7 @@ type clock struct {
 	furthest      date // since it took the time
 	reached       highWater
 	witnesses     witnesses
+	couldChooseAt time.Duration // a new cluster's time, or zero
 	tickedAt      time.Duration
 	tickedWall    date
 	stored        storedFloor

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,9 +35,17 @@ func (d *Detector) resume(heard census) {
 	}
 	if clock, ok := d.clockAfterStop(heard, floor); !ok {
 		d.doubt = NeedsOperator
-	} else if d.Regional {
+	} else if d.Regional && (floor != 0 || !d.leavesChoice(heard)) {
 		d.takeTime(max(clock, floor))
 	}
+}
+
+// leavesChoice reports whether a regional with a lower ID is to choose a new cluster's time. Two that have heard different clocks would choose different times.
+// That one may be out of most clocks' reach, so the wait has an end.
+func (d *Detector) leavesChoice(heard census) bool {
+	d.couldChooseAt = cmp.Or(d.couldChooseAt, d.turns.Now())
+	lower := slices.ContainsFunc(heard.readings, func(r reading) bool { return r.regional && r.node < d.self })
+	return lower && d.stored.time == 0 && d.turns.Now()-d.couldChooseAt < timeAwaited+pollTimeout
 }
 
 // clockAfterStop gives the latest time that most regionals' clocks have reached, and whether that can be believed.

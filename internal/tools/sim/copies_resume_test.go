@@ -199,6 +199,18 @@ var _ = copiesStories.tell(
 		w.awaitOneTime(w.machines)
 	}, nil},
 
+	story{"four regionals found a cluster together, with clocks that are under a minute apart", strict, func(s *stage) {
+		for range 10 {
+			w := newWorld(calm(smallCity(pick(s.rand, city.Near, city.Far), 1+s.rand.IntN(3), 4, 3, 1)), rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)
+			w.syncTime = between(w.rand, ms, 40*ms)
+			for _, m := range w.machines {
+				m.skew = w.upTo(time.Minute)
+			}
+			w.found()
+			w.awaitOneTime(w.machines)
+		}
+	}, nil},
+
 	story{"a node starts, and at first hears only a regional whose time is ahead", strict, func(s *stage) {
 		s.pass(10 * time.Second)
 		s.b.leap(50 * time.Second)
