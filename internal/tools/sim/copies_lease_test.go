@@ -9,6 +9,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/keyspace"
 	"tagalong/internal/wire"
 )
 
@@ -128,13 +130,21 @@ var _ = copiesStories.tell(
 		g := s.carefulFarAt(s.c)
 		hear := s.hold(anyone, s.c, wire.Changes)
 		s.deployLavishly()
+		var site core.Mirror
+		record, _ := s.c.disk.Get(keyspace.Copy.Key(g.String()))
+		wire.MustDecode(record[1:], &site)
+		// An update may have shared a frame with what is held. The site then rightly answers nothing early.
+		behind := site.Header.Position != s.owner.disk.voterOf(g.Group).Header.Position
 		s.delayPushes(s.c)
 		for range 60 {
 			s.send(s.c, invoking(g.Group, "put", putting("k", strings.Repeat("x", 60_000)), ""), func(call.Reply) {})
 		}
 		s.pass(200 * ms)
 		id := s.timedID(0)
-		first := g.early("", s.c, "bump", gift, id)
+		first := g.give(s.c, id)
+		if first.Saved != call.SavedYes || first.Node != s.c.Name && !behind {
+			s.failf("the gift gives %v from %q", first.Err, first.Node)
+		}
 		hear()
 		s.mustWork(g.mustAgree(s.owner, id, first).Err)
 	}, []string{"a site's floor passes its pending writes"}},

@@ -192,6 +192,8 @@ func TestAStandbyServesItsEdgesCausalGroupsAtOnce(t *testing.T) {
 		player.must(s.put(), s.c, time.Second)
 		s.isolate(s.c)
 		s.pass(time.Second)
+		// On a connection no read can overtake the request for the copy, and so be answered before that.
+		s.net.streams = &streams{timeout: 200 * ms, of: map[streamID]*stream{}}
 		for _, r := range []*request{s.put(), s.dump()} {
 			if op := player.must(r, s.d, time.Second); time.Duration(op.End-op.Start) > call.UsualAllowance {
 				s.failf("the first %s at the standby takes %v", r.method, time.Duration(op.End-op.Start))
