@@ -333,6 +333,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore in place lost what ended groups had held](bugs/backups/restore-drops-ended-groups.md)
 - [An archive forgot that its group's migration was postponed](bugs/backups/restore-drops-postponed-migration.md)
 - [A restore erased the messages that its own deploy had set free](bugs/backups/restore-erases-delivered-message.md)
+- [With two edges out, a restore that lowers a bound ends half done](bugs/backups/restore-fails-on-bound-with-two-out.md)
 - [A second restore failed over an unrelated function](bugs/backups/restore-freezes-unrelated-function.md)
 - [`restore --json` used `ended` for a time and for a list](bugs/backups/restore-json-has-two-endeds.md)
 - [A restore took a busy group for unlinked](bugs/backups/restore-keeps-busy-market.md)
@@ -400,6 +401,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a cut and a deploy, sites took minutes to agree](bugs/causal/late-writes-take-minutes-to-merge.md)
 - [One cut-off entry reversed two writes of a client](bugs/causal/local-write-jumps-the-line.md)
 - [A group that has outlasted a site refuses its write when that is sent again](bugs/causal/long-absent-site-loses-resent-write.md)
+- [A long-absent site's writes wait for an operator](bugs/causal/long-absent-sites-writes-await-operator.md)
 - [A site that misses an update refuses its sessions once it is cut off](bugs/causal/missed-update-strands-sessions.md)
 - [One cut link held each causal call for 2 s](bugs/causal/one-cut-link-holds-causal-calls.md)
 - [Another call under a used ID was saved, and then dropped](bugs/causal/other-call-under-used-id-is-dropped.md)
@@ -414,6 +416,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A site that restarted while cut off refused reads](bugs/causal/restarted-cut-off-site-refuses-reads.md)
 - [A site that restarted in a cut-off domain let its first calls hang](bugs/causal/restarted-site-forwards-instead-of-waiting.md)
 - [Writes waited out their timeouts at a site that had restarted while cut off](bugs/causal/restarted-site-in-cut-off-domain-hangs-calls.md)
+- [Retained values have no limit in bytes](bugs/causal/retained-values-have-no-limit.md)
 - [A retried add survived its own client's delete](bugs/causal/retried-add-survives-own-delete.md)
 - [After a hedged delete, the site's next delete destroyed adds that it never counted](bugs/causal/retried-take-loses-saved-adds.md)
 - [An entry said that a group was deleted, and then answered from its copy](bugs/causal/site-answers-after-its-404.md)
@@ -421,6 +424,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One function's stalled writes made a node refuse every causal write](bugs/causal/stalled-writes-block-all-causal-writes.md)
 - [Writes that the second release left late could be merged wrongly](bugs/causal/stored-late-writes-merge-wrongly.md)
 - [An entry served a strict group from a causal copy](bugs/causal/strict-group-is-served-as-causal.md)
+- [Taking a counter on both sides of a cut](bugs/causal/takes-across-a-cut.md)
 - [Two disks of five took a saved causal write with them](bugs/causal/two-of-five-disks-lose-saved-causal-write.md)
 - [Removing two drained edges lost saved causal writes](bugs/causal/two-removes-lose-saved-causal-writes.md)
 - [A write that could not be settled could land behind later ones](bugs/causal/unsettled-write-lands-last.md)
@@ -518,6 +522,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A cut-off site that lacks a deploy's module refuses its calls](bugs/deploys/cut-off-site-lacks-new-module.md)
 - [After a deploy, a cut-off site refused even reads](bugs/deploys/cut-off-site-refuses-all-after-deploy.md)
 - [A cut-off site went back to retired code, whose writes nothing migrated](bugs/deploys/cut-off-site-writes-with-retired-code.md)
+- [A deploy while a far site is out holds writes with old IDs](bugs/deploys/deploy-beside-absent-site-holds-old-ids.md)
 - [A deploy that renamed a counter lost acknowledged adds](bugs/deploys/deploy-loses-causal-adds.md)
 - [A deploy didn't retry the failures of a dead owner's idle groups](bugs/deploys/deploy-retries-nothing-of-dead-owner.md)
 - [A deposed owner refused calls for a migration that had since succeeded](bugs/deploys/deposed-owner-gives-migration-error.md)
@@ -547,6 +552,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The repeat of an applied write was refused after a deploy](bugs/deploys/repeat-refused-after-deploy.md)
 - [A restore had a group deleted whose life span had never begun](bugs/deploys/restore-gives-life-span-to-lasting-group.md)
 - [A restored group ran the migration that the restore had undone](bugs/deploys/restored-group-runs-undone-migration.md)
+- [A rollback that is undone makes a group skip its postponed migration](bugs/deploys/roll-forward-skips-postponed-migration.md)
 - [A rollback shipped the wrong code](bugs/deploys/rollback-at-lagging-node-ships-wrong-code.md)
 - [A migration ran after its deploy had been rolled back](bugs/deploys/rolled-back-migration-still-runs.md)
 - [A shared watch showed a barred player a write from after the deploy](bugs/deploys/shared-watch-skips-new-access-rule.md)
