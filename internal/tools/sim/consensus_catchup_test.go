@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/keyspace"
 	"tagalong/internal/wire"
 )
 
@@ -152,7 +153,11 @@ func TestAReplicaIsSentASnapshotIfThatIsSmallerThanWhatItMissed(t *testing.T) {
 	t.Parallel()
 	atTwoSites(t, func(s *stage) {
 		s.fill(s.owner, 20)
-		back := s.isolate(pick(s.rand, s.b, s.c))
+		absent, replicas := pick(s.rand, s.b, s.c), uint64(1)
+		if _, site := absent.disk.Get(keyspace.Copy.Key(s.g.String())); site && absent == s.b { // as the group's first owner is
+			replicas++
+		}
+		back := s.isolate(absent)
 		s.pass(15 * time.Second)
 		for range 40 {
 			write := s.put()
@@ -163,7 +168,7 @@ func TestAReplicaIsSentASnapshotIfThatIsSmallerThanWhatItMissed(t *testing.T) {
 		before := s.owner.status().Counters.BytesCopied
 		back()
 		s.pass(6 * time.Second)
-		if sent := s.owner.status().Counters.BytesCopied - before; sent < 20_000 || sent > 35_000 {
+		if sent := (s.owner.status().Counters.BytesCopied - before) / replicas; sent < 20_000 || sent > 35_000 {
 			s.failf("it was sent %d bytes", sent)
 		}
 	})
