@@ -103,8 +103,9 @@ func TestATeamsEntriesAreToldOfItsMove(t *testing.T) {
 func TestTheShortCutAllowsForGapsAndSyncs(t *testing.T) {
 	t.Parallel()
 	l := newLoaded("far-12-dense-2ms", 1)
+	owner := l.edges[len(l.edges)-1]
+	owner.diskLag -= ms / 2 // or an unpaced write's way is within the jitter of a long one
 	l.must(t, func() {
-		owner := l.edges[len(l.edges)-1]
 		for i, c := range []struct {
 			method      string
 			paced, cuts bool
