@@ -126,7 +126,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The district, beside the third release](decisions/measuring/cheaper-and-sooner.md)
 - [A commute at three sizes, simulated](decisions/measuring/commute-at-size.md)
 - [What the fixes for wrong answers cost the game](decisions/measuring/cost-of-right-answers.md)
-- [What the fixes since the second release cost](decisions/measuring/cost-of-the-fixes.md)
+- [What the fixes since the fourth release cost the district](decisions/measuring/cost-of-the-fixes.md)
 - [The same district, on hosts of every temper](decisions/measuring/district-runs.md)
 - [The first release's figures](decisions/measuring/first-figures.md)
 - [The fourth release's figures](decisions/measuring/fourth-release.md)
