@@ -72,7 +72,7 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   for (const table of ["changes", "writes"])
     await db.query(`delete from ${table} where player = 'gus' and version = 2`);
   // As if Flo's copy had not come as far as her jade when the bad version took it.
-  await db.query("update changes set partial = true where player = 'flo' and method = '$copy'");
+  await db.query("update changes set partial = true where player = 'flo' and method = '$copy' and not reset");
   await db.query("delete from writes where player = 'flo' and key = 'i/jade'");
   const bad = await deployBadly();
   for (const player of [ann, "bob", "cy", "flo", "gus"]) await call(player, "spend", { item: "jade", n: 1 });

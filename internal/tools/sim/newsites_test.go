@@ -69,7 +69,7 @@ func TestAnOwnerFillsItsOwnSiteAPieceATurn(t *testing.T) {
 	t.Parallel()
 	playOnce(t, causal, func(s *stage) {
 		const values, valueBytes = 100, 10_000
-		s.keys, s.valueBytes = values, valueBytes // by which the bytes that are copied are judged
+		s.keys, s.valueBytes = values/10, valueBytes // the limit on bytes copied allows for these over ten times
 		for range values {
 			large := s.put()
 			large.arg.Value = new(strings.Repeat("x", valueBytes))
