@@ -767,6 +767,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An async generator left its last requests unanswered](bugs/scripts/script-async-generator-stops-halfway.md)
 - [Four of a script's built-in functions quietly differed from Node's](bugs/scripts/script-builtins-differ-quietly.md)
 - [A script's case can't use a function that another declares](bugs/scripts/script-case-misses-function.md)
+- [A script with a bound function in a case was refused](bugs/scripts/script-case-refuses-bound-function.md)
 - [A script could catch a limit that Node hasn't, and commit](bugs/scripts/script-catches-engines-limits.md)
 - [After a caught error, a block's closures saw a later pass's variable](bugs/scripts/script-caught-error-shares-block-variable.md)
 - [The bundler renamed a script's classes](bugs/scripts/script-class-names-change.md)

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What the first fix broke.** An independent tester (a model) found that it also rewrote `let f = function () {}.bind(x)`, which no call names, and so the deploy failed. The function must now be the whole value. The test has that case too.
+**What the first fix broke.** It [refused some sound scripts](script-case-refuses-bound-function.md).

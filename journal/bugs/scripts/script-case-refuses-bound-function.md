@@ -1,0 +1,13 @@
+# A script with a bound function in a case was refused
+
+**Found by** an independent tester (a model), trying to break the fix of [script-case-misses-function](script-case-misses-function.md). No release has it.
+
+**How it showed.** A `case` without braces had `let f = function () {}.bind(x)`. The deploy failed with a syntax error.
+
+**Cause.** That fix took the expression for a declaration, and rewrote it.
+
+**Fix.** It rewrites only a function that is its variable's whole value.
+
+**Test.** A case of `TestACaseMayCallAFunctionThatALaterOneDeclares`.
+
+**Cost.** None.
