@@ -7,10 +7,11 @@ tagalong up --city far-32-dense-2ms --dir district &
 tagalong replay commute --dir district --size lanternfield --players 106000 --rate 16000 --duration 60s --own-sockets all --sample 0.02 --seed 46101
 ```
 
-| pair | 1ba3f3f8: on time, % | stolen, % | fcd8e256: on time, % | stolen, % |
-| --- | --- | --- | --- | --- |
-| 1 | 95.73 | 6.8 | 99.60 | 1.2 |
-| 2 | 99.74 | 0.2 | 99.81 | 0.1 |
-| 3 | 99.78 | 0.0 | 99.79 | 0.0 |
+| build | on time, % | stolen, % | nodes' CPU a call, µs |
+| --- | --- | --- | --- |
+| 1ba3f3f8 | 95.73, 99.74, 99.78 | 6.8, 0.2, 0.0 | |
+| fcd8e256, with about half of the fixes | 99.60, 99.81, 99.79 | 1.2, 0.1, 0.0 | |
+| 1ba3f3f8, again | 98.50, 99.78, 99.80 | 0.8, 0.0, 0.0 | 646, 516, 525 |
+| dd896cab | 99.78, 99.27, 99.65 | 0.0, 0.0, 0.1 | 567, 540, 544 |
 
-Every call was answered, and every check passed. No cost shows, and the first pair differs by its stolen time. fcd8e256 lacks the later fixes to the API's budgets and to messages.
+Every call was answered, and every check passed. In the two pairs with nothing stolen, dd896cab took about 4% more CPU, and had 0.15 and 0.5 points fewer on time. That was not traced.
