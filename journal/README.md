@@ -899,10 +899,10 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [A bounded read at the owner showed a key as expired beside its renewal](bugs/time/bounded-owner-shows-key-expired-beside-renewal.md)
 - [A bounded read showed a key as ended that was always renewed in time](bugs/time/bounded-read-shows-renewed-key-expired.md)
-- [A key that a cut-off site sets ends early if the site's time has fallen behind](bugs/time/cut-off-site-falls-behind.md)
-- [A cut-off site refuses a caller whose clock is fast](bugs/time/cut-off-site-refuses-fast-caller.md)
+- [A key that a cut-off site set ended early if the site's time had fallen behind](bugs/time/cut-off-site-falls-behind.md)
+- [A cut-off site refused a caller whose clock was fast](bugs/time/cut-off-site-refuses-fast-caller.md)
 - [A step of the date made a killed process count as a crashed machine](bugs/time/date-step-drops-watermark.md)
-- [A dead regional blocks `time accept` after a long power cut](bugs/time/dead-regional-blocks-time-accept.md)
+- [A dead regional blocked `time accept` after a long power cut](bugs/time/dead-regional-blocks-time-accept.md)
 - [Edges that were back before the regionals lost the keys that they set](bugs/time/early-edges-lose-keys-after-power-cut.md)
 - [An edge that came back ahead ended keys, and a group's time then fell](bugs/time/edge-ahead-after-cut-ends-keys.md)
 - [Keys that had ended still filled their group](bugs/time/ended-keys-hold-up-timers-and-room.md)
@@ -910,7 +910,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An expired key was alive at the next owner](bugs/time/expired-key-returns-after-move.md)
 - [A token that had been refused as expired worked again](bugs/time/expired-token-works-again.md)
 - [After every node was frozen, tokens outlived their ends](bugs/time/expired-tokens-work-after-freeze.md)
-- [One player with a fast clock slows a group's other writers](bugs/time/fast-caller-slows-shared-group.md)
+- [One player with a fast clock slowed a group's other writers](bugs/time/fast-caller-slows-shared-group.md)
 - [Four regionals could begin a cluster with two times](bugs/time/founding-regionals-choose-two-times.md)
 - [A frozen copy passed its bound for a caller with a slow clock](bugs/time/frozen-copy-passes-bound.md)
 - [Keys that a frozen edge set as it woke ended at once](bugs/time/frozen-edge-ends-new-keys.md)

@@ -94,7 +94,7 @@ func (s *Server) endpoints() []route {
 		always("GET /v1/overview", s.showOverview),
 
 		at("PUT /v1/cluster-version", adminOnly, s.atRegional(s.raiseVersion)),
-		at("POST /v1/time/accept", adminOnly, s.atRegional(s.acceptClocks)),
+		always("POST /v1/time/accept", s.atRegional(s.acceptClocks)), // which reads the root itself
 		at("GET /v1/conditions", adminOnly, s.conditions),
 		at("PUT /v1/conditions", adminOnly, s.atRegional(s.setConditions)),
 		at("GET /v1/endpoints", adminOnly, s.listEndpoints),

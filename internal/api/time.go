@@ -91,6 +91,16 @@ func (s *Server) awaitTime(ctx context.Context, deadline time.Time) *call.Error 
 	}
 }
 
+// acceptClocks does without the root only while the cluster waits for it, since the power cut may have stopped the root too.
 func (s *Server) acceptClocks(x *exchange) *call.Error {
+	err := s.readRoot(x)
+	if err != nil && (err.Code == call.NoQuorum || err.Code == call.Timeout) {
+		if awaited, _ := Look(x.Context(), s, service.Node.AwaitsOperator); awaited {
+			err = s.lapsed(&x.who.grant)
+		}
+	}
+	if err != nil {
+		return err
+	}
 	return x.send(struct{}{}, s.Order(x.Context(), service.Node.AcceptClocks))
 }

@@ -1,11 +1,13 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"tagalong/internal/api/apitest"
+	"tagalong/internal/api/schema"
 	"tagalong/internal/knownbug"
 )
 
@@ -100,4 +102,21 @@ func TestANodeWithNoTimeCountsFromItsLastRun(t *testing.T) {
 	pasteKeys(t, n, key.jwk("")).want(t, 200)
 	callAs(t, n, key.sign("", claimsOf("alice", time.Hour))).want(t, 503)
 	callAs(t, n, key.sign("", claimsOf("alice", 6*time.Hour))).want(t, 200)
+}
+
+func TestClocksAreAcceptedWithoutTheRootOnlyWhileTheClusterWaitsForThat(t *testing.T) {
+	t.Parallel()
+	c := apitest.Start(t, "a")
+	n := c.Nodes[0]
+	n.Turn(func() { n.OnCatchUp = func() error { return errors.New("no quorum") } })
+	request(t, n, "POST /v1/time/accept", "").want(t, 503)
+	c.Turn(func() { c.Unsure = true })
+	request(t, n, "POST /v1/time/accept", "").want(t, 200)
+	n.Turn(func() {
+		n.OnCatchUp = func() error {
+			_, _ = n.Rotate(t.Context(), schema.AdminCredential, "")
+			return errors.New("no quorum")
+		}
+	})
+	request(t, n, "POST /v1/time/accept", "").want(t, 401)
 }

@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/mutant"
 )
 
 // generationSetting counts the jumps of the time that have been accepted, in decimal.
@@ -37,8 +38,19 @@ func (n *Node) onWitness() {
 	}
 }
 
+// AwaitsOperator implements service.Node.
+func (n *Node) AwaitsOperator() bool {
+	return n.mesh.Health.Regional && n.mesh.Health.TimeDoubt() == liveness.NeedsOperator
+}
+
 // AcceptClocks implements service.Node.
 func (n *Node) AcceptClocks(done func(*call.Error)) {
+	// After a power cut the root may lack a quorum. A regional's word spreads a generation too, and the floors keep it.
+	if n.AwaitsOperator() && !mutant.On("only the root can end the wait for an operator") {
+		n.mesh.Health.BeginGeneration(n.mesh.Health.Generation() + 1)
+		done(nil)
+		return
+	}
 	n.catalog.Refresh(func(err *call.Error) {
 		if err != nil {
 			done(err)

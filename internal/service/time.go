@@ -19,6 +19,8 @@ type Times interface {
 	SureOfTime() bool
 	// TimeByClocks gives Time, or a guess if the node has none; and how late it may be by the clocks that count, or zero if nothing bounds that.
 	TimeByClocks() (likely, latest time.Time)
+	// AwaitsOperator is true at a regional that has heard most others since a stop of all, and can't believe their clocks. AcceptClocks then needs no root.
+	AwaitsOperator() bool
 	// AcceptClocks has the cluster take its time anew from the regionals' clocks, be that a jump ahead or back.
 	AcceptClocks(done func(*call.Error))
 }

@@ -380,6 +380,7 @@ func (n inner) Members() []member.Member         { return n.members }
 func (n inner) Functions() []function.Deployment { return n.functions }
 func (n inner) Setting(name string) []byte       { return n.settings[name] }
 func (n inner) AwaitsTime() bool                 { return n.Guessing }
+func (n inner) AwaitsOperator() bool             { return n.Unsure }
 func (n inner) SureOfTime() bool                 { return !n.Guessing && !n.Unsure }
 
 func (n inner) Time() time.Time {

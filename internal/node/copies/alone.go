@@ -46,6 +46,7 @@ func (r *replica) serveAlone(q *Request) {
 		r.forward(q, "")
 		return
 	}
+	job.Alone = true
 	a := r.answer(q, &view.Header, job)
 	if pending := r.pending(); len(pending) > 0 && pending[0].Position <= shown.At && !mutant.On("token omits pending writes") {
 		a.Token.Past.Pending = []state.StreamPosition{shown}

@@ -38,6 +38,7 @@ type pendingLog struct {
 	writes  []pendingWrite
 	bytes   int
 	written turn.Mark
+	unchecked
 
 	// Positions: the last here, the last synced here, and the last sent to and committed by the owner.
 	last, synced, pushed, committed uint64
@@ -60,7 +61,8 @@ type pendingLog struct {
 type pendingWrite struct {
 	state.Write
 	at     time.Duration
-	offset int // the bytes of those before it, from some start
+	offset int  // the bytes of those before it, from some start
+	dated  bool // it is a local write that has set an end by the site's time
 }
 
 // storedWrite is a logged write on disk.
@@ -136,6 +138,10 @@ func (sp *pendingLog) append(w state.Write, own bool) {
 	w.Compact()
 	sp.keep(w)
 	sp.list()
+	sp.store(w, own)
+}
+
+func (sp *pendingLog) store(w state.Write, own bool) {
 	k := sp.keeper
 	k.stored = storedWrite{sp.streamID, own, w}
 	k.record, k.stored = k.coder.Append(k.record[:0], &k.stored), storedWrite{}
@@ -191,7 +197,7 @@ func (sp *pendingLog) batch(position uint64) []state.Write {
 	clear(k.batched)
 	k.batched = k.batched[:0]
 	for _, w := range sp.after(position) {
-		if size > batchBytes {
+		if size > batchBytes || sp.withholds(w.Position) {
 			break
 		}
 		k.batched, size = append(k.batched, w.Write), size+w.Size()
@@ -239,7 +245,7 @@ func (sp *pendingLog) push() {
 		from = max(min(sp.hurried, sp.pushed), sp.committed)
 	}
 	p := Push{Stream: sp.Stream, Nonce: sp.Nonce, Through: sp.last, Lineage: k.Guard.Lineage()}
-	p.Final = sp.final && (!sp.inherited || !k.Guard.LineageInDoubt())
+	p.Final = sp.final && !sp.withholds(sp.last) && (!sp.inherited || !k.Guard.LineageInDoubt())
 	if asks {
 		sp.pushed = sp.committed
 	} else if p.Writes = sp.batch(from); len(p.Writes) > 0 {
@@ -345,7 +351,7 @@ func (k *Keeper) AtRisk() (streams int) {
 
 func (sp *pendingLog) tick() (more bool) {
 	k := sp.keeper
-	if sp.site != nil || sp.abandoned() || sp.atRisk() {
+	if sp.checkEnds(); sp.site != nil || sp.abandoned() || sp.atRisk() {
 		sp.hurry() // a buddy does so only for a site that can't, or if the writes need a second disk
 	} else if sp.pressing() {
 		sp.push()

@@ -36,6 +36,9 @@ func (r *replica) last() state.StreamPosition {
 
 // viewFor gives the state that a call runs on, and how far into the site's stream that goes.
 func (r *replica) viewFor(writes bool) (*state.Draft, state.StreamPosition) {
+	if r.site.open() {
+		r.site.pendingLog.followLeap()
+	}
 	v, shown := &r.latest, r.last()
 	reads := !writes && r.site.open()
 	if reads && !mutant.On("site shows an unsynced write") {

@@ -47,13 +47,9 @@ func (r *replica) write(q *Request, job *invoke.Job, when occasion) {
 	job.Stream = s.pendingLog.Stream
 	view, _ := r.viewFor(true)
 	ran := &run{job: job, when: when, base: s.pendingLog.base(), age: r.Header.Requests.Age}
-	finish := r.finishAlone
-	if when == early {
-		finish = r.finishEarly
-	}
 	if outcome, finished := iv.Try(job, view); finished {
 		ran.outcome = outcome
-		finish(q, ran)
+		r.finishWrite(q, ran)
 		iv.Release(job)
 		return
 	}
@@ -63,9 +59,20 @@ func (r *replica) write(q *Request, job *invoke.Job, when occasion) {
 			q.Forward("")
 			return
 		}
-		finish(q, ran)
+		r.finishWrite(q, ran)
 		r.serveQueued()
 	})
+}
+
+func (r *replica) finishWrite(q *Request, ran *run) {
+	switch q.Call.Dated = ran.job.Unwitnessed; {
+	case q.Call.Dated:
+		r.keepForWitnesses(q)
+	case ran.when == early:
+		r.finishEarly(q, ran)
+	default:
+		r.finishAlone(q, ran)
+	}
 }
 
 // checkShare leaves it to the owner to fill a group. The copy doesn't show what the owner and the other sites are adding,
@@ -93,7 +100,9 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 		r.latest = view{}
 		return err
 	}
-	sp.append(w, true)
+	if sp.append(w, true); ran.when == alone && ran.outcome.Observed != 0 {
+		sp.doubtEnds()
+	}
 	r.latest.through, a.Version, a.Result, a.Token.Past = w.Position, w.Record.Version, w.Record.Result, r.Header.Past()
 	a.Token.Past.Pending = []state.StreamPosition{r.last()}
 	return nil

@@ -16,7 +16,7 @@ import (
 // and its client's order, and only then against the function's methods and its migration.
 func (s *Server) invoke(g *group, c *route.Call) {
 	by, now := s.triggerOf(c), s.timeOf(g)
-	if !by.ready(g, c, now) {
+	if !by.ready(g, c, now) || s.awaitsWitnesses(g, c) {
 		return
 	}
 	job, refusal := s.Invoker.Prepare(c, &g.Header)
@@ -109,7 +109,9 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 // conclude commits a run's effects, or answers without.
 func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	if job.Dropped != nil {
-		s.Router.Answer(c, job.Dropped)
+		if c.Dated = job.Unwitnessed; !s.awaitsWitnesses(g, c) {
+			s.Router.Answer(c, job.Dropped)
+		}
 		return
 	}
 	if job.Then != nil {

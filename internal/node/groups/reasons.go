@@ -20,6 +20,7 @@ var (
 	forVerdict      = &reason{call.NoQuorum, "its owner, which has just fallen silent", false}
 	forRootToGrow   = &reason{call.NoQuorum, "three regionals to hold it", false}
 	forClock        = &reason{call.Timeout, "its node to check the time", false}
+	forWitnesses    = &reason{call.Timeout, "other nodes to bear out the time", true}
 	forCatalog      = &reason{call.Timeout, "its node to catch up with the cluster", false}
 	forSlowWrite    = &reason{call.Timeout, "a slow call", true}
 	forEarlierCalls = &reason{call.Overloaded, "earlier calls", true}

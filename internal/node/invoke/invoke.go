@@ -30,9 +30,10 @@ type Invoker struct {
 	NativeRuns uint64 // among those
 
 	spare    *Job
-	held     []heldRun
 	excerpts reuse.Stack[state.Excerpt]
 	lent     int // excerpts that calls hold
+
+	afterWitness []func()
 }
 
 // Job is a call bound to a version of its function.
@@ -50,11 +51,15 @@ type Job struct {
 	MeetsEnds bool
 	// Stream is that of the causal site which runs the job, or zero at an owner.
 	Stream uint64
+	// Alone says that a causal site runs the job because it has lost its owner.
+	Alone bool
 
 	// Doubt, unless empty, says why Now may be wrong, whatever the node knows when the run ends.
 	Doubt liveness.Doubt
 	// Dropped, unless nil, answers a run that needed the time in vain. That says nothing of the call.
 	Dropped *route.Answer
+	// Unwitnessed says that a write was dropped only for now. Its call should be marked Dated, and wait while it AwaitsWitnesses.
+	Unwitnessed bool
 
 	// Reruns, unless nil, is the stream's write whose run at its site doesn't count.
 	Reruns *state.Write
@@ -121,7 +126,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 		iv.Catalog.Refresh(nil)
 		return nil, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", job.Group.Function)
 	}
-	job.timing = timing{sent: c.Sent, arrived: c.Arrived, wake: header.Wake, mortal: d.Manifest.Lifespan > 0}
+	job.timing = timing{sent: c.Sent, arrived: c.Arrived, wake: header.Wake, mortal: d.Manifest.Lifespan > 0, yields: c.Op == route.Invoke && !c.Dated}
 	versions := iv.Catalog.Versions(d.Name)
 	migration, owed := missed(versions, header)
 	job.Deployed, job.Outdated = d.Version, owed
@@ -237,8 +242,11 @@ func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 // If Try was given an EndWatch, that goes on watching.
 func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(function.Outcome)) {
 	if job.held != nil {
-		iv.held = append(iv.held, heldRun{job, *job.held, done})
+		iv.AfterWitness(func() { iv.pass(job, *job.held, done) })
 		return
+	}
+	if job.yields && job.Write {
+		iv.witnessed(job) // which asks now, so that a long run needn't be made twice
 	}
 	job.Doubt = cmp.Or(job.Doubt, iv.Health.TimeDoubt())
 	keys, thaw := iv.freeze(job, slot)
@@ -252,7 +260,7 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 		job.reader.Close()
 		iv.ran(job, &outcome)
 		thaw()
-		iv.pass(heldRun{job, outcome, done})
+		iv.pass(job, outcome, done)
 	})
 }
 

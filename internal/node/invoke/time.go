@@ -2,6 +2,7 @@ package invoke
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -9,11 +10,12 @@ import (
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/turn"
+	"tagalong/internal/node/state"
 )
 
 // A run that depends on the time counts only if other clocks bear that time out. Every run passes this gate, at an owner, a copy or a site.
-// It is dropped while the node is in doubt. If its caller's clock is no witness, its outcome is held, like a slow run's, until peers have answered.
+// It is dropped while the node is in doubt. If its caller's clock is no witness, it waits until peers have answered.
+// A client's write then runs again, so that its group's other writes needn't wait. Any other outcome is held, like a slow run's.
 
 // leap is how far the time may outrun the monotonic clock during a write's run.
 const leap = 2 * time.Second
@@ -24,15 +26,12 @@ type timing struct {
 	arrived time.Duration // likewise. It is zero if nobody has sent the call, since a freeze just before such a run is no worse than one just after
 	wake    int64         // its group's
 	mortal  bool          // its group has a life span, which has yet to be dated
+	yields  bool          // if it writes, it gives up its turn while it awaits witnesses
 
 	held *function.Outcome // of a run within the turn that awaits witnesses
 }
 
-type heldRun struct {
-	job     *Job
-	outcome function.Outcome
-	done    func(function.Outcome)
-}
+const callerIsAhead liveness.Doubt = "it is cut off, and the caller's time is over 10 s ahead of its own"
 
 // Untimely answers a call that needs the time at a node that doubts it.
 func (iv *Invoker) Untimely(doubt liveness.Doubt) *route.Answer {
@@ -62,11 +61,16 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 	case iv.witnessed(job):
 		return true
 	case !iv.Health.LacksWitnesses(job.arrived):
-		return false
-	case job.Stream != 0 && iv.Health.CompareClock(job.sent, job.arrived) < 0: // a site that is cut off goes on
-		return true
-	default:
+		if !job.yields || !job.Write || mutant.On("a write keeps its group's turn while it awaits witnesses") {
+			return false
+		}
+		doubt, job.Unwitnessed = liveness.Unchecked, true
+	case !job.Alone:
 		doubt = liveness.Unchecked
+	case iv.Health.FarAhead(job.sent, job.arrived) && !mutant.On("a cut-off site goes on however far its caller is ahead"):
+		doubt = callerIsAhead
+	default: // a site that is cut off goes on, and moves its ends if its time proves to have lagged
+		return true
 	}
 	job.Dropped = iv.Untimely(doubt)
 	*outcome = function.Outcome{Err: job.Dropped.Err}
@@ -83,24 +87,34 @@ func (iv *Invoker) witnessed(job *Job) bool {
 	return caller == 0 || caller < 0 && !job.Write || iv.Health.BorneOut(job.sent, job.arrived) || mutant.On("a run needs no witness of its time")
 }
 
-// pass hands an outcome over once the gate has decided.
-func (iv *Invoker) pass(run heldRun) {
-	if iv.gate(run.job, &run.outcome) {
-		iv.hand(run.job, run.outcome, run.done)
-	} else {
-		iv.held = append(iv.held, run)
-	}
+// AwaitsWitnesses reports whether it is too soon to run a write again that was Unwitnessed.
+func (iv *Invoker) AwaitsWitnesses(c *route.Call) bool {
+	return c.Dated && !iv.Health.BorneOut(c.Sent, c.Arrived) && !iv.Health.LacksWitnesses(c.Arrived)
 }
 
-// ReviewHeld puts the held runs through the gate again.
-func (iv *Invoker) ReviewHeld() {
-	if len(iv.held) == 0 {
+// Follows reports whether a client has ordered a call after another.
+func Follows(c, earlier *route.Call) bool {
+	return c.Caller == earlier.Caller && slices.ContainsFunc(c.Order.After, func(e state.Earlier) bool { return e.ID == earlier.ID }) &&
+		!mutant.On("a write passes its client's last, which awaits witnesses")
+}
+
+// pass hands an outcome over once the gate has decided.
+func (iv *Invoker) pass(job *Job, outcome function.Outcome, done func(function.Outcome)) {
+	if iv.gate(job, &outcome) {
+		iv.hand(job, outcome, done)
 		return
 	}
-	iv.Later(func() {
-		turn.Visit(&iv.held, func(run heldRun) bool {
-			iv.pass(run)
-			return false
-		})
-	})
+	held := outcome // so that only this rare path puts one on the heap
+	iv.AfterWitness(func() { iv.pass(job, held, done) })
+}
+
+// AfterWitness does some work once, when a peer has next borne the time out, or else at the next tick.
+func (iv *Invoker) AfterWitness(work func()) { iv.afterWitness = append(iv.afterWitness, work) }
+
+// ReviewHeld does that work.
+func (iv *Invoker) ReviewHeld() {
+	for _, work := range iv.afterWitness {
+		iv.Later(work)
+	}
+	iv.afterWitness = nil
 }

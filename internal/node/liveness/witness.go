@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/service"
 )
 
 // A freeze that stops all of a node's clocks leaves no sign there. Only a clock that was read since can show it:
@@ -88,12 +89,32 @@ func (v *View) LacksWitnesses(since time.Duration) bool {
 // CompareClock is positive if a caller's time, in Unix milliseconds, is well beyond what this node's was when the call arrived.
 // It is negative if the caller's lags or is zero, and so can't show a freeze.
 func (v *View) CompareClock(sent int64, arrived time.Duration) int {
-	here := v.Time().Add(arrived - v.detector.turns.Now()).UnixMilli()
+	here := v.timeWhen(arrived)
 	switch {
 	case sent > here+spread.Milliseconds():
 		return 1
 	case sent < here-tolerance.Milliseconds():
 		return -1
+	}
+	return 0
+}
+
+// FarAhead reports whether a caller's time is further ahead than the cluster's can have gone while this node was cut off.
+func (v *View) FarAhead(sent int64, arrived time.Duration) bool {
+	return sent > v.timeWhen(arrived)+service.ClockReach.Milliseconds()
+}
+
+func (v *View) timeWhen(moment time.Duration) int64 {
+	return v.Time().Add(moment - v.detector.turns.Now()).UnixMilli()
+}
+
+// CheckedAt gives a moment as of which the time has made up all that it had missed, or zero; and asks for a later one.
+// That takes a poll of the regionals, unless they are still silent well after a cut has ended.
+func (v *View) CheckedAt(cutUntil time.Duration) time.Duration {
+	d, last := v.detector, &v.detector.polls.last
+	v.wantsPoll, v.urgesPoll = true, v.urgesPoll || last.heardHalf || cutUntil < d.turns.Now()
+	if d.TimeKnown() && (last.heardHalf || last.beganAt > cutUntil+timeAwaited) {
+		return last.beganAt
 	}
 	return 0
 }

@@ -58,6 +58,7 @@ type Call struct {
 	Arrived      time.Duration
 	Run          Run            // if it is Timed
 	Held         bool           // the entry has been told to wait
+	Dated        bool           // a run of this write has used the time, and had no witness of it
 	SameAt       state.Position // the last state that was found to give Shown
 	RerunAt      time.Duration  // when a held read runs again, in case the time alone has changed its result
 	SkippedTicks int64          // of a timer

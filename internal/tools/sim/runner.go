@@ -91,7 +91,7 @@ func (r *runner) run(inv *function.Invocation) function.Outcome {
 	if result == nil {
 		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused%s", c.reason), Observed: c.observed}
 	}
-	return function.Outcome{Result: encode(result), Effects: c.effects, Shareable: !c.personal, Observed: c.observed, Blind: !keys.read && c.observed == 0}
+	return function.Outcome{Result: encode(result), Effects: c.effects, Shareable: !c.personal, Observed: c.observed, Blind: !keys.read && !c.askedTime}
 }
 
 func encode(value any) []byte {
@@ -110,10 +110,11 @@ type invocation struct {
 	arg     argument
 	effects []function.Effect
 
-	personal bool
-	observed int64
-	reason   string // of a refusal
-	overruns bool   // the limit on its time
+	personal  bool
+	observed  int64
+	askedTime bool
+	reason    string // of a refusal
+	overruns  bool   // the limit on its time
 }
 
 // readState notes whether a run has read a key.
@@ -140,8 +141,14 @@ func (s *readState) Entries(prefix, from string, visit func(key []byte, e entry.
 }
 
 func (c *invocation) now() int64 {
+	c.askedTime = true
+	return c.endOf(0)
+}
+
+// endOf dates a lifetime, which leaves a run blind.
+func (c *invocation) endOf(lifetime int64) int64 {
 	c.observed = c.Now.UnixMilli()
-	return c.observed
+	return c.observed + lifetime
 }
 
 func (c *invocation) caller() call.Caller {

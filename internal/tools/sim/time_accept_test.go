@@ -1,16 +1,13 @@
 package sim
 
 import (
-	"fmt"
-	"testing"
 	"time"
 
 	"tagalong/internal/node"
 )
 
-func TestTheClocksCanBeAcceptedBesideADeadRegional(t *testing.T) {
-	t.Parallel()
-	showsAt(t, strict, "dead-regional-blocks-time-accept", func(s *stage) (broken error) {
+var _ = timeStories.tell(
+	story{"the clocks are accepted after a long power cut, beside a regional that stays dead", strict, func(s *stage) {
 		s.keepsMemory = false
 		dead := s.byName["r3"]
 		for _, m := range s.machines {
@@ -23,11 +20,11 @@ func TestTheClocksCanBeAcceptedBesideADeadRegional(t *testing.T) {
 			}
 		}
 		s.pass(progressWithin)
-		if err := s.command(s.byName["r1"], (*node.Node).AcceptClocks); err != nil {
-			broken = fmt.Errorf("two regionals of three can't accept their clocks: %w", err)
-		}
+		s.mustWork(s.command(pick(s.rand, s.regionals("r1", "r2")...), (*node.Node).AcceptClocks))
+		s.awaitClocks(s.machines, 5*time.Second)
 		dead.start()
-		s.acceptClocks(s.machines)
-		return broken
-	})
-}
+		s.awaitClocks(s.machines, 5*time.Second)
+		s.jump(time.Hour) // the root has not heard of the first
+		s.jump(0)
+	}, []string{"only the root can end the wait for an operator"}},
+)

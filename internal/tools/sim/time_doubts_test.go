@@ -74,7 +74,17 @@ var _ = timeStories.tell(
 		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, false)
 		s.after(s.upTo(100*ms), s.drop(anyone, s.owner, wire.Pong))
 		a.startsForGood(s.owner, pick(s.rand, time.Time{}, untold, epoch))
-	}, []string{"a run needs no witness of its time", "a run outlasts a leap of the time"}},
+	}, []string{"a run needs no witness of its time"}},
+
+	story{"an owner begins a slow write as it wakes from a freeze of all its clocks", strict, func(s *stage) {
+		a := newAuction(s)
+		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, false)
+		a.beginSlowly("start", "slow", twentySeconds)
+		if s.pass(s.slowTime + 2*time.Second); !a.call(s.a, "look", argument{}).Open {
+			s.failf("a key of twenty seconds has ended after ten")
+		}
+		s.owner.skew = 0
+	}, []string{"a run outlasts a leap of the time"}},
 
 	story{"an owner sets a key as it wakes from a freeze, along with its neighbours", strict, func(s *stage) {
 		a, frozen, sent := newAuction(s), s.allOf(member.Edge), untold
@@ -271,29 +281,6 @@ func TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo(t *testing.T) {
 
 func (m *machine) tokensAreLate() time.Duration {
 	return epoch.Add(m.now).Sub(ask(m.process, func(n *node.Node) time.Time { _, latest := n.TimeByClocks(); return latest }))
-}
-
-// A cut-off site has no witness, and must go on without one.
-func TestALocalKeyOutlivesItsSitesReturnFromAFreeze(t *testing.T) {
-	showsAt(t, causal, "cut-off-site-falls-behind", func(s *stage) error {
-		sign := s.newSign()
-		for range 3 {
-			s.callAt(s.c, invoking(sign, "look", "{}", ""))
-			s.pass(200 * ms)
-		}
-		rejoin := s.isolate(s.c)
-		s.pass(3 * time.Second)
-		s.freeze(s.c, func() { s.pass(25 * time.Second) }, false)
-		show := invoking(sign, "show", `{"key":"first","lat":20000}`, "")
-		show.Sent = untold
-		s.expect(s.c.Name, show, "{}")
-		rejoin()
-		s.pass(5 * time.Second)
-		if seen := s.callAt(s.c, invoking(sign, "look", "{}", "")); seen.Err == nil && !strings.Contains(string(seen.Result), "first") {
-			return errors.New("a key of twenty seconds has ended after five")
-		}
-		return nil
-	})
 }
 
 const frozenFor = 15 * time.Second

@@ -16,6 +16,10 @@ func init() {
 			c.emit(function.Effect{Op: function.Put, Key: c.arg.Key, Value: []byte("x"), At: c.now() + c.arg.Lat})
 			return object{}
 		}},
+		"jot": {true, func(c *invocation) object {
+			c.emit(function.Effect{Op: function.Put, Key: c.arg.Key, Value: []byte("x"), At: c.endOf(20_000)})
+			return object{}
+		}},
 		"look": {false, func(c *invocation) object {
 			return object{"shown": slices.DeleteFunc([]string{"first", "second", "third"}, func(key string) bool { return c.text(key) == nil })}
 		}},

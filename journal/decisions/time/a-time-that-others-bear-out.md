@@ -17,9 +17,10 @@ A date is stored or acted on only by a time that other clocks bear out. A node i
 | No guess (`liveness/resume.go`) | A node without the time counts from its floor. After a stop of all, most regionals' clocks must agree that it took ten minutes at most |
 | No way back | A node's time stands still where it would fall. A header names the era of its time, and goes back only in a later one (version 7) |
 | Leaps (`liveness/steer.go`) | Without most regionals, a node leaps only to a time that it has never had. One that it has left may be that of nodes which were cut off while it slowed |
+| Cut-off sites (`copies/time.go`) | They go on with no witness, and [move their ends](../../bugs/time/cut-off-site-falls-behind.md) if their time then leaps |
 | Tokens (`api/time.go`) | One that the regionals' clocks have ended gets 503, and one that has had a 401 keeps it |
 
-A run that awaits witnesses is not made again. Its outcome is held as a slow run's is, so owners, copies and sites needed no new way to wait, and a client's writes keep their order.
+A client's write that awaits witnesses [gives up its group's turn](../../bugs/time/fast-caller-slows-shared-group.md), and runs again. Any other outcome is held, as a slow run's is.
 
 ## What we didn't choose
 

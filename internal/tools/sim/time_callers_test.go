@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/wire"
+)
+
+// callerAhead gives the time that a caller with such a clock brings.
+func (s *stage) callerAhead(by time.Duration) time.Time { return epoch.Add(s.now + by) }
+
+// passesUnwitnessed makes two ordered writes while no witness can answer. Another caller's must pass them, and they must keep their order.
+func (s *stage) passesUnwitnessed(entry *machine, write call.Request) {
+	hear, answered := s.drop(anyone, entry, wire.Pong), 0
+	first, second := write, write
+	first.FreshID, second.FreshID = true, true
+	first.ID, first.Sent, first.Order = s.timedID(0), pick(s.rand, untold, s.callerAhead(3*time.Second)), call.Order{Nonce: 1}
+	second.ID, second.Order = s.timedID(0), call.Order{Nonce: 1, After: []call.Earlier{{ID: first.ID, Nonce: 1}}}
+	for _, req := range []call.Request{first, second} {
+		s.send(entry, req, func(reply call.Reply) {
+			if answered++; reply.Err != nil {
+				s.failf("a write that has awaited witnesses fails: %v", reply.Err)
+			}
+		})
+		s.pass(5 * ms)
+	}
+	if reply := s.callAt(entry, write); reply.Err != nil || answered > 0 {
+		s.failf("a write whose time is right gets %v, after %d that had no witness", reply.Err, answered)
+	}
+	if hear(); !s.within(2*time.Second, func() bool { return answered == 2 }) {
+		s.failf("the writes that have awaited witnesses get no answer")
+	}
+}
+
+// signAt gives a causal group that has a site at a machine.
+func (s *stage) signAt(site *machine) call.Group {
+	sign := s.newSign()
+	for range 3 {
+		s.callAt(site, invoking(sign, "look", "{}", ""))
+		s.pass(200 * ms)
+	}
+	return sign
+}
+
+func showing(sign call.Group, sent time.Time) call.Request {
+	show := invoking(sign, "show", `{"key":"first","lat":20000}`, "")
+	show.Sent = sent
+	return show
+}
+
+// lastsTwentySeconds demands that of a key that has just been set.
+func (s *stage) lastsTwentySeconds(sign call.Group) {
+	began := s.now
+	for _, age := range []time.Duration{5 * time.Second, 15 * time.Second, 24 * time.Second} {
+		s.pass(began + age - s.now)
+		for _, m := range []*machine{s.c, s.owner} {
+			if seen := s.callAt(m, invoking(sign, "look", "{}", "")); seen.Err != nil || strings.Contains(string(seen.Result), "first") != (age < 20*time.Second) {
+				s.failf("%v after a key of twenty seconds was set, %s gives %s, %v", age, m.Name, seen.Result, seen.Err)
+			}
+		}
+	}
+}
+
+// cutOffSite may leave c a neighbour, and may deliver what it has sent when the cut ends.
+func (s *stage) cutOffSite() (inside []*machine) {
+	switch inside = []*machine{s.c}; s.rand.IntN(3) {
+	case 0:
+		s.hold(s.c, anyone)
+		s.hold(anyone, s.c)
+	case 1:
+		inside = append(inside, s.d)
+		fallthrough
+	default:
+		s.isolate(inside...)
+	}
+	s.pass(3 * time.Second)
+	return inside
+}
+
+var _ = timeStories.tell(
+	story{"a write awaits witnesses at an owner, beside another caller's", strict, func(s *stage) {
+		s.passesUnwitnessed(s.owner, invoking(newAuction(s).name, "start", `{"lat":20000}`, ""))
+	}, []string{"a write keeps its group's turn while it awaits witnesses", "a write passes its client's last, which awaits witnesses"}},
+
+	story{"a write awaits witnesses at a far site, beside another caller's", causal, func(s *stage) {
+		sign := s.signAt(s.c)
+		s.openFar(sign, s.c)
+		s.passesUnwitnessed(s.c, invoking(sign, "jot", `{"key":"first"}`, ""))
+	}, nil},
+
+	story{"a caller whose clock is fast calls a cut-off site", causal, func(s *stage) {
+		sign := s.signAt(s.c)
+		alone := len(s.cutOffSite()) == 1
+		if err := s.callAt(s.c, showing(sign, s.callerAhead(time.Minute))).Err; alone && (err == nil || !strings.Contains(err.Detail, "caller's time")) {
+			s.failf("a call that looks like one after a minute's freeze gets %v", err)
+		}
+		s.expect(s.c.Name, showing(sign, s.callerAhead(pick(s.rand, 3*time.Second, 9*time.Second))), "{}")
+		s.heal()
+		s.lastsTwentySeconds(sign)
+	}, []string{"a cut-off site goes on however far its caller is ahead"}},
+
+	story{"a cut-off site sets a key after a freeze of all its clocks", causal, func(s *stage) {
+		sign := s.signAt(s.c)
+		s.freezeTogether(s.cutOffSite())
+		s.expect(s.c.Name, showing(sign, pick(s.rand, untold, s.callerAhead(s.c.skew))), "{}")
+		s.heal()
+		s.lastsTwentySeconds(sign)
+		setClocks(s.machines, 0)
+	}, []string{"a site's ends stay behind when its time leaps", "a local write leaves before its time is checked"}},
+
+	story{"a cut-off site sets a key after the time has followed the clocks ahead", causal, func(s *stage) {
+		sign := s.signAt(s.c)
+		s.isolate(s.c)
+		setClocks(s.machines, 9*time.Second)
+		s.c.skew = 0
+		s.pass(80 * time.Second)
+		s.expect(s.c.Name, showing(sign, time.Time{}), "{}")
+		s.heal()
+		s.lastsTwentySeconds(sign)
+	}, nil},
+)
+
+// The site can't tell such a caller from one that is right, after a freeze.
+func TestACutOffSiteServesACallerThatIsAMinuteAhead(t *testing.T) {
+	showsAt(t, causal, "cut-off-site-refuses-fast-caller", func(s *stage) error {
+		sign := s.signAt(s.c)
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		if err := s.callAt(s.c, showing(sign, s.callerAhead(time.Minute))).Err; err != nil {
+			return err
+		}
+		return nil
+	})
+}
+
+// The next run can't tell a freeze before the write from a stop after it.
+func TestALocalKeyOutlivesAFreezeAndARestartOfItsSite(t *testing.T) {
+	showsAt(t, causal, "cut-off-site-falls-behind", func(s *stage) error {
+		sign := s.signAt(s.c)
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		s.freezeTogether([]*machine{s.c})
+		s.expect(s.c.Name, showing(sign, untold), "{}")
+		s.restart(s.c)
+		s.heal()
+		s.pass(5 * time.Second)
+		if seen := s.callAt(s.c, invoking(sign, "look", "{}", "")); seen.Err == nil && !strings.Contains(string(seen.Result), "first") {
+			return errors.New("a key of twenty seconds has ended after five")
+		}
+		return nil
+	})
+}
