@@ -13,6 +13,9 @@ func (d Deployment) Migrates() bool {
 	return has
 }
 
+// Original is the first version that had the same code.
+func (d Deployment) Original() uint64 { return cmp.Or(d.rollsBackTo, d.Version) }
+
 // Append adds a function's next version to its earlier ones.
 func Append(versions []Deployment, next Deployment) []Deployment {
 	next.rollsBackTo = 0
@@ -38,19 +41,28 @@ func MigrationSince(versions []Deployment, since uint64) *Deployment {
 	return nil
 }
 
+// CommonAncestor gives the last version from which both the latest and another descend. That is the other, unless a rollback lies between them.
+func CommonAncestor(versions []Deployment, other uint64) uint64 {
+	v := uint64(len(versions))
+	if other > v {
+		return other
+	}
+	for v != other {
+		v, other = max(v, other), min(v, other)
+		v = cmp.Or(versions[v-1].rollsBackTo, v-1)
+	}
+	return v
+}
+
+// RolledBackSince reports whether a version after the given one is a rollback.
+func RolledBackSince(versions []Deployment, since uint64) bool {
+	return slices.ContainsFunc(versions, func(d Deployment) bool { return d.Version > since && d.rollsBackTo != 0 })
+}
+
 // FirstMigrationSince goes back from MigrationSince through the migrations that each was written to follow, as far as those were deployed since.
-func FirstMigrationSince(versions []Deployment, since uint64) *Deployment {
-	first := MigrationSince(versions, since)
-	for first != nil {
-		before := MigrationSince(versions[:cmp.Or(first.rollsBackTo, first.Version)-1], 0)
-		v := first.Version - 1
-		for v > since && (before == nil || versions[v-1].Code != before.Code) {
-			v--
-		}
-		if v == since {
-			break
-		}
-		first = &versions[v-1]
+func FirstMigrationSince(versions []Deployment, since uint64) (first *Deployment) {
+	for d := MigrationSince(versions, since); d != nil; d = MigrationSince(versions[:d.Original()-1], since) {
+		first = d
 	}
 	return first
 }

@@ -215,7 +215,7 @@ func (k *Catalog) addFunction(value []byte) {
 	if json.Unmarshal(value, &d) != nil {
 		return
 	}
-	if !d.Recent {
+	if d.At = d.Date; !d.Recent {
 		k.early[d.Name] = d.Version
 	}
 	if i, known := slices.BinarySearch(k.names, d.Name); !known {

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // edit changes the root, and answers once the nodes in reach know of it.
@@ -36,7 +37,7 @@ func (k *Catalog) edit(method string, argument any, done func(result []byte, err
 func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(function.Deployment, *call.Error)) {
 	current := k.Current(next.Name)
 	if current == nil || !lowersBound(k.highestBound(current), &next) || current.Manifest.Level != next.Manifest.Level && notice == nil {
-		k.deploy(deployRequest{next, notice, nil, next.Barrier}, done)
+		k.deploy(deployRequest{Deployment: next, Notice: notice}, done)
 		return
 	}
 	next.Version = cmp.Or(next.Version, current.Version+1) // the announcement holds for no other
@@ -44,13 +45,16 @@ func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(func
 		if err != nil {
 			done(function.Deployment{}, err)
 		} else {
-			k.deploy(deployRequest{next, notice, boundNotice, next.Barrier}, done)
+			k.deploy(deployRequest{Deployment: next, Notice: notice, BoundNotice: boundNotice}, done)
 		}
 	})
 }
 
 func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call.Error)) {
 	k.spread(req.Code.Module, func() {
+		if req.Restoring = req.Barrier; k.Version() >= version.Third {
+			req.Date = k.Health.Time().UnixMilli()
+		}
 		k.edit(deployMethod, req, func(result []byte, err *call.Error) {
 			var deployed function.Deployment
 			if err == nil && json.Unmarshal(result, &deployed) != nil {

@@ -57,11 +57,13 @@ type deployRequest struct {
 	Notice      []byte // of a change of level
 	BoundNotice []byte // of a lower bound
 	Restoring   uint64 // the deployment's Barrier
+	Date        int64  `json:",omitempty"` // its At
 }
 
 type storedDeployment struct {
 	function.Deployment
 	Held heldBound `json:"held,omitzero"`
+	Date int64     `json:"at,omitzero"`
 }
 
 type settingRequest struct {
@@ -302,7 +304,7 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		return refuse(call.NoQuorum, "this version lowers the bound of %q, and not every node has had notice of that: deploy it again", next.Name)
 	}
 	next.Version, next.Recent = current.Version+1, true
-	made := storedDeployment{Deployment: next}
+	made := storedDeployment{Deployment: next, Date: req.Date}
 	if req.Restoring != 0 {
 		made.Held = heldBound{req.Restoring, bound}
 	}

@@ -13,6 +13,7 @@ type Subscription struct {
 	Freshness      time.Duration
 	// A site names its stream, by Nonce and Holders until it has an ID, and says what it has Seen.
 	Stream *state.Stream
+	Read   LastRead // zero before version.Third
 }
 
 // Code implements wire.Value.
@@ -20,7 +21,16 @@ func (s *Subscription) Code(c *wire.Coder) {
 	s.Position.Code(c)
 	s.Base.Code(c)
 	wire.Int(c, &s.Freshness)
-	wire.Optional(c, &s.Stream)
+	streams, read := s.Stream != nil, s.Read != LastRead{}
+	if wire.Flags(c, &streams, &read); read {
+		s.Read.Code(c)
+	}
+	if streams { // which takes all that follows
+		if c.Reads() {
+			s.Stream = new(state.Stream)
+		}
+		s.Stream.Code(c)
+	}
 }
 
 // Closed is the result of a Subscription whose stream may not open for now.

@@ -145,7 +145,7 @@ func (s *Server) pursueMigration(g *group, begin bool) {
 	if s.Invoker.Migration(g.Group, &g.Header) == nil {
 		if g.closingFor = 0; pending {
 			d := g.Draft()
-			d.EndMigration()
+			s.Invoker.EndMigration(g.Group, d, 0)
 			s.write(g, d, nil)
 		}
 		return

@@ -3,7 +3,9 @@ package groups
 import (
 	"slices"
 
+	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/copies"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
@@ -23,12 +25,59 @@ func (s *Server) unnotedSkip(g *group) *function.Deployment {
 // noteSkipped tells a group's sites that it has skipped a migration, so that one which is cut off goes on with the current code.
 // Each must first have said that it holds no write from before that migration, which would need it.
 func (s *Server) noteSkipped(g *group) {
-	skipped := s.unnotedSkip(g)
-	if skipped != nil && !slices.ContainsFunc(state.Streams(g.Keys()), func(each state.Stream) bool { return each.Lease.Floor < skipped.Version }) {
+	if skipped := s.unnotedSkip(g); skipped != nil && len(g.unheardSince(skipped)) == 0 {
 		d := g.Draft()
 		d.Header.SkippedTo = uint32(s.VersionOf(g.Group))
 		s.write(g, d, nil)
 	}
+}
+
+// unheardSince lists the streams whose sites have yet to say that they are past a migration.
+func (g *group) unheardSince(migration *function.Deployment) []state.Stream {
+	return slices.DeleteFunc(state.Streams(g.Keys()), func(each state.Stream) bool { return each.Lease.Floor >= migration.Version })
+}
+
+// awaitsSkip reports whether a call must not yet run on keys that lack a dropped migration. A site that doesn't answer
+// may have been called under it, so the group then owes it.
+func (s *Server) awaitsSkip(g *group, c *route.Call) bool {
+	skipped := s.unnotedSkip(g)
+	if skipped == nil || g.Header.Postponed || g.Header.Level != call.Causal {
+		return false
+	}
+	streams := g.unheardSince(skipped)
+	if len(streams) == 0 {
+		return false
+	}
+	if holder := s.awaitedHolder(streams); c.Entry != 0 && s.Now()-c.Arrived < min(c.Timeout/4, closeWithin/2) && s.Health.Up(holder) {
+		s.urgeSites(g, streams)
+		s.wait(g, c, forHolder.at(s.Links.Name(holder)))
+	} else if s.mayWrite(g, c) {
+		s.postpone(g, state.Postponement{})
+		s.serveNext(c)
+	}
+	return true
+}
+
+// noteRead has a group owe the migration that a site's read went without. It reports whether the site's renewal may go on.
+func (s *Server) noteRead(g *group, c *route.Call, read copies.LastRead) bool {
+	if read.At == 0 || g.Header.Postponed || g.Header.Level != call.Causal {
+		return true
+	}
+	header := g.Header
+	if uint64(header.SkippedTo) > header.FunctionVersion && len(state.Streams(g.Keys())) == 0 {
+		header.SkippedTo = 0 // no later code has written the group, here or at a site
+	}
+	if !s.Invoker.ReadWithout(g.Group, &header, read.At, read.Version) {
+		return true
+	}
+	if !s.mayWrite(g, c) {
+		return false
+	}
+	d := g.Draft()
+	d.Header.SkippedTo = header.SkippedTo
+	d.Postpone(state.Postponement{})
+	s.write(g, d, nil)
+	return true
 }
 
 // oweSkipped has a group owe the migration that it would skip, if a site's write is from before that.

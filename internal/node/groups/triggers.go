@@ -168,11 +168,7 @@ func (s migrationTrigger) spend(d *state.Draft, c *route.Call, job *invoke.Job) 
 	if d.KeepFormer(job.Version); d.Header.Postponed { // the retries after the deploy have run the old code
 		d.Retry(func(f state.Failed) bool { return f.Timer != nil }, s.Health.Time().UnixMilli())
 	}
-	last := s.Invoker.Migration(c.Group, &d.Header)
-	owesMore := d.Header.Postponed && last != nil && last.Version > job.Version
-	if d.EndMigration(); owesMore {
-		d.Postpone(state.Postponement{})
-	}
+	s.Invoker.EndMigration(c.Group, d, job.Version)
 }
 
 func (s migrationTrigger) fail(g *group, _ *route.Call, job *invoke.Job, outcome function.Outcome) {

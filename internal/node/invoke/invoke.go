@@ -132,7 +132,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	job.Deployed, job.Outdated = d.Version, owed
 	job.Doubtful = owed || migration != nil && !mutant.On("copy overlooks a dropped migration")
 	if c.Op == route.Migrate && job.Outdated {
-		if d = migration; c.FunctionVersion > header.Form() && versions[c.FunctionVersion-1].Migrates() { // it is the first of several
+		if d = migration; c.FunctionVersion > function.CommonAncestor(versions, header.Form()) && versions[c.FunctionVersion-1].Migrates() { // it is the first of several
 			d = &versions[c.FunctionVersion-1]
 		}
 	}
@@ -144,7 +144,7 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	}
 	if c.Op == route.Migrate {
 		job.Method, job.Write = function.MigrateMethod, true
-		job.Argument = migrationArgument(header.FunctionVersion, d.Version)
+		job.Argument = migrationArgument(writerBefore(versions, header, d), d.Version)
 		return job, nil
 	}
 	method, err := Check(d, job.Group, c.Method, c.Caller)

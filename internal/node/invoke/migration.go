@@ -3,16 +3,26 @@ package invoke
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 func migrationArgument(from, to uint64) []byte {
 	return fmt.Appendf(nil, `{"from":%d,"to":%d}`, from, to)
+}
+
+// writerBefore gives the version that a migration is told it comes from, which is always an earlier one.
+func writerBefore(versions []function.Deployment, header *state.Header, migration *function.Deployment) uint64 {
+	if header.FunctionVersion < migration.Version {
+		return header.FunctionVersion
+	}
+	return function.CommonAncestor(versions, header.FunctionVersion)
 }
 
 // missed gives the migration that lies between a state and the latest of its function's versions, or nil, and whether the state owes it.
@@ -24,10 +34,24 @@ func missed(versions []function.Deployment, header *state.Header) (migration *fu
 	if !writtenByOther(header, latest) {
 		return nil, false
 	}
-	if migration = function.MigrationSince(versions, header.Form()); migration == nil {
-		return nil, false
+	if migration = postponed(versions, header); migration != nil && !mutant.On("postponed migration is dropped") {
+		return migration, true
 	}
-	return migration, migration.Version == latest || header.Postponed && !mutant.On("postponed migration is dropped")
+	migration = function.MigrationSince(versions, header.Form())
+	return migration, migration != nil && migration.Version == latest
+}
+
+// postponed gives the last migration that a state lacks, if one of those has had to wait for a site.
+// It may be older than the state's writer, if that was a rollback which has since been undone.
+func postponed(versions []function.Deployment, header *state.Header) *function.Deployment {
+	if !header.Postponed && !header.Undone {
+		return nil
+	}
+	since := function.CommonAncestor(versions, header.Form())
+	if first := function.FirstMigrationSince(versions, since); first == nil || !header.Postponed && first.Original() > header.Form() {
+		return nil
+	}
+	return function.MigrationSince(versions, since)
 }
 
 // nextMigration gives the first of the migrations that a state owes, or nil. Those since one was postponed run in order, as they would have with no site out.
@@ -37,17 +61,55 @@ func nextMigration(versions []function.Deployment, header *state.Header, keys st
 	if !owed {
 		return nil
 	}
-	if failedUnder := state.MigrationFailedUnder(header, keys); !header.Postponed || failedUnder != 0 && failedUnder < last.Version {
+	if failedUnder := state.MigrationFailedUnder(header, keys); postponed(versions, header) == nil || failedUnder != 0 && failedUnder < last.Version {
 		return last
 	}
-	since := max(header.Form()+1, state.PostponementOf(header, keys).Version) - 1
-	return cmp.Or(function.FirstMigrationSince(versions, since), last)
+	since := header.Form()
+	if first := state.PostponementOf(header, keys).Version; first != 0 && first <= uint64(len(versions)) {
+		since = max(since, versions[first-1].Original()-1)
+	}
+	return cmp.Or(function.FirstMigrationSince(versions, function.CommonAncestor(versions, since)), last)
+}
+
+// endMigration follows a version's migration or, with zero, finds that none is owed any more. Only a cluster that remembers can store Undone.
+func endMigration(versions []function.Deployment, d *state.Draft, ran uint64, remembers bool) {
+	h := &d.Header
+	last := postponed(versions, h)
+	rolledBack := h.Postponed && function.RolledBackSince(versions, state.PostponementOf(h, d).Version)
+	if d.EndMigration(); ran != 0 {
+		h.FunctionVersion, h.SkippedTo = ran, 0
+	}
+	if last != nil && last.Version != ran {
+		d.Postpone(state.Postponement{})
+	} else if rolledBack && remembers {
+		h.Undone, h.SkippedTo = true, uint32(len(versions))
+	}
+}
+
+// EndMigration records that a version's migration has run or, with zero, that none is owed any more.
+func (iv *Invoker) EndMigration(group state.Group, d *state.Draft, ran uint64) {
+	endMigration(iv.versionsOf(group), d, ran, iv.Catalog.Version() >= version.Third)
+}
+
+// ReadWithout reports whether a state lacks a migration that had been deployed when a site read it under an earlier version.
+func (iv *Invoker) ReadWithout(group state.Group, header *state.Header, at int64, under uint64) bool {
+	return readWithout(iv.versionsOf(group), header, at, under)
+}
+
+func readWithout(versions []function.Deployment, header *state.Header, at int64, under uint64) bool {
+	latest := uint64(len(versions))
+	return writtenByOther(header, latest) && slices.ContainsFunc(versions[min(max(header.Form(), under), latest):], func(d function.Deployment) bool {
+		return d.At != 0 && d.At <= at && d.Migrates()
+	})
 }
 
 // readers gives the versions up to the last that can read a state without a migration.
 func readers(versions []function.Deployment, header *state.Header) []function.Deployment {
 	for migration, _ := missed(versions, header); migration != nil; migration, _ = missed(versions, header) {
-		versions = versions[:migration.Version-1]
+		if migration.Version > header.Form() {
+			versions = versions[:migration.Version]
+		}
+		versions = versions[:len(versions)-1]
 	}
 	return versions
 }

@@ -1,7 +1,6 @@
 package invoke
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -20,6 +19,7 @@ type history struct {
 
 func (h history) with(told string, d function.Deployment, before, form uint64) history {
 	d.Version = uint64(len(h.versions) + 1)
+	d.At = int64(d.Version)
 	return history{h.told + told + "; ", function.Append(slices.Clip(h.versions), d), append(slices.Clip(h.forms), form), append(slices.Clip(h.before), before)}
 }
 
@@ -30,10 +30,6 @@ func (h history) next() []history {
 	hooked.Manifest.Methods = map[string]function.Method{function.MigrateMethod: {Write: true}}
 	all := []history{h.with("none", plain, 0, h.forms[n-1]), h.with("hook", hooked, h.forms[n-1], uint64(n+1))}
 	for i, d := range h.versions[:n-1] {
-		// Code that has dropped a migration can't follow the rollback of that migration: nothing would bring a new group into its form either.
-		if slices.ContainsFunc(h.forms[i:], func(form uint64) bool { return form < cmp.Or(h.before[i], h.forms[i]) }) {
-			continue
-		}
 		all = append(all, h.with(fmt.Sprint("back to ", d.Version), d, h.before[i], h.forms[i]))
 	}
 	return all
@@ -47,7 +43,7 @@ func TestNoCodeMeetsAnotherFormInAnyHistoryOfFiveDeploys(t *testing.T) {
 		if next := nextMigration(h.versions, &d.Header, d); next != nil {
 			d.Postpone(state.Postponement{Version: next.Version})
 		} else {
-			d.EndMigration()
+			endMigration(h.versions, d, 0, true)
 		}
 		serves := uint64(len(readers(h.versions, &d.Header)))
 		if h.forms[serves-1] != form {
@@ -72,6 +68,29 @@ func TestNoCodeMeetsAnotherFormInAnyHistoryOfFiveDeploys(t *testing.T) {
 	visit(history{}.with("first", function.Deployment{}, 0, 1), state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{}))
 }
 
+// The group is only read, at a cut-off site, until some version after which no new hook comes. Its owner hears of that at the end.
+func TestAReadAtACutOffSiteOwesItsHooksInAnyHistoryOfFiveDeploys(t *testing.T) {
+	var visit func(h history)
+	visit = func(h history) {
+		for lastRead := slices.Max(h.forms); lastRead <= uint64(len(h.versions)); lastRead++ {
+			d := state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{})
+			if readWithout(h.versions, &d.Header, 1, 1) {
+				t.Fatalf("%sa read from before every hook owes one", h.told)
+			}
+			if readWithout(h.versions, &d.Header, int64(lastRead), 1) {
+				d.Postpone(state.Postponement{})
+			}
+			h.migrate(t, d)
+		}
+		if len(h.versions) <= 5 {
+			for _, next := range h.next() {
+				visit(next)
+			}
+		}
+	}
+	visit(history{}.with("first", function.Deployment{}, 0, 1))
+}
+
 // migrate runs all that a group of the first form owes, now that its site is back.
 func (h history) migrate(t *testing.T, d *state.Draft) {
 	form := uint64(1)
@@ -79,9 +98,11 @@ func (h history) migrate(t *testing.T, d *state.Draft) {
 		if h.before[next.Version-1] != form {
 			t.Fatalf("%sthe migration of version %d meets form %d", h.told, next.Version, form)
 		}
-		form, d.Header.FunctionVersion = h.forms[next.Version-1], next.Version
-		d.EndMigration()
-		d.Postpone(state.Postponement{})
+		if from := writerBefore(h.versions, &d.Header, next); from >= next.Version || h.forms[from-1] != form {
+			t.Fatalf("%sthe migration of version %d is told that it comes from %d", h.told, next.Version, from)
+		}
+		form = h.forms[next.Version-1]
+		endMigration(h.versions, d, next.Version, true)
 	}
 	if form != h.forms[len(h.forms)-1] {
 		t.Fatalf("%sthe current code meets form %d", h.told, form)

@@ -36,6 +36,8 @@ type Archive struct {
 	HandedOver bool
 	// Postponed says that the state has yet to get a migration, even if a later version has dropped that.
 	Postponed bool
+	// Undone is as in Header.
+	Undone bool
 	// Lasting says that the function has a life span, which has not begun for this group. It is false before version.Third.
 	Lasting bool
 	// Unheard names a node that may hold saved causal writes which the archive lacks.
@@ -78,7 +80,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
 	lacking, named := a.Unheard != "", a.Source != ""
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
@@ -113,7 +115,7 @@ func (a *Archive) Lack() error {
 // NewArchive begins an archive with what a header says.
 func NewArchive(header *Header) Archive {
 	a := Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon, Postponed: header.Postponed}
-	if header.Unwritten && !mutant.On("an import makes a group old") {
+	if a.Undone = header.Undone; header.Unwritten && !mutant.On("an import makes a group old") {
 		a.WriterVersion = 0
 	}
 	return a
@@ -228,5 +230,5 @@ func (a *Archive) LacksMigrationAmong(versions []function.Deployment) bool {
 		return false
 	}
 	// State of unknown code gets only the current version's.
-	return !slices.ContainsFunc(versions[cmp.Or(a.WriterAmong(versions), uint64(len(versions)-1)):], function.Deployment.Migrates)
+	return !slices.ContainsFunc(versions[cmp.Or(function.CommonAncestor(versions, a.WriterAmong(versions)), uint64(len(versions)-1)):], function.Deployment.Migrates)
 }

@@ -31,6 +31,7 @@ type Header struct {
 	Unwritten bool      // FunctionVersion is only that of its sites: no call has written it
 	Moves     uint32
 	SkippedTo uint32 // a later version than FunctionVersion, which takes the keys though they have missed a migration. Zero before version.Third
+	Undone    bool   // a rollback may have undone a postponed migration, which is owed again if a deploy brings it back. False before version.Third
 	Revocable bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
 	TimeEra   uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
 
@@ -67,7 +68,7 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
 	fed, skipped, dated := h.Backlog != Backlog{}, h.SkippedTo != 0, h.TimeEra != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated)
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone)
 	if dated {
 		wire.Uint(c, &h.TimeEra)
 	} else {

@@ -92,7 +92,7 @@ func (d *Draft) Seal(id uint64) {
 	d.ForgetFormer()
 	d.releaseSeen()
 	if d.Header.unwritten() && len(Streams(d)) == 0 { // it is new again, and has nothing to migrate
-		d.Header.FunctionVersion, d.Header.SkippedTo = 0, 0
+		d.Header.FunctionVersion, d.Header.SkippedTo, d.Header.Undone = 0, 0, false
 		d.endPostponement()
 	}
 }

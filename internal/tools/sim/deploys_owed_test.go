@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"strings"
-	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -35,9 +34,11 @@ func init() {
 }
 
 // deployWall is a rollback if that release of the export has been deployed before.
-func (s *stage) deployWall(export string, release int) {
+func (s *stage) deployWall(export string, release int) { s.deployWallWith(export, release, true) }
+
+func (s *stage) deployWallWith(export string, release int, localWrites bool) {
 	manifest := functions[export].manifest()
-	manifest.LocalWrites = true
+	manifest.LocalWrites = localWrites
 	s.mustWork(s.command(s.b, func(at *node.Node, done func(*call.Error)) {
 		at.Deploy("wall", function.Code{Module: fmt.Sprint(export, release), Export: export}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}))
@@ -146,7 +147,7 @@ var _ = deploysStories.tell(
 		g.mustCount(2)
 	}, nil},
 
-	story{"a group skips a dropped migration while a cut-off site holds the old code's writes", causal, func(s *stage) {
+	story{"a migration is dropped, and its group called, while a cut-off site holds the old code's writes", causal, func(s *stage) {
 		g := s.oldWallAt(s.c)
 		back := s.isolate(s.c)
 		s.pass(6 * time.Second)
@@ -154,9 +155,9 @@ var _ = deploysStories.tell(
 		g.mustRun(s.c, "add", `{}`, 1, s.c)
 		s.deployWall("moving wall", 1)
 		s.deployWall("new wall", 1)
-		g.mustRun(s.owner, "add", `{}`, 3, nil)
+		g.add(s.owner)
 		back()
-		g.mustCount(3)
+		g.mustEndNew(4, 3)
 	}, nil},
 
 	story{"a deploy shuts players out of a shared watch, while its migration is postponed", causal, func(s *stage) {
@@ -208,20 +209,3 @@ var _ = deploysStories.tell(
 		s.owner.cantLoad = false
 	}, nil},
 )
-
-func TestAGroupThatIsReadAtACutOffSiteGetsADroppedHook(t *testing.T) {
-	t.Parallel()
-	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
-		g := s.oldWallAt(s.c)
-		back := s.isolate(s.c)
-		s.deployWall("moving wall", 1)
-		g.mustRun(s.c, "count", `{}`, 1, s.c)
-		s.deployWall("new wall", 1)
-		back()
-		s.pass(10 * time.Second)
-		if got := s.callAt(s.owner, invoking(g.Group, "count", `{}`, "")).Result; !strings.Contains(string(got), `"count":1`) {
-			return fmt.Errorf("the new code finds %s", got)
-		}
-		return nil
-	})
-}

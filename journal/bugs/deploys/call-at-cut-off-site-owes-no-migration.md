@@ -1,11 +1,18 @@
-# A group that only a cut-off site has read misses a hook that is then dropped
+# A group that only a cut-off site had read missed a hook that was then dropped
 
-**Open.** **Found by** an independent tester (a model), working on the operator's tools.
+**Found by** an independent tester (a model), working on the operator's tools. One case is open, and has no fix.
 
-**How it shows.** A site is cut off, and a hook is deployed. The developer reads every group, this one at that site, and drops the hook. The group never migrates, so the new code doesn't find its keys. They stay, and a deploy that has the hook again brings them back.
+**How it showed.** A site was cut off, and a hook was deployed. The developer read every group, this one at that site, and dropped the hook. The group never migrated, so the new code didn't find its keys.
 
-**Cause.** The site has not heard of the deploy, and the owner has not heard of the read. To both, nobody called the group under the hook's version. A write at that site [does make the hook owed](cut-off-site-writes-with-retired-code.md).
+**Cause.** The site had not heard of the deploy, and the owner had not heard of the read. To both, nobody had called the group under the hook's version.
 
-**Not tried.** A group could owe every hook that came and went while one of its sites was out. That would run a withdrawn hook on groups that nobody had called, and a site without local writes leaves no trace to go by.
+**Fix.** Each deploy has a date, and a site's renewal gives the time and the version of its last read. The group then owes the hooks that had been deployed by that time. A site that knows it is cut off stores that read, so a restart keeps it.
 
-**Test.** `TestAGroupThatIsReadAtACutOffSiteGetsADroppedHook` in the simulator is expected to fail.
+The owner may be called before the site is back. It now skips a dropped hook only once every site with a stream has said that it is past it. If one is silent, the group owes the hook.
+
+**What remains has no fix.** A site with no stream is unknown to its owner. Take two runs, in which it is read in the cut, or is not. The owner gets the same in both, and must take a write under the later code. In the second, nobody has called the group, and the docs promise that it never gets the hook: programs withdraw a bad hook that way. So it skips the hook in the first too, and to run it afterwards could overwrite what the later code has saved.
+The same holds for any group whose owner is cut off from both deploys. Such a read names the old version in `Tagalong-Function-Version`, so a sweep can tell that it doesn't count.
+
+**Test.** The stories of `deploys_dropped_test.go`, and `TestAReadAtACutOffSiteOwesItsHooksInAnyHistoryOfFiveDeploys`. `TestAReadAtACutOffSiteWithNoStreamOutlastsALaterWrite` is expected to fail.
+
+**Cost.** About seven bytes in the renewal of a site that has been called, at cluster version 7. A group whose site with a stream is out gets a dropped hook even if nobody called it, and runs its old code until that site is back. A rollback still withdraws the hook.

@@ -16,6 +16,6 @@ The same loss had two more ways, which we found in the simulator:
 **What we got wrong.** At first the owner recorded the skip whenever all sites were up. A returning site's renewal overtook its writes in one take of twelve. The owner now goes by what each site reports of its pending writes.
 We also had a site refuse writes if it was cut off before it heard of the skip. Running them again at the owner made that needless.
 
-**Test.** The simulator's stories "a site opens after a migration has been dropped, and is cut off", "a site is cut off before it hears whether its group has skipped a dropped migration", "only a cut-off site is called while a migration is deployed" and "a group skips a dropped migration while a cut-off site holds the old code's writes". Each failed without the fix.
+**Test.** The simulator's stories "a site opens after a migration has been dropped, and is cut off", "a site is cut off before it hears whether its group has skipped a dropped migration", "only a cut-off site is called while a migration is deployed" and "a migration is dropped, and its group called, while a cut-off site holds the old code's writes". Each failed without the fix.
 
 **Cost.** A field in the header, at cluster version 7. A group that skips a hook makes one more commit for each site, and one for itself.

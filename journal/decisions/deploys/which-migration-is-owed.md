@@ -7,6 +7,7 @@ Walk back from the current version to the one that wrote the state. At a rollbac
 
 - It is **owed** if it is the current version's, or if the state says that a migration was postponed. A failure doesn't end that.
 - A postponed group owes every hook since, in order. One that is deployed after a failure replaces them, since that is how a failing hook is mended.
+- A rollback ends a postponement, but the state notes that. If a deploy brings the hook back, it is owed again. For these groups the walk goes on to the last version that the writer and the current code share.
 - Otherwise it is **skipped**: the developer dropped it before the group was called.
 
 | option | against it |
@@ -21,5 +22,7 @@ A rollback is known by its code's hash. A revert that is built with any other ch
 Its owner and its sites must agree on that, or they write two forms.
 
 - Each site reports the earliest version of its pending writes. Once all are past the hook, the owner stores the version that the group has skipped to. To raise the header's writer instead would need no new format, but a read would then change a later hook's `from`.
+- A call at the owner waits for those reports. If a site with a stream is silent, the group owes the hook.
+- So it does if any site reports a read from after the hook's deploy. That goes by the cluster's time: to count every unreported read would run a withdrawn hook on groups last read just before it.
 - A cut-off site that hasn't seen that can't tell a skip from a postponement, and runs the old code.
 - If a site brings a write from before the hook, the group owes the hook after all. If later code has written it meanwhile, the owner runs the write's call under that code.

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// undoPostponedHook leaves a wall of the old form with a count of 2, under a rollback of a hook that was postponed and dropped.
+func (s *stage) undoPostponedHook() (g aside, back func()) {
+	g = s.oldWallAt(s.c)
+	back = g.postponeWall("moving wall")
+	s.deployWall("new wall", 1)
+	early := s.chance(0.3)
+	if early {
+		g.add(s.owner)
+	}
+	if s.deployWall("old wall", 1); !early {
+		g.add(s.owner)
+	}
+	g.mustCount(2)
+	return g, back
+}
+
+// readBeyondHook has a hook come and go, while a wall with a count of 1 is only read, at a site that is cut off.
+func (s *stage) readBeyondHook(localWrites bool, cutFor time.Duration) (g aside, back func()) {
+	s.deployWallWith("old wall", 1, localWrites)
+	g = aside{s, named("wall", "park")}
+	g.add(s.owner)
+	g.settle(s.c, s.d)
+	back = s.isolate(s.c)
+	s.pass(cutFor)
+	s.deployWallWith("moving wall", 1, localWrites)
+	g.mustRun(s.c, "count", `{}`, 1, s.c)
+	s.deployWallWith("new wall", 1, localWrites)
+	return g, back
+}
+
+// mustEndNew wants a count from the given version, which has the new form.
+func (g aside) mustEndNew(count int, version uint64) {
+	g.pass(10 * time.Second)
+	g.mustRun(g.owner, "count", `{}`, version, nil)
+	g.mustCount(count)
+}
+
+var _ = deploysStories.tell(
+	story{"a postponed hook is dropped, rolled back and rolled forward", causal, func(s *stage) {
+		g, back := s.undoPostponedHook()
+		if s.chance(0.5) {
+			back()
+			s.pass(10 * time.Second)
+		}
+		s.deployWall("new wall", 1)
+		g.mustCount(2)
+		back()
+		g.mustEndNew(2, 5)
+	}, nil},
+
+	story{"a group is restored that was saved while its postponed hook was rolled back, or forward again", causal, func(s *stage) {
+		g, back := s.undoPostponedHook()
+		undone := g.export()
+		s.deployWall("new wall", 1)
+		g.mustCount(2)
+		owed := g.export()
+		back()
+		g.mustEndNew(2, 5)
+		s.mustWork(g.restore(undone))
+		g.mustEndNew(2, 5)
+		s.mustWork(g.restore(owed))
+		g.mustEndNew(2, 5)
+	}, nil},
+
+	story{"a group is only read at a cut-off site, while a hook comes and goes", causal, func(s *stage) {
+		g, back := s.readBeyondHook(s.chance(0.5), pick(s.rand, 0, 6*time.Second))
+		s.pass(pick(s.rand, 0, 10*time.Second))
+		back()
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"a cut-off site is read while a hook comes and goes, and restarts", causal, func(s *stage) {
+		g, back := s.readBeyondHook(s.chance(0.5), 6*time.Second)
+		s.pass(2 * time.Second)
+		s.restart(s.c)
+		back()
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"a cut-off site with a stream is read while a hook comes and goes, and the owner is then written", causal, func(s *stage) {
+		g, back := s.readBeyondHook(true, 0)
+		g.add(s.owner)
+		back()
+		g.mustEndNew(2, 3)
+	}, nil},
+
+	story{"a hook comes and goes just after a group's last reads, beside its idle sites", causal, func(s *stage) {
+		g := s.oldWallAt(s.c, s.d)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		s.deployWall("growing wall", 1)
+		s.deployWall("new wall", 1)
+		g.mustRun(s.owner, "add", `{}`, 3, nil)
+		g.mustEndNew(1, 3)
+	}, nil},
+)
+
+func TestAReadAtACutOffSiteWithNoStreamOutlastsALaterWrite(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g, back := s.readBeyondHook(false, 0)
+		g.add(s.owner)
+		back()
+		s.pass(10 * time.Second)
+		if got := s.callAt(s.owner, invoking(g.Group, "count", `{}`, "")).Result; !strings.Contains(string(got), `"count":2`) {
+			return fmt.Errorf("the new code finds %s", got)
+		}
+		return nil
+	})
+}
