@@ -20,10 +20,19 @@ func TestADeployThatNarrowsAccessNamesTheNodesThatItMisses(t *testing.T) {
 	closing := []string{"deploy", purseOpenTo(t, "none"), "--name", "purse", "--url", c.Node("r1").URL, "--token", c.Token}
 	c.Must("deploy", purseOpenTo(t, "own"), "--name", "purse")
 	c.Fault("partition", "e1,e2")
-	wantFailure(t, localtest.Run(t, closing...), "may not be in force at e1, e2")
+	if got := localtest.Run(t, closing...); got.Code != 0 || !strings.Contains(got.Stderr, "may not be in force at e1, e2") {
+		t.Errorf("it gives %v", got)
+	}
 	if functions := c.Do("r1", http.MethodGet, "/v1/functions", "").Body; !strings.Contains(functions, `"version":2`) {
 		t.Error("the nodes in reach lack the deploy")
 	}
+}
+
+func TestADeployThatNarrowsAccessFailsIfItMissesMostEdges(t *testing.T) {
+	c := up(t)
+	c.Must("deploy", purseOpenTo(t, "own"), "--name", "purse")
+	c.Fault("partition", "e1,e2,e3")
+	wantFailure(t, c.Run("deploy", purseOpenTo(t, "none"), "--name", "purse"), "may not be in force at e1, e2, e3")
 }
 
 func TestARollbackThatMissesNodesSucceeds(t *testing.T) {

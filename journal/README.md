@@ -333,7 +333,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore in place lost what ended groups had held](bugs/backups/restore-drops-ended-groups.md)
 - [An archive forgot that its group's migration was postponed](bugs/backups/restore-drops-postponed-migration.md)
 - [A restore erased the messages that its own deploy had set free](bugs/backups/restore-erases-delivered-message.md)
-- [With two edges out, a restore that lowers a bound ends half done](bugs/backups/restore-fails-on-bound-with-two-out.md)
+- [With two edges out, a restore that lowered a bound ended half done](bugs/backups/restore-fails-on-bound-with-two-out.md)
 - [A second restore failed over an unrelated function](bugs/backups/restore-freezes-unrelated-function.md)
 - [`restore --json` used `ended` for a time and for a list](bugs/backups/restore-json-has-two-endeds.md)
 - [A restore took a busy group for unlinked](bugs/backups/restore-keeps-busy-market.md)
@@ -516,7 +516,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Deploys
 
 - [A barred node with an empty or old disk shows as silent](bugs/deploys/barred-empty-node-shows-as-silent.md)
-- [A group that only a cut-off site has read misses a hook that is then dropped](bugs/deploys/call-at-cut-off-site-owes-no-migration.md)
+- [A group that only a cut-off site had read missed a hook that was then dropped](bugs/deploys/call-at-cut-off-site-owes-no-migration.md)
 - [A deploy claimed to have closed a method that cut-off edges still served](bugs/deploys/closed-method-stays-open-in-cut.md)
 - [A cut-off site refused a group that had been idle through four deploys](bugs/deploys/cut-off-site-drops-old-code.md)
 - [A cut-off site that lacks a deploy's module refuses its calls](bugs/deploys/cut-off-site-lacks-new-module.md)
@@ -538,9 +538,13 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
 - [A rollback that had been given up undid a later deploy](bugs/deploys/late-rollback-undoes-later-deploy.md)
 - [A change of level is refused while one first seat is out (open)](bugs/deploys/level-change-waits-for-every-first-seat.md)
+- [After a day without the root, every node refused all calls](bugs/deploys/long-outage-of-root-stops-all-calls.md)
+- [With two edges out, every deploy of a lower bound failed](bugs/deploys/lower-bound-needs-second-try.md)
 - [A lower bound was deployed while a cut-off owner's copies kept the old one](bugs/deploys/lowered-bound-misses-cut-off-owner.md)
 - [Edges that were cut off from the regionals kept a bound that had been lowered](bugs/deploys/lowered-bound-misses-edges-in-a-cut.md)
+- [A lower bound was deployed as a cut ended for all but one copy](bugs/deploys/lowered-bound-misses-last-of-a-cut.md)
 - [A migration committed twice](bugs/deploys/migration-commits-twice.md)
+- [With two edges out, a deploy that narrowed access exited 1](bugs/deploys/narrowing-deploy-fails-beside-outage.md)
 - [The next deploy's hook replaced a postponed migration](bugs/deploys/next-hook-replaces-postponed-migration.md)
 - [No node could join after many deploys](bugs/deploys/no-node-can-join-after-many-deploys.md)
 - [Every node compiled and kept every version that had ever been deployed](bugs/deploys/nodes-load-every-old-version.md)
@@ -552,7 +556,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The repeat of an applied write was refused after a deploy](bugs/deploys/repeat-refused-after-deploy.md)
 - [A restore had a group deleted whose life span had never begun](bugs/deploys/restore-gives-life-span-to-lasting-group.md)
 - [A restored group ran the migration that the restore had undone](bugs/deploys/restored-group-runs-undone-migration.md)
-- [A rollback that is undone makes a group skip its postponed migration](bugs/deploys/roll-forward-skips-postponed-migration.md)
+- [A rollback that was undone made a group skip its postponed migration](bugs/deploys/roll-forward-skips-postponed-migration.md)
 - [A rollback shipped the wrong code](bugs/deploys/rollback-at-lagging-node-ships-wrong-code.md)
 - [A migration ran after its deploy had been rolled back](bugs/deploys/rolled-back-migration-still-runs.md)
 - [A shared watch showed a barred player a write from after the deploy](bugs/deploys/shared-watch-skips-new-access-rule.md)

@@ -63,6 +63,18 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 	}))
 }
 
+func (s *Server) prepareBound(x *exchange) *call.Error {
+	var body schema.NextBound
+	if err := x.decode(&body); err != nil {
+		return err
+	}
+	if body.Bound < call.MinBound || body.Bound > call.MaxBound {
+		return call.Errorf(call.BadRequest, `the body must give "bound_ns": from %d to %d`, call.MinBound, call.MaxBound)
+	}
+	name := x.names[0]
+	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.PrepareBound(name, body.Bound, done) }))
+}
+
 func nextVersion(all []function.Deployment, name string) uint64 {
 	version := uint64(1)
 	for _, d := range all {

@@ -377,6 +377,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Deployment"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/next-bound:
+    put:
+      operationId: prepareBound
+      tags: [admin]
+      summary: Have the nodes keep to a lower staleness bound, ahead of its deploy. A restore uses it.
+      parameters:
+        - $ref: "#/components/parameters/function"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NextBound"}}}}
+      responses:
+        "200": {description: No node goes by a longer bound., content: {application/json: {schema: {$ref: "#/components/schemas/NextBound"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/functions/{function}/logs:
     get:
       operationId: readLogs
@@ -652,7 +663,7 @@ components:
           enum: [bad_request, unauthenticated, forbidden, not_found, conflict, out_of_turn, request_expired, session_lost, too_large, function_error, overloaded, no_quorum, stale, session_behind, timeout]
         detail: {type: string}
         applied: {type: string, enum: ["no", unknown], description: "Whether this request has changed state, or ever will."}
-        retry_after_ms: {type: integer, description: "How long an overloaded node asks to be sent no call to this group."}
+        retry_after_ms: {type: integer, description: "How long an overloaded node asks to be sent no call to this group, or until a lower bound can be deployed."}
     Entry:
       type: object
       required: [name, url, kind, metro, domain, lat, lon]
@@ -853,6 +864,7 @@ components:
                   write: {type: boolean}
                   access: {type: integer, enum: [0, 1, 2], description: "No player, the group's own player, any player."}
     Functions: {type: object, required: [functions], properties: {functions: {type: array, items: {$ref: "#/components/schemas/Deployment"}}}}
+    NextBound: {type: object, required: [bound_ns], properties: {bound_ns: {type: integer, format: int64, minimum: 100000000, maximum: 3600000000000}}}
     Rollback: {type: object, properties: {version: {type: integer, format: int64, description: "By default, the one before the current."}}}
     Member:
       allOf:

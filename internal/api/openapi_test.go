@@ -134,6 +134,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	check(second.Version == 2, err)
 	third, err := admin.Rollback(ctx, "f", 0)
 	check(third.Version == 3 && third.Code != second.Code, err)
+	check(true, admin.PrepareBound(ctx, "f", time.Second))
 	functions, err := admin.Functions(ctx)
 	check(len(functions) == 3, err)
 	module, err := admin.Module(ctx, second.Code.Module)

@@ -83,6 +83,7 @@ func (s *Server) endpoints() []route {
 		at("GET /v1/functions", adminOnly, s.listFunctions),
 		at("PUT /v1/functions/{function}", adminOnly, s.atRegional(s.deploy)),
 		at("POST /v1/functions/{function}/rollback", adminOnly, s.atRegional(s.rollBack)),
+		at("PUT /v1/functions/{function}/next-bound", adminOnly, s.atRegional(s.prepareBound)),
 		always("GET /v1/functions/{function}/logs", s.streamLogs),
 		at("GET /v1/functions/{function}/changes", adminOnly, s.polledAtRegional(s.readFeed)),
 		at("GET /v1/modules/{hash}", adminOnly, s.module),

@@ -14,6 +14,8 @@ const (
 	MaxResultBytes    = 8 << 20
 	MaxGroupBytes     = 8 << 20               // keys, values, timers and unsent messages; not request records
 	MaxArchiveBytes   = MaxGroupBytes * 3 / 2 // the largest group, and some megabytes of request records
+	MinBound          = 100 * time.Millisecond
+	MaxBound          = time.Hour
 	DefaultTimeout    = 5 * time.Second
 	MaxTimeout        = time.Minute
 	MaxHold           = 24 * time.Hour // of a group's messages

@@ -34,7 +34,8 @@ type Error struct {
 	Trace string
 	// MaybeApplied is false only if no attempt made for this request has changed state or ever will.
 	MaybeApplied bool
-	// RetryAfter, unless zero, is how long an overloaded node asks to be sent no call to this group.
+	// RetryAfter, unless zero, is how long an overloaded node asks to be sent no call to this group,
+	// or until a lower bound can be deployed.
 	RetryAfter time.Duration
 }
 

@@ -48,7 +48,7 @@ after another.`,
 			if err != nil {
 				return err
 			}
-			return cmp.Or(report(deployed), checkAware(cmd, deployed))
+			return cmp.Or(report(deployed), checkAware(cmd, cluster, deployed))
 		}
 		cache, err := os.MkdirTemp("", "tagalong-deploy-")
 		if err != nil {
@@ -56,7 +56,7 @@ after another.`,
 		}
 		defer func() { _ = os.RemoveAll(cache) }()
 		err = shipper{cluster, cache, *all, report}.ship(cmd.Context(), built)
-		return errors.Join(err, checkAware(cmd, shipped...))
+		return errors.Join(err, checkAware(cmd, cluster, shipped...))
 	})
 	return cmd
 }

@@ -78,6 +78,7 @@ func (t *target) run(do action) func(*cobra.Command, []string) error {
 			return err
 		}
 		cluster := operate.ConnectWith(urls, client.Config{Token: token, TLS: t.tls})
+		cluster.OnWait = func(why string) { cmd.PrintErrln("Waiting:", why) }
 		cluster.Entry(cmd.Context())
 		return do(cmd, cluster, args)
 	}

@@ -166,6 +166,11 @@ func (n *Node) deploy(next function.Deployment, done func(function.Deployment, *
 	})
 }
 
+// PrepareBound implements service.Node.
+func (n *Node) PrepareBound(function string, bound time.Duration, done func(*call.Error)) {
+	n.catalog.PrepareBound(function, bound, done)
+}
+
 // SetStanding implements service.Node.
 func (n *Node) SetStanding(node string, standing member.Standing, done func(*call.Error)) {
 	if standing != member.Active && standing != member.Draining && standing != member.Removed && standing != member.RemovedDrained {

@@ -132,13 +132,12 @@ func parseManifests(text []byte) (functions map[string]function.Manifest, err er
 }
 
 func checkManifest(m function.Manifest) error {
-	const minBound, maxBound = 100 * time.Millisecond, time.Hour
 	const maxLifespan = 3650 * 24 * time.Hour
 	switch {
 	case m.Level < call.Strict:
 		return errors.New("it declares no consistency")
-	case m.Bound != 0 && (m.Bound < minBound || m.Bound > maxBound):
-		return fmt.Errorf("its bound must be from %v to %v", minBound, maxBound)
+	case m.Bound != 0 && (m.Bound < call.MinBound || m.Bound > call.MaxBound):
+		return fmt.Errorf("its bound must be from %v to %v", call.MinBound, call.MaxBound)
 	case m.Deadline != 0 && (m.Deadline < call.MinDeadline || m.Deadline > call.MaxDeadline):
 		return fmt.Errorf("its deadline must be from %v to %v", call.MinDeadline, call.MaxDeadline)
 	case m.Lifespan != 0 && (m.Lifespan < time.Second || m.Lifespan > maxLifespan):

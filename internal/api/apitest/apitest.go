@@ -330,6 +330,8 @@ func (n inner) Deploy(name string, code function.Code, manifest function.Manifes
 	done(d, nil)
 }
 
+func (inner) PrepareBound(_ string, _ time.Duration, done func(*call.Error)) { done(nil) }
+
 func (n inner) DeployVersion(next function.Deployment, done func(function.Deployment, *call.Error)) {
 	n.Deploy(next.Name, next.Code, next.Manifest, done)
 }

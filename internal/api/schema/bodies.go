@@ -58,6 +58,11 @@ type Rollback struct {
 	Version uint64 `json:"version"`
 }
 
+// NextBound is the staleness bound that a deploy is about to bring.
+type NextBound struct {
+	Bound time.Duration `json:"bound_ns"`
+}
+
 // Members lists the cluster's nodes.
 type Members struct {
 	Members []member.Member `json:"members"`

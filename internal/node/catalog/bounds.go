@@ -15,7 +15,8 @@ import (
 // The root takes the deploy only while the notice stands.
 const (
 	boundNotices = "bound/"
-	boundWait    = 5 * time.Second // the longest that one deploy waits for either
+	heardNotices = "bound-heard/"
+	boundWait    = 5 * time.Second // a longer wait is left to the caller, who may give it up
 	leastWait    = 2 * time.Second // for the nodes in reach to answer
 	// boundGrace is how long a notice outlasts the old bound, for a deploy that was refused to be repeated.
 	boundGrace = 10 * time.Minute
@@ -116,20 +117,48 @@ func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, 
 	})
 }
 
+// heardByAllButOne gives the time since which all nodes but one are known to have a notice. If the root has none, it stores the given one,
+// since the deploy may be repeated through another node.
+func (k *Catalog) heardByAllButOne(function string, notice uint64, at time.Time) time.Time {
+	var heard boundNotice
+	if wire.Decode(k.settings[heardNotices+function], &heard) != nil || heard.Version != notice {
+		heard = boundNotice{Version: notice, At: at.UnixMilli() + 1}
+		k.SetSetting(heardNotices+function, wire.Encode(&heard), func(*call.Error) {}) // without it, a repeat only waits longer
+	}
+	return time.UnixMilli(heard.At)
+}
+
+// awaitBound waits out the lease, since silent nodes may be a group's quorum, which goes on giving proofs.
+// A single one has had no proof since the last of the others heard.
 func (k *Catalog) awaitBound(current *function.Deployment, n boundNotice, done func(*call.Error)) {
-	old := k.highestBound(current)
-	left := time.UnixMilli(n.At).Add(old).Sub(k.Health.Time())
-	wait := min(max(left, leastWait), boundWait, left+boundLease)
-	k.rollCall(wait, func(silent []string) {
-		var lease time.Duration
-		if len(silent) > 1 { // they may be a group's quorum, which goes on giving proofs
-			lease = boundLease
+	old, notice := k.highestBound(current), k.versions[settingNames+boundNotices+current.Name]
+	over := k.Now() + time.UnixMilli(n.At).Add(old+boundLease).Sub(k.Health.Time())
+	k.rollCall(min(leastWait, over-k.Now()), func(silent []string, lastAnswer time.Duration) {
+		if len(silent) == 1 {
+			now := k.Health.Time()
+			over = min(over, k.Now()+k.heardByAllButOne(current.Name, notice, now.Add(lastAnswer-k.Now())).Add(old).Sub(now))
 		}
-		if len(silent) == 0 || left+lease <= wait {
+		switch left := over - k.Now(); {
+		case len(silent) == 0 || left <= 0:
 			done(nil)
-			return
+		case left <= boundWait:
+			k.rollCall(left, func([]string, time.Duration) { done(nil) })
+		default:
+			err := call.Errorf(call.NoQuorum, "%s is out of reach, and may answer reads of %q by its bound of %v for %v more. The lower bound can be deployed after that, "+
+				"or once every node is back; the others keep to it already", silent[0], current.Name, old, left.Round(time.Second))
+			err.RetryAfter = left
+			done(err)
 		}
-		done(call.Errorf(call.NoQuorum, "%s is out of reach, and may answer reads of %q by its bound of %v for %v more: bring it back, or deploy the lower bound again "+
-			"within %v after that; until then the other nodes keep to the lower bound", silent[0], current.Name, old, (left + lease - wait).Round(time.Second), boundGrace-lease))
+	})
+}
+
+// PrepareBound does what a deploy with a lower bound must wait for, and deploys nothing.
+func (k *Catalog) PrepareBound(name string, bound time.Duration, done func(*call.Error)) {
+	k.readRoot(done, func() {
+		if current := k.Current(name); current == nil || bound >= k.highestBound(current) {
+			done(nil)
+		} else {
+			k.lowerBound(current, bound, func(_ []byte, err *call.Error) { done(err) })
+		}
 	})
 }

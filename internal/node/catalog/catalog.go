@@ -120,7 +120,7 @@ func Open(m *mesh.Mesh, send Router, self member.Profile, seeds []member.Profile
 		versions: map[string]uint64{}, early: map[string]uint64{}, heldBounds: map[string]heldBound{},
 		withdrawing: map[string]bool{}, conditions: call.UsualConditions,
 	}
-	k.lease.currentAt = k.Now()
+	k.lease.currentAt, k.lease.accessAt = k.Now(), k.Now()
 	if err := k.openIdentity(); err != nil {
 		return nil, err
 	}
@@ -266,7 +266,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 			k.shown = 0
 		}
 		if a.Err == nil && !morePages {
-			k.lease.wasRead, k.lease.currentAt = true, began
+			k.lease.wasRead, k.lease.currentAt, k.lease.accessAt = true, began, began
 		}
 		if !morePages {
 			k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })
@@ -314,6 +314,7 @@ func (k *Catalog) Tick() {
 	if k.Now()-k.lease.currentAt > edgePollEvery {
 		k.renewLease()
 	}
+	k.tickCanvass()
 }
 
 // Durable reports whether the copy, as it is now, would survive a crash.

@@ -21,6 +21,8 @@ type lease struct {
 	wasRead   bool          // in this run
 	currentAt time.Duration // when the last whole read of the root began, or else the run
 	renewAt   time.Duration // before which no renewal is tried
+	accessAt  time.Duration // currentAt, or when a later canvass began that most edges answered
+	canvass   canvass
 }
 
 func (k *Catalog) renewLease() {
@@ -44,7 +46,7 @@ func (v *View) LeasedBound(d *function.Deployment) time.Duration {
 }
 
 // KnowsAccess reports whether this copy's credentials and access rules are recent enough to let a caller in.
-func (v *View) KnowsAccess() bool { return v.lane.Now()-v.catalog.lease.currentAt < accessLease }
+func (v *View) KnowsAccess() bool { return v.lane.Now()-v.catalog.lease.accessAt < accessLease }
 
 // Shown is the latest version of the catalog that a peer has named, which this copy may lack.
 func (v *View) Shown() uint64 { return v.catalog.newestShown() }
@@ -56,7 +58,7 @@ func (k *Catalog) findUnaware(deployed function.Deployment, done func(function.D
 		done(deployed)
 		return
 	}
-	k.rollCall(leastWait, func(silent []string) {
+	k.rollCall(leastWait, func(silent []string, _ time.Duration) {
 		deployed.Unaware = silent
 		done(deployed)
 	})

@@ -54,7 +54,8 @@ type broadcast struct {
 	preload
 	awaited          map[member.ID]bool
 	sendAt, deadline time.Duration
-	toAll            bool // it waits for those that are down too
+	answeredAt       time.Duration // last
+	toAll            bool          // it waits for those that are down too
 	done             func()
 }
 
@@ -66,8 +67,10 @@ func (k *Catalog) openLoader() {
 		}
 	})
 	frames.Handle(k.Links.Inbox, func(from frames.Sender, p *preloaded) {
+		k.lease.canvass.hear(from.ID, p.Number)
 		for _, b := range k.broadcasts {
-			if b.Number == p.Number {
+			if b.Number == p.Number && b.awaited[from.ID] {
+				b.answeredAt = k.Now()
 				delete(b.awaited, from.ID)
 			}
 		}
@@ -116,7 +119,7 @@ func (k *Catalog) spread(module string, done func()) {
 }
 
 // rollCall gives done the names of the members, in reach or not, that don't say within a time that they have this node's version of the catalog.
-func (k *Catalog) rollCall(within time.Duration, done func(silent []string)) {
+func (k *Catalog) rollCall(within time.Duration, done func(silent []string, lastAnswer time.Duration)) {
 	b := k.broadcast("")
 	b.toAll, b.deadline = true, k.Now()+within
 	b.done = func() {
@@ -126,7 +129,7 @@ func (k *Catalog) rollCall(within time.Duration, done func(silent []string)) {
 				silent = append(silent, m.Name)
 			}
 		}
-		done(silent)
+		done(silent, b.answeredAt)
 	}
 }
 

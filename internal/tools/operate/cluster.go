@@ -22,6 +22,9 @@ const (
 
 // Cluster reaches a cluster through whichever of its entries works. It is safe for concurrent use.
 type Cluster struct {
+	// OnWait, unless nil, is told why a job has to wait for long.
+	OnWait func(why string)
+
 	entries []*client.Admin
 	current atomic.Int64 // the entry that worked last
 	fetched atomic.Int64 // archives
@@ -168,10 +171,10 @@ func (c *Cluster) Functions(ctx context.Context) ([]client.Deployment, error) {
 // Deploy makes a module's export a function's current version. Deploying the current code changes nothing.
 func (c *Cluster) Deploy(ctx context.Context, name string, module []byte, export string) (deployed client.Deployment, err error) {
 	err = c.asNextVersion(ctx, name, func(next uint64) error {
-		return c.Change(ctx, func(a *client.Admin) (err error) {
+		return c.Change(ctx, c.outwaitBound(ctx, func(a *client.Admin) (err error) {
 			deployed, err = a.DeployVersion(ctx, name, next, module, export)
 			return err
-		})
+		}))
 	})
 	return deployed, err
 }
@@ -181,7 +184,10 @@ func (c *Cluster) Rollback(ctx context.Context, name string, version uint64) (de
 	var last error
 	err = c.asNextVersion(ctx, name, func(next uint64) error {
 		if last == nil || version != 0 { // after a rival's deploy, the one before would be another
-			deployed, last = GetOnce(ctx, c, func(a *client.Admin) (client.Deployment, error) { return a.RollbackAs(ctx, name, version, next) })
+			last = c.ChangeOnce(ctx, c.outwaitBound(ctx, func(a *client.Admin) (err error) {
+				deployed, err = a.RollbackAs(ctx, name, version, next)
+				return err
+			}))
 		}
 		return last
 	})

@@ -158,7 +158,10 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	if err := r.askAboutLinked(ctx); err != nil {
 		return err
 	}
-	return r.askAboutEnded(ctx)
+	if err := r.askAboutEnded(ctx); err != nil || r.onlyHoldsAreLeft() {
+		return err
+	}
+	return r.prepareBounds(ctx, deploys)
 }
 
 // eachSaved reads the file again, and visits the entry that counts of each group.

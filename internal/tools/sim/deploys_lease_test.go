@@ -53,10 +53,10 @@ func (s *stage) lowerBoundBesideReads(hide func()) {
 	reading = false
 }
 
-// closeInCut shuts players out while the edges are cut off, and gives a player's call.
+// closeInCut shuts players out while the group's two edges are cut off, and gives a player's call.
 func (s *stage) closeInCut() (call.Request, func()) {
 	s.openTo(function.AnyPlayer)
-	back := s.cutEdges()
+	back := s.isolate(s.owner, s.a)
 	s.pass(3 * time.Second)
 	s.deployAs("kv", "kv", function.NoPlayers)
 	req := invoking(s.g.Group, "dump", `{}`, "")
@@ -85,12 +85,12 @@ var _ = deploysStories.tell(
 		req, back := s.closeInCut()
 		s.sleep(25 * time.Hour)
 		s.pass(10 * time.Second)
-		if err := s.callAt(s.c, req).Err; err == nil || err.Code != call.NoQuorum {
+		if err := s.callAt(s.a, req).Err; err == nil || err.Code != call.NoQuorum {
 			s.failf("a player's call gives %v", err)
 		}
 		back()
 		s.pass(3 * time.Second)
-		if err := s.callAt(s.c, req).Err; err == nil || err.Code != call.Forbidden {
+		if err := s.callAt(s.a, req).Err; err == nil || err.Code != call.Forbidden {
 			s.failf("after the cut, a player's call gives %v", err)
 		}
 	}, nil},
@@ -98,15 +98,27 @@ var _ = deploysStories.tell(
 	story{"edges are cut off for over a day, in which a server's token may have ended", strict, func(s *stage) {
 		req, back := s.closeInCut()
 		req.Caller = call.Caller{Kind: call.Admin}
-		s.mustWork(s.callAt(s.c, req).Err)
+		s.mustWork(s.callAt(s.a, req).Err)
 		s.sleep(25 * time.Hour)
 		s.pass(10 * time.Second)
-		if err := s.callAt(s.c, req).Err; err == nil || err.Code != call.NoQuorum {
+		if err := s.callAt(s.a, req).Err; err == nil || err.Code != call.NoQuorum {
 			s.failf("a server's call gives %v", err)
 		}
 		back()
 		s.pass(3 * time.Second)
-		s.mustWork(s.callAt(s.c, req).Err)
+		s.mustWork(s.callAt(s.a, req).Err)
+	}, nil},
+
+	story{"the regionals and an edge are out for two days", strict, func(s *stage) {
+		s.openTo(function.AnyPlayer)
+		req := invoking(s.g.Group, "dump", `{}`, "")
+		req.Caller = playerNumber(1)
+		s.isolate(s.owner, s.a, s.c)
+		for range 4 {
+			s.sleep(13 * time.Hour)
+			s.pass(10 * time.Second)
+			s.mustWork(s.callAt(s.a, req).Err)
+		}
 	}, nil},
 )
 
@@ -114,7 +126,7 @@ func TestAMethodThatADeployClosesIsClosedInACut(t *testing.T) {
 	t.Parallel()
 	showsAt(t, strict, "closed-method-stays-open-in-cut", func(s *stage) error {
 		req, _ := s.closeInCut()
-		if s.callAt(s.c, req).Err == nil {
+		if s.callAt(s.a, req).Err == nil {
 			return errors.New("a player's call is served")
 		}
 		return nil

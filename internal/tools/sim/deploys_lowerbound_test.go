@@ -112,6 +112,30 @@ var _ = deploysStories.tell(
 		s.do(s.c, s.dump())
 	}, []string{"a bound is lowered unannounced"}},
 
+	story{"a bound is lowered beside two edges that are out, after the wait that its notice names", bounded, func(s *stage) {
+		s.isolate(s.c, s.d)
+		err := s.command(s.b, func(at *node.Node, done func(*call.Error)) { at.PrepareBound("kv", time.Second, done) })
+		s.mustName(err, s.c)
+		s.pass(err.RetryAfter)
+		s.mustWork(s.deployBound(time.Second))
+	}, nil},
+
+	story{"a bound is lowered just as a cut-off owner and its quorum return, without their copy", bounded, func(s *stage) {
+		s.mustWork(s.deployBound(20 * time.Second))
+		s.useCopy(s.c)
+		back := s.cutEdges()
+		level := functions["kv"].manifest().Level
+		s.mustName(s.deployBoundAt(s.b, call.DefaultBound, level), s.c)
+		for range 25 {
+			s.do(s.c, s.dump())
+			s.pass(time.Second)
+		}
+		s.isolate(s.c)
+		back()
+		s.pass(time.Second)
+		s.mustName(s.deployBoundAt(s.b, call.DefaultBound, level), s.c)
+	}, nil},
+
 	story{"a bound is lowered with every node in reach, and a short one beside an outage", bounded, func(s *stage) {
 		s.mustWork(s.deployBound(time.Hour))
 		s.mustWork(s.deployBound(call.DefaultBound))

@@ -8,7 +8,7 @@
 
 **Fix.** A version that a restore deploys keeps to the bound before it until the restore's last step. No node ever goes by the long one, so nothing is lowered.
 
-If the cluster's own bound is longer than the backup's, the absent node may really be answering by it, and [the wait has no fix](../deploys/refused-deploy-lowers-bound.md). That function is now left as it is and named, and the rest is restored. So is one whose level can't be changed in the outage.
+If the cluster's own bound is longer than the backup's, the absent node may really be answering by it, and [the wait has no fix](../deploys/refused-deploy-lowers-bound.md). The restore [waits before it begins](restore-fails-on-bound-with-two-out.md). A function whose level can't be changed in the outage is left as it is and named, and the rest is restored.
 
 **Test.** `TestARestoreLowersBoundsWhileAnEdgeIsOut` in `e2e`, and the simulator's story "a restore deploys a long bound, a short one and a long one, beside an outage". The case that first showed this still ends with that one function named.
 

@@ -6,10 +6,10 @@
 
 **Cause.** A deploy waits only for the nodes in reach, and a node trusted its catalog however old.
 
-**Fix.** The answer to a deploy or a rollback that narrows access names the nodes that haven't confirmed it. The command fails if they are two or more, and so could be a quorum, and warns of one. The deploy holds elsewhere either way. And a node that has not read the root [for a day](../../decisions/deploys/leases-on-the-catalog.md) lets no player in.
+**Fix.** The answer to a deploy or a rollback that narrows access names the nodes that haven't confirmed it. The command warns of them, and [fails if they are most of the edges](narrowing-deploy-fails-beside-outage.md). The deploy holds elsewhere either way. And a node that has reached neither the root nor most edges [for a day](../../decisions/deploys/leases-on-the-catalog.md) lets no player in.
 
 **What remains.** Until then the method stays open on the far side of a cut. A node there can't tell a cut with such a deploy from one without, so it could only refuse players in every cut.
 
 **Test.** `TestADeployThatNarrowsAccessNamesTheNodesThatItMisses` on real nodes, and the simulator's story "edges are cut off for over a day from a deploy that shuts players out". Both failed without the fix. `TestAMethodThatADeployClosesIsClosedInACut` is expected to fail.
 
-**Cost.** Beside an outage, such a deploy takes 2 s longer. If the root is stopped for a day, so are all players' calls.
+**Cost.** Beside an outage, such a deploy takes 2 s longer.

@@ -12,4 +12,4 @@ One silent node can get a proof only from nodes that have the notice, and their 
 
 **Test.** The simulator's stories "a bound is lowered while a copy, its owner and their quorum are cut off" and "a bound is lowered while one copy hears from its owner, but not of the catalog". Both failed without the fix.
 
-**Cost.** With two nodes out, a deploy that lowers any bound is refused at first, and passes when it is repeated a minute after the old bound. Once the root has been out of a node's reach for 35 to 55 s, at the default bound, its bounded reads cost what strict ones do. So do an edge's first ones after a quiet minute. We didn't measure the effect on the game.
+**Cost.** With two nodes out, a deploy that lowers any bound [waits](lower-bound-needs-second-try.md) for the old bound and a minute. Once the root has been out of a node's reach for 35 to 55 s, at the default bound, its bounded reads cost what strict ones do. So do an edge's first ones after a quiet minute. We didn't measure the effect on the game.

@@ -10,7 +10,7 @@
 
 That check closed a hole too. A node that hadn't heard of a raised bound could lower it with no notice, and a cut-off copy then went on answering by the old one.
 
-**What remains has no fix.** During an outage, the lower bound holds from the first try until it is withdrawn. Any node may be cut off just before the deploy, unnoticed, so it must know the lower bound by then. Those that don't must have been out for the whole of the old bound. So the notice must stand for that long, and a node that has it can't tell, once cut off, whether the deploy has followed. No answer is wrong meanwhile: reads are only refused sooner.
+**What remains has no fix.** The commands now [wait](lower-bound-needs-second-try.md), so it takes a deploy that is given up. During an outage, the lower bound holds from the first try until it is withdrawn. Any node may be cut off just before the deploy, unnoticed, so it must know the lower bound by then. Those that don't must have been out for the whole of the old bound. So the notice must stand for that long, and a node that has it can't tell, once cut off, whether the deploy has followed. No answer is wrong meanwhile: reads are only refused sooner.
 
 **Test.** The simulator's stories "a deploy that lowers a bound is refused, and never repeated", "…is refused for its level" and "a bound is lowered through a node that hasn't heard it raised". `TestADeployThatIsRefusedInAnOutageLowersNoBound` is expected to fail.
 

@@ -14,9 +14,9 @@ In the second it must serve the call: a cut-off site goes on reading, and after 
 | A lease on the credentials, which the removal waits out | Every cut-off site stops when its lease ends, though no token was ended |
 | The removal fails until every node has heard of it | The token is as good at that node as before, and nothing can be ended beside an outage |
 
-**The bound.** It used to last for as long as the cut. The [lease on access rules](../../decisions/deploys/leases-on-the-catalog.md) now covers every caller: a node that hasn't read the root for a day answers calls with 503.
+**The bound.** It used to last for as long as the cut. The [lease on access rules](../../decisions/deploys/leases-on-the-catalog.md) now covers every caller: a node that has reached neither the root nor most edges for a day answers calls with 503.
 The day begins again if the node restarts, and status, metrics and logs are exempt, since they are needed to mend a root. A lease of minutes would let an outage of two regionals stop every game server.
-The story "edges are cut off for over a day, in which a server's token may have ended" shows the bound. Its cost is that servers stop, as players do, once the root has been out for a day.
+The story "edges are cut off for over a day, in which a server's token may have ended" shows the bound.
 
 **What holds.** A node hears of the change with its first frames from a peer that has it. Requests that change the cluster [read the root](ended-admin-token-takes-cluster-back.md). Players' tokens expire by themselves.
 

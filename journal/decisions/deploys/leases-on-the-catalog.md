@@ -17,3 +17,11 @@ Regionals read the root every 2 s anyway. By arithmetic, 1,200 busy edges add 60
 | Let access lapse within minutes | An outage of two regionals would stop every player in the city, and cut-off sites would stop serving |
 
 The day counts from a node's start if it has not read the root since. Nothing of this is stored.
+
+## When it is the root that is out
+
+That must not stop the city. So after half a day a node *canvasses*: it asks each member in turn, by the message that deploys use. If most edges answer and none names a later catalog, its access rules count as read when it began.
+
+A deploy that narrows access fails if it misses most edges. So one that has succeeded is known to some edge in every canvass.
+
+It asks one member at a time. By arithmetic, among 1,200 that is one in 12 s, and it has most of them in a little over two hours. To ask a sample would be quicker, but some nodes of a cut-off metro would then never lapse.

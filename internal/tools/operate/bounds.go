@@ -1,0 +1,58 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tagalong/client"
+	"tagalong/internal/call"
+)
+
+// boundPollEvery is for the nodes that are out, which may come back before the old bound has passed.
+const boundPollEvery = 5 * time.Second
+
+// outwaitBound repeats a request for as long as it is refused because a node that is out may go by a longer bound.
+func (c *Cluster) outwaitBound(ctx context.Context, request func(*client.Admin) error) func(*client.Admin) error {
+	return func(a *client.Admin) error {
+		for first := true; ; first = false {
+			err := request(a)
+			refusal, ok := errors.AsType[*client.Error](err)
+			if !ok || refusal.Code != client.NoQuorum || refusal.RetryAfter == 0 || refusal.MaybeApplied {
+				return err
+			}
+			if first && c.OnWait != nil {
+				c.OnWait(refusal.Detail)
+			}
+			select {
+			case <-ctx.Done():
+				return err
+			case <-time.After(min(refusal.RetryAfter, boundPollEvery)):
+			}
+		}
+	}
+}
+
+// prepareBounds does the waiting for a restore's deploys, all at once, before any message is held or any function turned back.
+// Whatever else goes wrong is left to those deploys, which know what to make of it.
+func (c *Cluster) prepareBounds(ctx context.Context, deploys []deployStep) error {
+	var all errgroup.Group
+	for i, d := range deploys {
+		if i > 0 && deploys[i-1].Name == d.Name { // a notice holds only for the present version
+			continue
+		}
+		all.Go(func() error {
+			return c.Do(ctx, c.outwaitBound(ctx, func(a *client.Admin) error {
+				return a.PrepareBound(ctx, d.Name, cmp.Or(d.Manifest.Bound, call.DefaultBound))
+			}))
+		})
+	}
+	if err := all.Wait(); err != nil && ctx.Err() != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	return nil
+}
