@@ -17,6 +17,7 @@ type Order struct {
 	// GivenUp says that the client no longer wants the write, only to be sure that it can't land later.
 	GivenUp bool
 	// CallOff, with GivenUp, has even a causal group fence the call off and not run it. So any write's method will do, and no argument is needed.
+	// Without Firm it is meant only for a strict or bounded group, and a causal one answers at once.
 	CallOff bool
 	// Unsure says that the client doesn't know whether the method writes. It is out of turn if a deploy has turned that from
 	// a read into a write, since another attempt may have been answered as the read.

@@ -30,7 +30,8 @@ func (r *replica) check(q *Request) (*state.Record, *call.Error) {
 	latest, _ := r.viewFor(true)
 	record, err := latest.Header.Requests.Admit(latest, q.Call.ID, state.Digest(q.Call.Method, q.Call.Argument), q.Call.Player())
 	if record == nil && err == nil {
-		err = latest.Header.Requests.CheckOrder(latest, q.Call.ID, q.Call.Player(), &q.Call.Order)
+		c := q.Call
+		err = cmp.Or(latest.Header.Requests.CheckOrder(latest, c.ID, c.Player(), &c.Order), latest.Header.CheckWideFence(latest, c.ID, c.Player(), &c.Order, &c.Past))
 	}
 	return record, err
 }

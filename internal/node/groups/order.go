@@ -16,13 +16,20 @@ func (s *Server) wasWrite(c *route.Call) bool {
 
 // answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did. One that was given up runs only if it still can.
 func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
+	outdated := g.Header.CheckWideFence(g.Keys(), c.ID, c.Player(), &c.Order, &c.Past)
 	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, c.Player(), &c.Order); {
+	case c.Order.SparesCausal() && g.Header.Level == call.Causal:
+		s.Router.Answer(c, &route.Answer{Node: s.Self, Level: call.Causal})
 	case err != nil && err.Code == call.OutOfTurn:
 		s.Router.Answer(c, &route.Answer{Err: err})
 	case err != nil && c.Order.GivenUp && !s.heardFromSites(g, c):
 	case err != nil:
 		a := s.answer(g)
 		a.Err = refusalOf(c, err)
+		s.replyFromRecords(g, c, a)
+	case outdated != nil:
+		a := s.answer(g)
+		a.Err = outdated
 		s.replyFromRecords(g, c, a)
 	case c.Order.GivenUp && !canRun && !s.wasWrite(c): // a mere reader may store nothing
 		s.Router.Answer(c, route.Refusal(call.NoQuorum, "no version that the owner knows lets this caller write with %q", c.Method))

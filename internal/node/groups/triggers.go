@@ -64,7 +64,7 @@ func (s requestTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) 
 func (requestTrigger) spend(*state.Draft, *route.Call, *invoke.Job) {}
 
 func (s requestTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
-	if c.Order.Firm && job.Write {
+	if job.Write && (c.Order.Firm || c.Order.ProgramsID() && g.Header.Level != call.Causal) {
 		s.fence(g, c, outcome.Err, outcome.Observed)
 	} else {
 		s.concludeRead(g, c, job, outcome, s.answer(g))

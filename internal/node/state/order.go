@@ -28,6 +28,9 @@ type Order struct {
 // and takes an entry's doubt to be about this very attempt, which it would go on to run.
 func (o *Order) ProgramsID() bool { return o.Nonce > 1 }
 
+// SparesCausal reports whether a call-off asks nothing of a causal group, where it would wait for every site.
+func (o *Order) SparesCausal() bool { return o.CallOff && !o.Firm }
+
 // Earlier names a call.
 type Earlier struct {
 	ID    RequestID
@@ -75,7 +78,7 @@ func (e Earlier) keyOf(hash uint64) RequestID {
 }
 
 func (r *Requests) findFence(keys Keys, fenced Earlier, player string) (*Record, bool) {
-	if at, timed := fenced.ID.time(); timed && at > r.Newest {
+	if r.precede(fenced.ID) {
 		return nil, false
 	}
 	if fence, ok := r.find(keys, fenced.fence(player)); ok {
@@ -127,11 +130,16 @@ func (r *Requests) Unheard(keys Keys, id RequestID, player string, order *Order)
 	return slices.DeleteFunc(Streams(keys), func(s Stream) bool { return s.Seen > fence.Age }), fence.Age + 1
 }
 
-// Fence has every later attempt of a call refused with the error.
+// Fence has every later attempt of a firm or given-up call refused with the error. If the call may be a repeat, the earlier calls are stopped too.
 func (d *Draft) Fence(id RequestID, player string, order *Order, err *call.Error) {
 	fence := Record{Result: []byte(string(err.Code) + " " + err.Detail)}
 	if d.Header.Level == call.Causal && !mutant.On("causal fence lets the next write run") {
 		fence.Digest = behindSites
 	}
-	d.Record(Earlier{id, order.Nonce}.fence(player), fence)
+	if order.Firm || order.GivenUp {
+		d.Record(Earlier{id, order.Nonce}.fence(player), fence)
+	}
+	if order.ProgramsID() {
+		d.fenceWide(id, player)
+	}
 }

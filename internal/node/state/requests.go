@@ -196,8 +196,14 @@ func (d *Draft) Recorded(id RequestID) (*Record, bool) {
 	return d.Header.Requests.find(d, id)
 }
 
+// precede reports whether an ID is newer than all that are recorded.
+func (r *Requests) precede(id RequestID) bool {
+	at, timed := id.time()
+	return timed && at > r.Newest
+}
+
 func (r *Requests) find(keys Keys, id RequestID) (*Record, bool) {
-	if at, timed := id.time(); timed && at > r.Newest {
+	if r.precede(id) {
 		return nil, false
 	}
 	value, ok := keys.Get(string(id))
