@@ -19,7 +19,7 @@ const closeWithin = 3 * time.Second
 // To make sure of them, call them again through another Client, in order and under the same IDs.
 type UnsavedError struct {
 	Writes []Request
-	// Sessions has, for each write, what its group's first had seen. Give it to the other Client's AddSession, or an earlier write may land later.
+	// Sessions has, for each write, what it had seen. Give it to the other Client's AddSession, or an earlier write may land later.
 	Sessions []string
 }
 
@@ -99,10 +99,10 @@ func (c *Client) drain() error {
 		}
 		g.unsaved.end()
 		g.takeInResent()
-		for _, w := range g.unsaved.writes {
+		for i, w := range g.unsaved.writes {
 			request := w.request
 			request.Timeout, request.Once = 0, false
-			unsaved.Writes, unsaved.Sessions = append(unsaved.Writes, request), append(unsaved.Sessions, g.unsaved.writes[0].session)
+			unsaved.Writes, unsaved.Sessions = append(unsaved.Writes, request), append(unsaved.Sessions, g.unsaved.sessionOf(i))
 		}
 	}
 	if len(unsaved.Writes) > 0 {

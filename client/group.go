@@ -30,6 +30,7 @@ type group struct {
 	mendings    uint64 // of the session: passes over unsaved writes that have ended, and losses that were told
 	line        line
 	detour      detour
+	handover    handover
 	watches     []*operation
 	losses      uint32 // times that the session has gone on without a lost write
 	failed      uint32 // of those, the ones that a call has failed for
@@ -39,6 +40,7 @@ type group struct {
 	tied        bool // other entries may be unable to meet the token
 	insists     bool // on the site although it is called silent: it has answered since, or another entry has been behind
 	followed    bool
+	guessesSite bool // since resent has come with an added session
 }
 
 func (c *Client) group(name call.Group) *group {
@@ -60,6 +62,7 @@ func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connectio
 	g.level = cmp.Or(reply.Level, g.level)
 	if reply.Err != nil && reply.Err.Code == SessionBehind {
 		g.tied, g.insists = true, true
+		g.guessSite(a)
 		return
 	}
 	if reply.Session == "" || reply.Err != nil && reply.Err.Code == SessionLost {
@@ -85,7 +88,7 @@ func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connectio
 		g.session, a.session = advance(g.session, a.session, reply.Session), reply.Session
 	}
 	if reply.Level == Causal {
-		g.causal, g.site, g.tied, g.insists = true, a.link, tied, state == silent
+		g.causal, g.site, g.tied, g.insists, g.guessesSite = true, a.link, tied, state == silent, false
 	}
 }
 
@@ -137,7 +140,7 @@ func (c *Client) Session(function, name string) string {
 	c.mu.Lock()
 	defer c.unlock()
 	if g := c.groups[call.Group{Function: function, Name: name}]; g != nil {
-		return strings.TrimSuffix(g.withResent(g.session), ",")
+		return g.storedSession()
 	}
 	return ""
 }
@@ -146,13 +149,11 @@ func (c *Client) Session(function, name string) string {
 func (c *Client) AddSession(function, name, token string) {
 	c.mu.Lock()
 	defer c.unlock()
-	if token != "" {
-		g := c.group(call.Group{Function: function, Name: name})
-		held := g.session
-		g.addedAt = time.UnixMilli(max(time.Now().UnixMilli(), c.pool.web.clock.now().UnixMilli()))
-		if g.session, g.causal = withAdded(held, token), true; g.session != held {
-			g.renewWatches(nil)
-		}
+	g := c.group(call.Group{Function: function, Name: name})
+	g.addedAt = time.UnixMilli(max(time.Now().UnixMilli(), c.pool.web.clock.now().UnixMilli()))
+	held := g.session
+	if g.session, g.causal = withAdded(held, g.takeResent(g.handover.take(token))), true; g.session != held {
+		g.renewWatches(nil)
 	}
 }
 

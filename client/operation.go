@@ -88,15 +88,16 @@ func (c *Client) start(op *operation) {
 	}
 	op.group.used = c.elapsed()
 	if op.push == nil {
-		if op.resend == nil && op.failsUnsent() {
+		heldBack := op.resend == nil && op.failsUnsent()
+		if heldBack && !op.mayRepeatDelayedWrite() { // which needs its place in the line
 			return
 		}
 		if op.request.ID == "" {
 			op.mintID()
 		}
 		c.started++
-		op.serial = c.started
-		if op.join(); op.finished {
+		op.serial, op.losses = c.started, op.group.losses
+		if op.join(); op.finished || heldBack {
 			return
 		}
 	} else {
@@ -154,7 +155,8 @@ func (op *operation) tryAt(r *route) {
 	if op.awaitsTurn() || op.client.holdBack(op, r) {
 		op.wakeIn(time.Until(op.deadline))
 	} else if !op.failsForLoss() {
-		op.send(r, op.group.sessionAt(r.link, op.group.session))
+		g := op.group
+		op.send(r, g.handover.sessionFor(op.request.ID, g.sessionAt(r.link, g.session)))
 	}
 }
 
@@ -348,6 +350,7 @@ func (op *operation) take(a *attempt, reply Reply, from *connection) {
 		defer op.group.renewWatches(a.link)
 	}
 	op.noteSaved(a, got)
+	op.group.handover.note(&reply)
 	if a.watching && got.Err == nil {
 		op.takeResult(a, reply)
 		return

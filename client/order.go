@@ -13,6 +13,9 @@ import (
 const (
 	// maxGivenUp is how many given-up calls a line may gather before a call that may be a read is sent only as one.
 	maxGivenUp = 64
+	// maxFailedRepeats is how many calls a line calls off only because they may be repeats. Those come first after a restart.
+	// With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
+	maxFailedRepeats = 64
 	// firstWindow is how many attempts follow a break at first. Each answer allows two more, so a line that keeps breaking wastes few.
 	firstWindow = 8
 )
@@ -26,6 +29,7 @@ type line struct {
 	last      *operation
 	wanted    int          // those not given up
 	givenUp   []*operation // the others
+	repeats   int          // counts towards maxFailedRepeats
 	sendings  uint64       // counts attempts
 	brokenAt  uint64       // attempts up to this one may be behind one that was refused as out of turn
 	allowed   uint64       // the last attempt that a parked call may make; zero for no limit
@@ -45,6 +49,7 @@ type place struct {
 	parked         bool
 	givenUp        bool
 	callOff        bool // it is given up, and asks only to be fenced off
+	sparesCausal   bool // the call-off is only for a group that is strict or bounded
 	sentInLine     bool // an attempt has gone with its place, and so could write
 	sentAsWrite    bool // an attempt has said that the client knows it for one
 	asRead         bool // it has none, and so must not run as a write
@@ -81,7 +86,8 @@ func (op *operation) takePlace(writes, known bool) {
 // order gives what the next attempt says of its place. A call with its caller's ID may be a repeat, whose record says
 // nothing of the calls before it, so those are named too.
 func (op *operation) order() (order call.Order, complete bool) {
-	order = call.Order{Read: op.asRead, Nonce: op.nonce, GivenUp: op.givenUp, CallOff: op.callOff, Firm: op.givenUp || op.before != nil || op.behind != nil}
+	order = call.Order{Read: op.asRead, Nonce: op.nonce, GivenUp: op.givenUp, CallOff: op.callOff}
+	order.Firm = !op.sparesCausal && (op.givenUp || op.before != nil || op.behind != nil)
 	if writes, _ := op.client.pool.methods.writes(&op.request); op.nonce != 0 {
 		order.Unsure = !writes
 	}
@@ -107,6 +113,10 @@ func (op *operation) awaitsTurn() bool {
 	if before == nil {
 		op.parked = false
 		return false
+	}
+	if op.group.handover.has(op.request.ID) { // it needs the token of the one before
+		op.parked = true
+		return true
 	}
 	if op.parked && (before.parked || len(before.open) == 0 || before.sending <= l.brokenAt) {
 		return true

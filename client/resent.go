@@ -1,6 +1,12 @@
 package client
 
-import "tagalong/internal/call"
+import (
+	"slices"
+	"strings"
+
+	"tagalong/internal/call"
+	"tagalong/internal/session"
+)
 
 // setsAside keeps out of the session the token of a local write that another entry has saved, and reports whether it did.
 // The player wasn't shown that answer, and its cut-off site lacks the state that the token names. Only other entries are sent it.
@@ -37,4 +43,37 @@ func (g *group) takeInResent() {
 		}
 	}
 	g.session, g.resent = g.withResent(g.session), ""
+}
+
+// storedSession gives the session as a text. A token that was set aside is in it twice, once as a receipt, which an entry passes over.
+func (g *group) storedSession() string {
+	if g.resent == "" {
+		return strings.TrimSuffix(g.session, ",")
+	}
+	marked := session.ReceiptMark + strings.ReplaceAll(g.resent, ",", ","+session.ReceiptMark)
+	return joined(marked, strings.TrimSuffix(g.session, ","), g.resent)
+}
+
+// takeResent sets those tokens of a stored session aside again, unless the group has a session already. It gives the rest.
+func (g *group) takeResent(tokens []string) string {
+	var rest []string
+	for _, token := range tokens {
+		if g.session == "" && slices.Contains(tokens, session.ReceiptMark+token) {
+			g.resent, g.guessesSite = joined(g.resent, token), true
+		} else if !strings.HasPrefix(token, session.ReceiptMark) {
+			rest = append(rest, token)
+		}
+	}
+	return joined(rest...)
+}
+
+// guessSite has an entry that was behind tried the other way: without the tokens that were set aside, or with them.
+func (g *group) guessSite(a *attempt) {
+	switch {
+	case !g.guessesSite || a.request.Session != g.sessionAt(a.link, g.session):
+	case g.site == a.link:
+		g.site = nil
+	default:
+		g.site = a.link
+	}
 }

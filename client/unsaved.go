@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/session"
 )
 
 const (
@@ -215,11 +214,7 @@ func (c *Client) resend(g *group, l *link, i int, previous string) {
 		if previous != "" {
 			past = merge(past, "", previous)
 		}
-		tokens := []string{past}
-		for _, got := range w.receipts {
-			tokens = append(tokens, session.ReceiptMark+got.token)
-		}
-		op.send(r, strings.Join(tokens, ","))
+		op.send(r, strings.Join(append([]string{past}, w.markedReceipts()...), ","))
 	}
 }
 
@@ -283,9 +278,10 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 func (g *group) noteFailed() { g.failed, g.told = g.losses, g.losses }
 
 // failsForLoss ends a call if a watch has taken a loss out of the session, so that no entry would tell it.
+// A given-up write ends after any loss, since it would run without what it had seen.
 func (op *operation) failsForLoss() bool {
 	g := op.group
-	if g.failed == g.losses || op.push != nil || op.callOff {
+	if g.failed == g.losses && (!op.givenUp || op.losses == g.losses) || op.push != nil || op.callOff {
 		return false
 	}
 	if !op.givenUp { // whose successor will be told

@@ -436,9 +436,11 @@ An entry describes the code as it was when it was written, in the words of that 
 - [TypeScript and C# let go of the site of their local writes](bugs/clients/client-drops-its-site-in-the-next-cell.md)
 - [One strict call took a client from the only site that could serve its session](bugs/clients/client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](bugs/clients/client-stays-with-cut-off-entry-that-said-back.md)
+- [The C# client took a hash for a new UUIDv7](bugs/clients/csharp-takes-hash-for-new-id.md)
 - [An expired ID ended a causal write's settling](bugs/clients/expired-id-ends-settling.md)
 - [A first call could read in one attempt and write in another](bugs/clients/first-call-reads-and-writes.md)
 - [A burst of calls locked the first release's Go client out of a causal group](bugs/clients/first-go-client-locked-out.md)
+- [The refused repeat of a client's first call landed last](bugs/clients/first-write-repeat-lands-last.md)
 - [Flush and close told of one lost local write, and hid the others](bugs/clients/flush-hides-lost-local-writes.md)
 - [TypeScript's flush never tried a sound standby](bugs/clients/flush-ignores-standby.md)
 - [After a flush, no site served a player at a cut-off edge](bugs/clients/flush-leaves-session-that-no-site-serves.md)
@@ -451,6 +453,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A Go client on plain HTTP never renewed its token in time](bugs/clients/go-http-client-lets-token-expire.md)
 - [The Go client applied a write with another call's argument](bugs/clients/go-http-write-takes-next-calls-argument.md)
 - [The Go client dropped sound sockets on a slow link](bugs/clients/go-uploads-fail-on-slow-link.md)
+- [A write in doubt ran after its session was lost](bugs/clients/hedged-write-runs-after-session-lost.md)
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
 - [One lost session failed every call in flight](bugs/clients/lost-session-fails-many-calls.md)
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)
@@ -460,16 +463,16 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A local write that was refused when sent again replaced the next one](bugs/clients/refused-local-write-lands-after-next.md)
 - [One refusal under an app's own ID stopped its writes beside an outage](bugs/clients/refused-own-id-blocks-later-writes.md)
 - [A repeat that failed as unknown was never settled](bugs/clients/refused-repeat-lands-after-next.md)
-- [A refused repeat leaves an earlier client's strict write free to land](bugs/clients/refused-strict-repeat-fences-nothing.md)
+- [A refused repeat left an earlier client's strict write free to land](bugs/clients/refused-strict-repeat-fences-nothing.md)
 - [Retries of refused watches used up a player's calls](bugs/clients/refused-watches-use-up-players-calls.md)
 - [A purchase that its function had refused ran before the next write](bugs/clients/refused-write-runs-before-next.md)
-- [Writes that another client repeats lack what was seen between them](bugs/clients/repeated-writes-lack-what-was-seen.md)
+- [Writes that another client repeated lacked what was seen between them](bugs/clients/repeated-writes-lack-what-was-seen.md)
 - [A move or a minted name failed if its token ended just after a login](bugs/clients/request-fails-just-after-login.md)
 - [A request ID could arrive as another](bugs/clients/request-id-changes-on-the-way.md)
 - [After a reconnection, sending 300 local writes again never ended](bugs/clients/resending-local-writes-never-ends.md)
 - [A Go client retried at an entry that its pool knew to be out](bugs/clients/retry-ignores-a-pools-notice.md)
 - [TypeScript's watches froze on a second dead socket](bugs/clients/second-dead-socket-is-excused.md)
-- [A session that is stored after a flush may fit no site](bugs/clients/stored-session-fits-no-site.md)
+- [A session that was stored after a flush could fit no site](bugs/clients/stored-session-fits-no-site.md)
 - [Added sessions piled up until the TypeScript client could not call the group](bugs/clients/typescript-added-sessions-wedge-group.md)
 - [The TypeScript client went back in time after a refusal](bugs/clients/typescript-goes-back-after-refusal.md)
 - [Large messages, or many, hid a change of address](bugs/clients/typescript-large-watch-misses-address-change.md)

@@ -20,6 +20,9 @@ func TestWithFailingNodes(t *testing.T) {
 		c.tell("local writes count once if their site keeps its disk", func(c *city) { localWrites(c, false) })
 		c.tell("local writes count once if their site loses its disk", func(c *city) { localWrites(c, true) })
 		c.tell("what closing reports can be saved by another client", closeWithUnsaved)
+		c.tell("another client repeats several writes beyond the cut", repeatsNeedNoSite)
+		c.tell("a repeat follows what was seen between the unsaved writes", repeatFollowsWhatWasSeen)
+		c.tell("an ID that was refused runs later through another client", refusedIDRunsLater)
 		c.tell("a lost session fails one call, and marks a watch", lostSession)
 	})
 }

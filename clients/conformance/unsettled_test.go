@@ -99,3 +99,23 @@ func lossBesideOtherCalls(s *stage) {
 	failing.fails("session_lost")
 	p.call(g, "get", "")
 }
+
+// Sent again with what is left of its session, a write would run without the writes that it had seen.
+func doubtfulWriteMeetsALoss(s *stage) {
+	p := s.attach(s.a)
+	s.a.plays(func(a *attempt) {
+		switch {
+		case a.is("old") && !givenUp(a):
+		case a.carries("astart"):
+			a.reply(call.Reply{Err: call.Errorf(call.SessionLost, "gone"), Level: call.Causal, Session: "rest"})
+		default:
+			save(a)
+		}
+	})
+	p.call(g, "get", "")
+	p.call(g, "put", "start")
+	p.startWith(g, "put", "old", time.Second, "").fails("timeout")
+	p.start(g, "get", "").fails("session_lost")
+	p.call(g, "put", "new")
+	equal(s, "it was called off", s.a.gets("the given-up write", givenUp).Order.CallOff, true)
+}

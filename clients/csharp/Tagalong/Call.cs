@@ -15,6 +15,11 @@ namespace Tagalong
         /// <summary>A call that is held back takes this long to fail, so that a caller who tries again at once doesn't spin.</summary>
         private const double HeldBackMs = 5;
         private const int MaxOpen = 3;
+        /// <summary>
+        /// How many calls a line calls off only because they may be repeats. Those come first after a restart.
+        /// With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
+        /// </summary>
+        private const int MaxFailedRepeats = 64;
         /// <summary>A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others.</summary>
         private const double OverdueAfterMs = 1000;
         private const double ClockPollMs = 5;
@@ -35,6 +40,8 @@ namespace Tagalong
         private int attempts;
         /// <summary>Attempts that may have changed state, or yet may.</summary>
         private int doubtful;
+        /// <summary>Of its session, before it began.</summary>
+        private int losses;
         private bool hedged;
         /// <summary>It has no place, and so must not run as a write.</summary>
         private bool asRead;
@@ -48,7 +55,7 @@ namespace Tagalong
         public Call(Context context, Past past, string method, byte[] argument, CallOptions options) : base(context, past)
         {
             (Method, this.argument, id, unordered, began) = (method, argument, options.Id ?? "", options.Unordered, Now);
-            Fresh = id == "";
+            (Fresh, losses) = (id == "", past.Losses);
             (Deadline, halfway) = (began + options.TimeoutMs, began + options.TimeoutMs / 2);
         }
 
@@ -81,6 +88,12 @@ namespace Tagalong
         /// <summary>A site may hold another client's run under this call's ID. Such an ID is older than the session that came with it.</summary>
         private bool MayRepeatLocalWrite => !Fresh && !Past.OwnerRunsWrites && Clock.TimeOf(id) <= Past.AddedAt;
 
+        /// <summary>Another client's attempt under this call's ID may be on its way to a strict or bounded group.</summary>
+        private bool MayRepeatDelayedWrite => !Fresh && !Past.KnownCausal && Past.Line.Repeats < MaxFailedRepeats;
+
+        /// <summary>It needs the token of the call before it.</summary>
+        public bool HandedOver => Past.Handover.Has(id);
+
         public async Task<T> Run<T>(Func<Delivery, T> wrap, CancellationToken token)
         {
             // Even a refusal is work for the node. But a repeat needs its place in the line.
@@ -89,6 +102,7 @@ namespace Tagalong
                 const string detail = "the call was not sent, since the group's node has more calls than it can run";
                 LastError = new(ErrorCode.Overloaded, detail, retryAfter: TimeSpan.FromMilliseconds(Math.Ceiling(Past.PausedUntil - began)));
                 Deadline = RetryAt = began + HeldBackMs;
+                if (MayRepeatDelayedWrite) Join(Writes);
             }
             else if (Join(Writes) is { } refusal) (LastError, Deadline) = (refusal, began);
             Start(token);
@@ -141,6 +155,11 @@ namespace Tagalong
             {
                 // If only another client's run is in doubt, the caller expects no further one.
                 place.CallOff |= doubtful == 0 && !GivenUp;
+                if (!GivenUp && !IsUnsettled(error))
+                {
+                    place.CallOff = place.SparesCausal = true;
+                    Past.Line.Repeats++;
+                }
                 GiveUp();
             }
             else place?.Leave();
@@ -230,11 +249,13 @@ namespace Tagalong
         private async Task<Answer?> Send(Link link, Connection connection)
         {
             // A watch has taken the loss out of the session, so no entry would tell this call.
-            if (Past.LossesFailed < Past.Losses && place?.CallOff != true) return FailForLoss(new(ErrorCode.SessionLost, "a write that this session made or saw is gone"));
+            // A given-up write ends after any loss, since it would run without what it had seen.
+            if ((Past.LossesFailed < Past.Losses || (GivenUp && losses < Past.Losses)) && place?.CallOff != true) return FailForLoss(new(ErrorCode.SessionLost, "a write that this session made or saw is gone"));
             var (sending, order) = place?.Send() ?? default;
             var mendings = Past.Mendings;
             // A call-off changes nothing, so no past need hold it up.
-            var request = new Request(Past.Name, Method, argument, place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.SessionAt(link, Past.Seen))
+            var session = place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.Handover.SessionFor(Id, Past.SessionAt(link, Past.Seen));
+            var request = new Request(Past.Name, Method, argument, session)
             {
                 Id = Id,
                 // A copy may answer a read only if no write can have its ID.
@@ -327,11 +348,14 @@ namespace Tagalong
             return true;
         }
 
+        private bool IsUnsettled(TagalongException error) => (doubtful > 0 && sentInLine) || (MayRepeatLocalWrite && error.Code != ErrorCode.Conflict);
+
         private bool CouldLandLater(TagalongException error)
         {
             if (Context.Closing) return false;
             if (GivenUp) return Context.Tokens.Curable(error);
-            var unsettled = (doubtful > 0 && sentInLine) || (MayRepeatLocalWrite && error.Code != ErrorCode.Conflict);
+            // An owner that refuses a repeat stops the earlier attempts by itself.
+            var unsettled = IsUnsettled(error) || (MayRepeatDelayedWrite && error.Code is not (ErrorCode.Conflict or ErrorCode.FunctionError));
             var tooOld = error.Code == ErrorCode.RequestExpired && Past.OwnerRunsWrites;
             return unsettled && !tooOld && (sentAsWrite || Writes != false);
         }
@@ -354,7 +378,7 @@ namespace Tagalong
             var (method, bytes) = later == null ? (Method, argument) : (later.Method, Array.Empty<byte>());
             var options = new CallOptions { Id = id };
             options.Timeout += TimeSpan.FromMilliseconds(Connection.CarryMs(bytes.Length));
-            held.Holder = new Call(Context, Past, method, bytes, options) { place = held, lender = later, Fresh = Fresh };
+            held.Holder = new Call(Context, Past, method, bytes, options) { place = held, lender = later, losses = losses, Fresh = Fresh };
             held.Holder.Start(default);
         }
     }

@@ -114,7 +114,7 @@ namespace Tagalong
             foreach (var past in context.Pasts.Values) past.TakeInResent();
             var unsaved = context.Pasts.Values.SelectMany(
                 past => past.Kept.Writes,
-                (past, write) => new UnsavedWrite(write.Request with { Session = past.Kept.Writes[0].Request.Session }));
+                (past, write) => new UnsavedWrite(write.Request with { Session = past.Kept.SessionOf(write) }));
             return new Closed(unsaved.ToList(), saver.TakeRefusal());
         });
 

@@ -40,7 +40,9 @@ namespace Tagalong
 
         /// <summary>Gives zero for any ID but a UUIDv7.</summary>
         public static double TimeOf(string id) =>
-            Guid.TryParse(id, out var uuid) && uuid.ToString("N") is var digits && digits[12] == '7' ? Convert.ToInt64(digits.Substring(0, 12), 16) : 0;
+            id.Length == 36 && Guid.TryParseExact(id, "D", out var uuid) && uuid.ToString("N") is var digits && digits[12] == '7' && digits[16] is '8' or '9' or 'a' or 'b'
+                ? Convert.ToInt64(digits.Substring(0, 12), 16)
+                : 0;
 
         /// <summary>Makes a UUIDv7.</summary>
         public string NewId()

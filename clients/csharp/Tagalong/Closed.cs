@@ -36,7 +36,7 @@ namespace Tagalong
         /// <summary>Its request ID.</summary>
         public string Id => request.Id;
 
-        /// <summary>What its group's first unsaved write had seen. Add it to the other client's session, or an earlier write may land later.</summary>
+        /// <summary>What it had seen. Add it to the other client's session, or an earlier write may land later.</summary>
         public string Session => request.Session;
     }
 }

@@ -26,7 +26,7 @@ namespace Tagalong
             (this.context, this.approaches, this.json, name) = (context, approaches, json, new(CheckName("function", function), CheckName("group", group)));
 
         /// <summary>What this player has seen of the group, to hand to another client or to keep across a restart.</summary>
-        public string Session => context.Loop.Run(() => Past.SessionAt(null, Past.Seen));
+        public string Session => context.Loop.Run(() => Past.Stored);
 
         private Past Past => context.PastOf(name);
 
@@ -63,10 +63,9 @@ namespace Tagalong
         /// <summary>Makes later calls see all that a session stands for. Throws after some 10,000 with no call in between.</summary>
         public void AddSession(string session)
         {
-            if (string.IsNullOrEmpty(session)) return;
             context.Loop.Run(() =>
             {
-                Past.Add(session);
+                Past.Add(session ?? "");
                 Past.AddedAt = Math.Max(context.Loop.Date, context.Clock.Now);
             });
         }

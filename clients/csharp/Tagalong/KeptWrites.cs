@@ -52,6 +52,15 @@ namespace Tagalong
             else if (write.Receipts.Count < MaxReceipts) write.Receipts.Add((local.Node, local.Session));
         }
 
+        /// <summary>Gives the text that hands a write over.</summary>
+        public string SessionOf(Write write)
+        {
+            // A program might skip an empty text.
+            var receipts = write == Writes.Last() && write.Request.Session != "" ? "" : Session.Receipts(write.Receipts.Select(receipt => receipt.Token));
+            var own = Session.Join(write == Writes[0] ? "" : write.Request.Session, receipts);
+            return Session.Join(Handover.TextOf(write.Request.Id, own), Writes[0].Request.Session);
+        }
+
         /// <summary>Has them sent again before the next call, wherever that goes.</summary>
         public void Doubt()
         {

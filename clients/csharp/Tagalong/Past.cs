@@ -24,6 +24,8 @@ namespace Tagalong
         /// and its cut-off site lacks the state that they name. So only other entries are sent them.
         /// </summary>
         private string resent = "";
+        /// <summary>Since those have come with an added session.</summary>
+        private bool guessesSite;
         /// <summary>The tokens that were held when a loss was last told, and that the failed call lacked.</summary>
         private HashSet<string> besideLoss = new();
         private Consistency? level;
@@ -33,6 +35,7 @@ namespace Tagalong
         public GroupName Name { get; }
         public Line Line { get; } = new();
         public Detour Detour { get; }
+        public Handover Handover { get; } = new();
         public KeptWrites Kept { get; }
         public List<Watch> Watches { get; } = new();
         public string Seen { get; private set; } = "";
@@ -70,8 +73,13 @@ namespace Tagalong
 
         public bool OwnerRunsWrites => level is Consistency.Strict or Consistency.Bounded;
 
+        public bool KnownCausal => level == Consistency.Causal;
+
+        /// <summary>The session as a text. A token that was set aside is in it twice, once as a receipt, which an entry passes over.</summary>
+        public string Stored => Session.Join(Session.Receipts(Session.Tokens(resent)), SessionAt(null, Seen));
+
         /// <summary>Gives what an attempt at an entry carries for a session.</summary>
-        public string SessionAt(Link? link, string session) => link == site || resent == "" ? session : Session.Join(session, resent);
+        public string SessionAt(Link? link, string session) => (link != null && link == site) || resent == "" ? session : Session.Join(session, resent);
 
         /// <summary>Keeps the token of a kept write that another entry than its site has saved, and reports whether it did.</summary>
         public bool SetsAside(Request request, Answer answer, Link link, long serial)
@@ -114,6 +122,9 @@ namespace Tagalong
             if (!answer.FromEntry) return;
             var code = answer.Error?.Code;
             level = answer.Level ?? level;
+            Handover.Note(request.Id, answer);
+            // The entry is tried the other way: without the tokens that were set aside, or with them.
+            if (code == ErrorCode.SessionBehind && guessesSite && request.Session == SessionAt(link, Seen)) site = link == site ? null : link;
             if (code == ErrorCode.SessionBehind) Detour.Note(link);
             else if (answer.Error?.Unserved != true) Detour.End();
             if (code == ErrorCode.SessionBehind) (tied, Insists) = (true, true);
@@ -127,7 +138,7 @@ namespace Tagalong
             else if (!local || !Kept.RestsOn(request.Id, connection)) Seen = Session.Advance(Seen, request.Session, answer.Session);
             if (answer.Level != Consistency.Causal) return;
             if (origin != null && Seen != held) RenewWatches(link);
-            (Causal, site, tied, Insists) = (true, link, ties, link.Accused);
+            (Causal, site, tied, Insists, guessesSite) = (true, link, ties, link.Accused, false);
             if (origin == null) return;
             if (local) Kept.Keep(request, answer, connection, origin);
             else if (answer.Saved == Saved.Yes || (code == ErrorCode.Conflict && origin.CallOff)) Line.NoteSaved(origin.Serial, request.Session, answer.Session);
@@ -136,9 +147,13 @@ namespace Tagalong
         /// <summary>Makes later calls, and later results of watches, see all that a session stands for.</summary>
         public void Add(string session)
         {
-            var (held, joined) = (Seen, Session.Join(Seen, session));
+            var tokens = Handover.Take(session);
+            var receipts = tokens.Where(token => token[0] == '~').ToList();
+            var setAside = Seen == "" ? string.Join(",", receipts.Select(receipt => receipt.Substring(1)).Intersect(tokens)) : "";
+            var (held, joined) = (Seen, Session.Join(Seen, string.Join(",", tokens.Except(receipts).Except(Session.Tokens(setAside)))));
             if (joined.Length > MaxAddedBytes) throw new TagalongException(ErrorCode.TooLarge, "too many sessions have been added: call the group, which merges them");
             (Seen, Causal) = (joined, true);
+            if (setAside != "") (resent, guessesSite) = (Session.Join(resent, setAside), true);
             if (joined.Length != held.Length) RenewWatches(null);
         }
 

@@ -41,6 +41,9 @@ namespace Tagalong
         /// <summary>It is given up, and asks only to be fenced off.</summary>
         public bool CallOff { get; set; }
 
+        /// <summary>The call-off is only for a group that is strict or bounded.</summary>
+        public bool SparesCausal { get; set; }
+
         /// <summary>The tokens of earlier writes that were saved after this one was sent, and so aren't in its session.</summary>
         public string Follows { get; set; } = "";
 
@@ -70,6 +73,7 @@ namespace Tagalong
         /// <summary>Whether an attempt must wait, because it would only be refused. The holder is stepped when that may have changed.</summary>
         public bool AwaitsTurn()
         {
+            if (before != null && Holder.HandedOver) return parked = true;
             var waiting = before != null && parked;
             if (waiting && (before!.parked || !before.Holder.UnderWay || before.sending <= line.BrokenAt)) return true;
             // If calls went on behind given-up ones, an outage would pile those up.
@@ -86,7 +90,7 @@ namespace Tagalong
             line.Sent.Add(this);
             behind?.Release();
             var after = Named().Select(place => (place.Holder.Id, place.nonce)).ToList();
-            var firm = GivenUp || before != null || behind != null;
+            var firm = !SparesCausal && (GivenUp || before != null || behind != null);
             return (sending, GoesAsRead ? null : new Order(nonce, firm, Holder.Writes != true, GivenUp, CallOff, after));
         }
 

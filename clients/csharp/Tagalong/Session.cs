@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Linq;
 
 namespace Tagalong
@@ -11,6 +12,8 @@ namespace Tagalong
             string.Join(",", Tokens(held).Except(Tokens(carried)).Except(Tokens(got)).Union(Tokens(got)));
 
         public static string Join(string held, string added) => Advance(held, "", added);
+
+        public static string Receipts(IEnumerable<string> tokens) => string.Join(",", tokens.Select(token => $"~{token}"));
 
         public static string[] Tokens(string session) => session.Split(',', StringSplitOptions.RemoveEmptyEntries);
     }

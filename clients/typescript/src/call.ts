@@ -29,6 +29,11 @@ const graceMs = 250;
 /** A call that is held back takes this long to fail, so that a caller who tries again at once doesn't spin. */
 const heldBackMs = 5;
 const maxOpen = 3;
+/**
+ * How many calls a line calls off only because they may be repeats. Those come first after a restart.
+ * With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
+ */
+const maxFailedRepeats = 64;
 /** A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others. */
 const overdueAfterMs = 1000;
 /** How often a call looks whether an entry has told the time. */
@@ -51,6 +56,8 @@ export class Call<T> extends Operation implements Holder {
   readonly #unordered: boolean;
   readonly #kind: string;
   #serial = ++started;
+  /** Of its session, before it began. */
+  #losses = this.past.losses;
   #place: Place | undefined;
   /** The entries that haven't answered, and when each was asked. */
   readonly #open = new Map<Link, number>();
@@ -109,6 +116,15 @@ export class Call<T> extends Operation implements Holder {
     return !this.fresh && !this.past.ownerRunsWrites && timeOfId(this.#id) <= this.past.addedAt;
   }
 
+  /** Another client's attempt under this call's ID may be on its way to a strict or bounded group. */
+  get #mayRepeatDelayedWrite(): boolean {
+    return !this.fresh && !this.past.knownCausal && this.past.line.repeats < maxFailedRepeats;
+  }
+
+  get handedOver(): boolean {
+    return this.past.handover.has(this.#id);
+  }
+
   override start(): void {
     const { pausedUntil } = this.past;
     const writes = this.context.writes.get(this.#kind);
@@ -117,6 +133,7 @@ export class Call<T> extends Operation implements Holder {
       const detail = "the call was not sent, since the group's node has more calls than it can run";
       this.lastError = new TagalongError("overloaded", detail, "no", undefined, Math.ceil(pausedUntil - this.#began));
       this.deadline = this.retryAt = this.#began + heldBackMs;
+      if (this.#mayRepeatDelayedWrite) this.#join(writes);
     } else if (!this.#place) {
       const refusal = this.#join(writes);
       if (refusal) [this.lastError, this.deadline] = [refusal, this.#began];
@@ -266,7 +283,9 @@ export class Call<T> extends Operation implements Holder {
 
   async #send(link: Link, connection: Connection): Promise<Answer | typeof again> {
     // A watch has taken the loss out of the session, so no entry would tell this call.
-    if (this.past.lossesFailed < this.past.losses && !this.#place?.callOff) {
+    // A given-up write ends after any loss, since it would run without what it had seen.
+    const heeded = this.#place?.givenUp ? Math.min(this.#losses, this.past.lossesFailed) : this.past.lossesFailed;
+    if (heeded < this.past.losses && !this.#place?.callOff) {
       return this.#failForLoss(new TagalongError("session_lost", "a write that this session made or saw is gone"));
     }
     const [sending, mendings] = [this.#place?.send(), this.past.mendings];
@@ -279,7 +298,10 @@ export class Call<T> extends Operation implements Holder {
       freshId: this.fresh && (this.#asRead || (this.#doubtful === 0 && !this.#place?.givenUp)),
       order: this.#asRead ? ("read" as const) : sending?.order,
       // A call-off changes nothing, so no past need hold it up.
-      session: this.#place?.callOff && !this.past.ownerRunsWrites ? "" : this.past.sessionAt(link),
+      session:
+        this.#place?.callOff && !this.past.ownerRunsWrites
+          ? ""
+          : this.past.handover.sessionFor(this.id, this.past.sessionAt(link)),
       timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };
     if (typeof request.order === "object") {
@@ -350,6 +372,10 @@ export class Call<T> extends Operation implements Holder {
     } else if (place && this.#couldLandLater(error)) {
       // If only another client's run is in doubt, the caller expects no further one.
       place.callOff ||= this.#doubtful === 0 && !place.givenUp;
+      if (!place.givenUp && !this.#isUnsettled(error)) {
+        place.callOff = place.sparesCausal = true;
+        this.past.line.repeats++;
+      }
       this.#giveUp();
     } else place?.leave();
     const id = this.fresh && this.#attempts === 0 ? undefined : this.#id;
@@ -357,12 +383,17 @@ export class Call<T> extends Operation implements Holder {
     this.reject(new TagalongError(error.code, error.detail, doubtful ? "unknown" : "no", id, error.retryAfterMs));
   }
 
+  #isUnsettled(error: TagalongError): boolean {
+    return (this.#doubtful > 0 && this.#sentInLine) || (this.#mayRepeatLocalWrite && error.code !== "conflict");
+  }
+
   #couldLandLater(error: TagalongError): boolean {
     const { closing, tokens, writes } = this.context;
     if (closing) return false;
     if (this.#place?.givenUp) return tokens.curable(error);
-    const unsettled =
-      (this.#doubtful > 0 && this.#sentInLine) || (this.#mayRepeatLocalWrite && error.code !== "conflict");
+    // An owner that refuses a repeat stops the earlier attempts by itself.
+    const delayed = this.#mayRepeatDelayedWrite && error.code !== "conflict" && error.code !== "function_error";
+    const unsettled = delayed || this.#isUnsettled(error);
     const tooOld = error.code === "request_expired" && this.past.ownerRunsWrites;
     return unsettled && !tooOld && (this.#sentAsWrite || writes.get(this.#kind) !== false);
   }
@@ -385,7 +416,7 @@ export class Call<T> extends Operation implements Holder {
     const options = { id: this.#id, timeoutMs: defaultTimeoutMs + carryMs(argument) };
     const stub = new Call(this.context, this.past, method, argument, options, unheard, unheard);
     [stub.#place, stub.#serial, stub.#lender, stub.fresh] = [place, this.#serial, lender, this.fresh];
-    place.holder = stub;
+    [place.holder, stub.#losses] = [stub, this.#losses];
     stub.start();
   }
 }

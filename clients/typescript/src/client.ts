@@ -31,7 +31,7 @@ export interface UnsavedWrite extends GroupName {
   readonly method: string;
   readonly argument: Uint8Array;
   readonly id: string;
-  /** What its group's first unsaved write had seen. Add it to the other client's session, or an earlier write may land later. */
+  /** What it had seen. Add it to the other client's session, or an earlier write may land later. */
   readonly session: string;
 }
 
@@ -160,9 +160,8 @@ export class Client {
       forget: () => {
         Object.assign(this.#past(name), { followed: false, usedAt: -Infinity });
       },
-      session: () => this.#past(name).sessionAt(undefined),
+      session: () => this.#past(name).stored,
       addSession: (session) => {
-        if (!session) return;
         this.#past(name).add(session);
         this.#past(name).addedAt = Math.max(Date.now(), this.now());
       },
@@ -213,14 +212,11 @@ export class Client {
     this.#context.routes.close();
     for (const check of this.#flushes) check();
     for (const past of this.#pasts.values()) past.takeInResent();
-    const unsaved = [...this.#pasts.values()].flatMap(({ name, unsaved }) =>
-      unsaved.map(({ request: { method, argument, id } }) => ({
-        ...name,
-        method,
-        argument,
-        id,
-        session: unsaved[0]?.request.session ?? "",
-      })),
+    const unsaved = [...this.#pasts.values()].flatMap((past) =>
+      past.unsaved.map((write) => {
+        const { method, argument, id } = write.request;
+        return { ...past.name, method, argument, id, session: past.sessionOf(write) };
+      }),
     );
     return { unsaved, refusal: this.#takeRefusal() };
   }

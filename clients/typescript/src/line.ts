@@ -19,6 +19,8 @@ export interface Holder {
   readonly method: string;
   /** Its method is known to write. */
   readonly writes: boolean;
+  /** It needs the token of the call before it. */
+  readonly handedOver: boolean;
   fail(error: TagalongError): void;
   step(): void;
 }
@@ -36,6 +38,8 @@ export class Line {
   wanted = 0;
   /** The others, each with the way to send it again unless that is under way. */
   readonly givenUp = new Map<Place, (() => void) | undefined>();
+  /** Counts the calls that were called off only because they may be repeats. */
+  repeats = 0;
   /** Counts attempts. */
   sendings = 0;
   /** Attempts up to this one may be behind one that was refused as out of turn. */
@@ -80,6 +84,8 @@ export class Line {
 export class Place {
   /** It is given up, and asks only to be fenced off. */
   callOff = false;
+  /** The call-off is only for a group that is strict or bounded. */
+  sparesCausal = false;
   /** The tokens of earlier writes that were saved after this one was sent, and so aren't in its session. */
   follows = "";
   readonly #nonce: number;
@@ -136,6 +142,10 @@ export class Place {
   /** Whether an attempt must wait, because it would only be refused. The holder is stepped when that may have changed. */
   awaitsTurn(): boolean {
     const [line, before] = [this.line, this.#before];
+    if (before && this.holder.handedOver) {
+      this.#parked = true;
+      return true;
+    }
     const waiting = before !== undefined && this.#parked;
     if (waiting && (before.#parked || !before.holder.underWay || before.#sending <= line.brokenAt)) return true;
     // If calls went on behind given-up ones, an outage would pile those up.
@@ -153,7 +163,7 @@ export class Place {
     line.sent.add(this);
     this.#behind?.release();
     const after = this.#named().map((place): Earlier => ({ id: place.holder.id, nonce: place.#nonce }));
-    const firm = givenUp || !!(this.#before ?? this.#behind);
+    const firm = !this.sparesCausal && (givenUp || !!(this.#before ?? this.#behind));
     const order = { nonce: this.#nonce, firm, unsure: !this.holder.writes, givenUp, callOff, after };
     return {
       order: this.#goesAsRead ? "read" : order,

@@ -1,6 +1,7 @@
 import type { Connection } from "./connection.js";
 import { Detour, isUnserved } from "./detour.js";
 import { isSessionLost, Refusal, TagalongError } from "./error.js";
+import { Handover } from "./handover.js";
 import { Line } from "./line.js";
 import type { Link } from "./link.js";
 import type { Answer, Consistency, GroupName, Request } from "./records.js";
@@ -53,6 +54,10 @@ function withLocalRuns({ request, receipts }: UnsavedWrite): string {
   return [request.session, ...receipts.map(({ token }) => token)].join(",");
 }
 
+function markedReceipts({ receipts }: UnsavedWrite): string[] {
+  return receipts.map(({ token }) => `~${token}`);
+}
+
 /** What a client has seen of one group, and the writes to it that aren't safe yet. */
 export class Past {
   session = "";
@@ -81,6 +86,7 @@ export class Past {
   /** Of those, the ones that a call or a watch has told. */
   lossesTold = 0;
   readonly detour = new Detour();
+  readonly handover = new Handover();
   /** Of the writes that were refused when sent again, until `flush` has reported them. */
   readonly refusals: TagalongError[] = [];
   /** The entry that gave a causal group's last token. */
@@ -91,6 +97,8 @@ export class Past {
    * and its cut-off site lacks the state that they name. So only other entries are sent them.
    */
   #resent = "";
+  /** Since those have come with an added session. */
+  #guessesSite = false;
   /** The tokens that were held when a loss was last told, and that the failed call lacked. */
   #besideLoss: string[] = [];
   #consistency: Consistency | undefined;
@@ -112,9 +120,29 @@ export class Past {
     return this.#consistency === "strict" || this.#consistency === "bounded";
   }
 
+  get knownCausal(): boolean {
+    return this.#consistency === "causal";
+  }
+
+  /** The session as a text. A token that was set aside is in it twice, once as a receipt, which an entry passes over. */
+  get stored(): string {
+    return tokensOf([...tokensOf(this.#resent).map((token) => `~${token}`), this.sessionAt(undefined)].join(",")).join(
+      ",",
+    );
+  }
+
+  /** Gives the text that hands an unsaved write over. */
+  sessionOf(write: UnsavedWrite): string {
+    const [first, last] = [this.unsaved[0], this.unsaved[this.unsaved.length - 1]];
+    // A program might skip an empty text.
+    const receipts = write === last && write.request.session ? [] : markedReceipts(write);
+    const own = [write === first ? "" : write.request.session, ...receipts];
+    return advance(Handover.textOf(write.request.id, own.join(",")), "", first?.request.session ?? "");
+  }
+
   /** Gives what an attempt at an entry carries for a session. */
   sessionAt(link: Link | undefined, session = this.session): string {
-    return link === this.#site || !this.#resent ? session : advance(session, "", this.#resent);
+    return (link && link === this.#site) || !this.#resent ? session : advance(session, "", this.#resent);
   }
 
   /** For when the site is left, is back in touch, or has lost its disk. Reports whether the session has gained by it. */
@@ -150,7 +178,11 @@ export class Past {
     if (answer instanceof TagalongError && !(answer instanceof Refusal)) return;
     const [code, saved] = answer instanceof Refusal ? [answer.code] : [undefined, answer.saved];
     this.#consistency = answer.consistency ?? this.#consistency;
+    this.handover.note(request.id, answer);
     if (code === "session_behind") {
+      // The entry is tried the other way: without the tokens that were set aside, or with them.
+      if (this.#guessesSite && request.session === this.sessionAt(link))
+        this.#site = link === this.#site ? undefined : link;
       [this.#tied, this.insists] = [true, true];
       this.detour.note(link);
     } else if (!(answer instanceof Refusal && isUnserved(answer))) this.detour.end();
@@ -166,6 +198,7 @@ export class Past {
     if (answer.consistency !== "causal") return;
     if (origin !== aWatch && this.session !== held) this.#renewWatches(link);
     [this.causal, this.#site, this.#tied, this.insists] = [true, link, tied, link.accused];
+    this.#guessesSite = false;
     if (saved === "yes" || (code === "conflict" && origin.callOff)) {
       this.line.noteSaved(origin.serial, request.session, answer.session);
     }
@@ -180,11 +213,16 @@ export class Past {
 
   /** Makes later calls, and later results of watches, see all that a session stands for. */
   add(session: string): void {
-    const [held, joined] = [this.session, advance(this.session, "", session)];
+    const tokens = this.handover.take(session);
+    const receipts = new Set(tokens.filter((token) => token.startsWith("~")));
+    const resent = this.session ? [] : tokens.filter((token) => receipts.has(`~${token}`));
+    const rest = tokens.filter((token) => !receipts.has(token) && !resent.includes(token));
+    const [held, joined] = [this.session, advance(this.session, "", rest.join(","))];
     if (joined.length > maxAddedBytes) {
       throw new TagalongError("too_large", "too many sessions have been added: call the group, which merges them");
     }
     [this.session, this.causal] = [joined, true];
+    if (resent.length > 0) [this.#resent, this.#guessesSite] = [advance(this.#resent, "", resent.join(",")), true];
     if (joined.length !== held.length) this.#renewWatches(undefined);
   }
 
@@ -300,7 +338,7 @@ export class Past {
     const session = advance(this.sessionAt(link, write.request.session), "", previous);
     const request = {
       ...write.request,
-      session: [session, ...write.receipts.map(({ token }) => `~${token}`)].join(","),
+      session: [session, ...markedReceipts(write)].join(","),
     };
     const answer = await connection.call(request);
     if (!(answer instanceof TagalongError) && !answer.saved) {

@@ -104,7 +104,7 @@ func (l *Lane) newTrip() *trip {
 
 func (t *trip) start() {
 	t.call.Began = cmp.Or(t.call.Began, t.lane.Health.CatalogAtArrival()) // it may wait for a copy before it is sent
-	if t.call.Order.SparesCausal() && t.lane.Copies.IsSite(t.group) { // which may be cut off
+	if t.call.Order.SparesCausal() && t.lane.Copies.IsSite(t.group) {     // which may be cut off
 		t.copyAnswered(&route.Answer{Node: t.lane.Self, Level: call.Causal})
 		return
 	}

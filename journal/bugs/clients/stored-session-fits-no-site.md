@@ -1,11 +1,14 @@
-# A session that is stored after a flush may fit no site
+# A session that was stored after a flush could fit no site
 
 **Found by** a developer (a model), while fixing [flush-leaves-session-that-no-site-serves](flush-leaves-session-that-no-site-serves.md).
 
-**How it shows.** A player at a cut-off edge has seen a neighbour's local write. Its app flushes, stores the session, and restarts. Every entry gives it `session_behind` until the cut ends.
+**How it showed.** A player at a cut-off edge had seen a neighbour's local write. Its app flushed, stored the session, and restarted. Every entry gave it `session_behind` until the cut ended.
 
-**Cause.** A running client sends the flush's token only to other entries. A stored session is one text, which has both parts.
+**Cause.** A running client sends the flush's token only to other entries. A stored session was one token, which had both parts.
 
-**Not fixed.** Without that token, a player who had seen no neighbour's write could no longer leave. The text would have to keep the two apart, and the next client try both.
+**Fix.** The stored text keeps the flush's token apart, and marks it by repeating it as a receipt. Entries and older clients read that as before. A client with no session for the group sets the token aside again.
+It doesn't know which entry was the site, so it tries an entry that is behind the other way. Either form demands all that the player has seen.
 
-**Test.** `TestASessionThatIsStoredAfterAFlushFitsItsSite` is expected to fail.
+**Test.** The conformance story "a session that is stored after a flush fits its site, and others".
+
+**Cost.** The first call at the site takes a second attempt.

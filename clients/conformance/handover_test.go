@@ -1,0 +1,114 @@
+package conformance
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+)
+
+// These are about what one client hands to the next, as when an app restarts.
+
+// The attempt of the client before may still be on its way.
+func unservedRepeat(s *stage) {
+	for _, knowsLevel := range []bool{true, false} {
+		e := s.newEntry("a")
+		e.plays(func(a *attempt) {
+			switch {
+			case a.is("refused") && !givenUp(a):
+				a.refuse(call.NoQuorum)
+			case len(a.Order.After) > 0:
+				a.refuse(call.OutOfTurn)
+			default:
+				serve(a)
+			}
+		})
+		p := s.attach(e)
+		if knowsLevel {
+			p.call(g, "put", "start")
+		}
+		p.startWith(g, "put", "refused", time.Second, "repeat").fails("no_quorum", "timeout")
+		p.call(g, "put", "new")
+		settling := e.got(givenUp)
+		equal(s, "the repeat was settled", len(settling) > 0 && settling[0].ID == "repeat", true)
+	}
+}
+
+func refusedIDRunsLater(c *city) {
+	g, gem, first := group{"inventory", "repeats"}, `{"item":"gem","n":1}`, c.attach(nil, "e1")
+	first.startWith(g, "spend", gem, timeout, "order").fails("function_error")
+	first.call(g, "grant", gem)
+	c.attach(nil, "e2").startWith(g, "spend", gem, timeout, "order").must()
+}
+
+func storedSessionFitsItsSite(s *stage) {
+	p := atCutOffSite(s)
+	p.do("flush")
+	stored := p.session(g)
+	for _, e := range []*entry{s.a, s.a, s.b} {
+		next := s.attach(e)
+		next.addSession(g, stored)
+		next.call(g, "get", "")
+		stored = next.session(g)
+	}
+}
+
+// repeatElsewhere closes a client with two local writes, and starts their repeats on the other side of the cut.
+func repeatElsewhere(c *city, p *phone, g group) (next *phone, second *command) {
+	unsaved, next := p.send("close").must(), c.attach(nil, "e4")
+	for write := range slices.Chunk(unsaved, 2) {
+		next.addSession(g, write[1])
+	}
+	first, second := next.startWith(g, "add", one, timeout, unsaved[0]), next.startWith(g, "add", one, timeout, unsaved[2])
+	first.must()
+	return next, second
+}
+
+func repeatsNeedNoSite(c *city) {
+	g, phones := cutOff(c, 1)
+	writeLocally(phones[0], g, "add", one)
+	writeLocally(phones[0], g, "add", one)
+	next, second := repeatElsewhere(c, phones[0], g)
+	second.must()
+	equal(c, "the count", next.call(g, "count", key).text, count(2))
+}
+
+func repeatFollowsWhatWasSeen(c *city) {
+	g, phones := cutOff(c, 2)
+	writeLocally(phones[0], g, "add", one)
+	writeLocally(phones[1], g, "add", one)
+	equal(c, "the count at the site", phones[0].call(g, "count", key).text, count(2))
+	writeLocally(phones[0], g, "add", one)
+	next, second := repeatElsewhere(c, phones[0], g)
+	equal(c, "the count", next.call(g, "count", key).text, count(1))
+	c.mend()
+	equal(c, "the second repeat's count", second.reply().text, count(3))
+}
+
+// A write that was its client's first call had seen nothing.
+func repeatOfAFirstCall(s *stage) {
+	s.a.plays(keep)
+	p := s.attach(s.a)
+	p.call(g, "put", "refused")
+	unsaved := p.send("close").must()
+	equal(s, "a session is reported", unsaved[1] != "", true)
+	for _, session := range []string{unsaved[1], ""} {
+		e := s.newEntry("b")
+		next := refusing(s, e, call.FunctionError)
+		next.addSession(g, session)
+		next.startWith(g, "put", "refused", timeout, unsaved[0]).fails("function_error")
+		next.call(g, "put", "new")
+		equal(s, "the repeat was settled", len(e.got(givenUp)) > 0, true)
+	}
+}
+
+func repeatUnderAnIDLikeAUUID(s *stage) {
+	for _, id := range []string{"ffffffffffff7fff8fffffffffffffff", "ffffffff-ffff-7fff-ffff-ffffffffffff"} {
+		e := s.newEntry("a")
+		p := refusing(s, e, call.FunctionError)
+		p.addSession(g, "handed")
+		p.startWith(g, "put", "refused", timeout, id).fails("function_error")
+		p.call(g, "put", "new")
+		equal(s, id+" was settled", len(e.got(givenUp)) > 0, true)
+	}
+}
