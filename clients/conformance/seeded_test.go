@@ -1,0 +1,131 @@
+package conformance
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tagalong/client"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "of the seeded journeys")
+	seeds     = flag.Uint64("seeds", 2, "how many seeded journeys each client makes")
+)
+
+// A journey is one player's writes amid faults that a seed draws. Each leg writes a key of its own, and its last write must win.
+type journey struct {
+	*city
+	*rand.Rand
+	group   group
+	radio   *radio
+	phone   *phone
+	entries []string
+	writes  []*journeyWrite // of this leg, in the order started
+}
+
+type journeyWrite struct {
+	argument string
+	call     *command
+}
+
+func TestSeededJourneys(t *testing.T) {
+	forEachAdapter(t, func(t *testing.T, a adapter) {
+		c := newCity(t, a)
+		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			c.tell(fmt.Sprint("seed ", seed), func(c *city) { seededJourney(c, seed) })
+		}
+	})
+}
+
+func seededJourney(c *city, seed uint64) {
+	level := []client.Level{client.Strict, client.Causal}[seed%2]
+	j := &journey{city: c, Rand: rand.New(rand.NewPCG(seed, 0)), group: c.kv(level), radio: newRadio(c), entries: []string{"e1", "e2", "e3"}}
+	j.phone = c.attach(j.radio, j.entries...)
+	j.phone.call(j.group, "put", putting("start"))
+	const legs = 5
+	for leg := range legs {
+		j.travel(leg)
+	}
+	j.phone.do("flush")
+	for _, node := range []string{"e1", "e2", "e3", "e4"} {
+		reader := c.attach(nil, node)
+		reader.addSession(j.group, j.phone.session(j.group))
+		reader.call(j.group, "put", putting("end")) // which follows all that this site holds
+		for leg := range legs {
+			equal(c, fmt.Sprint("the key of leg ", leg, " at ", node), reader.call(j.group, "get", fmt.Sprintf(`{"key":"%d"}`, leg)).text, value("last"))
+		}
+	}
+}
+
+func (j *journey) travel(leg int) {
+	putting := func(v any) string { return fmt.Sprintf(`{"key":"%d","value":"%v"}`, leg, v) }
+	events := []func(){j.cutOffTheEntry, j.changeCell, j.moveTheGroup, j.loseAnswers, j.deploy, j.restartTheApp}
+	j.writes = nil
+	for step, event := range j.Perm(len(events))[:4] {
+		for i := range 1 + j.IntN(3) {
+			argument := putting(10*step + i)
+			if j.IntN(4) == 0 {
+				argument = "refused"
+			}
+			j.writes = append(j.writes, &journeyWrite{argument, j.phone.startWith(j.group, "put", argument, j.patience(), "")})
+		}
+		time.Sleep(j.patience() / 2)
+		events[event]()
+	}
+	j.phone.call(j.group, "get", key) // the player is alone, so some entry has all that it has seen
+	last := j.phone.start(j.group, "put", putting("last"))
+	time.Sleep(j.patience() / 2)
+	j.Fault("heal")
+	last.must()
+}
+
+func (j *journey) patience() time.Duration {
+	return []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second}[j.IntN(3)]
+}
+
+func (j *journey) cutOffTheEntry() { j.Fault("partition", j.entries[0]) }
+
+func (j *journey) changeCell() {
+	j.entries = slices.Concat(j.entries[1:], j.entries[:1])
+	j.setEntries(j.phone, j.radio, j.entries...)
+}
+
+func (j *journey) moveTheGroup() {
+	to := j.entries[j.IntN(3)]
+	go func() { _ = j.admin.Move(j.Context(), j.group[0], j.group[1], to) }() // that node may be cut off
+}
+
+func (j *journey) loseAnswers() { j.radio.address.Add(1) }
+
+func (j *journey) deploy() {
+	if _, err := j.admin.Rollback(j.Context(), "kv", 1); err != nil { // which makes a new version
+		j.Fatal(err)
+	}
+}
+
+// restartTheApp repeats the writes that were left unsaved, and those after them that may not have run.
+func (j *journey) restartTheApp() {
+	unsaved, next := j.phone.send("close").must(), j.adapter.start(j, j.Token)
+	next.connect(j.Node("r1").URL).must()
+	j.setEntries(next, j.radio, j.entries...)
+	if len(unsaved) == 0 {
+		next.addSession(j.group, j.phone.session(j.group))
+	}
+	for write := range slices.Chunk(unsaved, 2) {
+		next.addSession(j.group, write[1])
+	}
+	j.phone = next
+	for _, w := range j.writes {
+		ended, id := w.call.wait(), w.call.outcome.id
+		if ended.code == "" {
+			id = w.call.reply().id
+		}
+		if ended.applied == "unknown" || slices.Contains(unsaved, id) {
+			w.call = next.startWith(j.group, "put", w.argument, j.patience(), id)
+		}
+	}
+}
