@@ -93,6 +93,11 @@ func (a *Admin) Move(ctx context.Context, function, group, to string) error {
 	return a.do(ctx, http.MethodPost, a.groupURL(function, group)+"/move", schema.Destination{To: to})
 }
 
+// Revive brings a deleted group back, empty and with its messages held. It needs the context of a step of a restore.
+func (a *Admin) Revive(ctx context.Context, function, group string, level Level) error {
+	return a.do(ctx, http.MethodPost, a.groupURL(function, group)+"/revive", schema.GroupLevel{Consistency: level})
+}
+
 // Delete ends a group for good.
 func (a *Admin) Delete(ctx context.Context, function, group string) error {
 	return a.do(ctx, http.MethodDelete, a.groupURL(function, group), nil)

@@ -2,11 +2,11 @@ package e2e
 
 import (
 	"errors"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -37,14 +37,7 @@ func TestARestoreDropsNoEndedGroupUnasked(t *testing.T) {
 
 	c.Must("call", "trade/closed", "close")
 	awaitEnd(t, c, "trade/closed")
-	refused := c.Run("restore", file, "--overwrite")
-	wantFailure(t, refused, "--skip-ended")
-	wantFailure(t, refused, "trade/closed")
-	if out := c.Run("restore", file, "--overwrite", "--json").Stdout; !strings.Contains(out, `"ended_groups"`) || !strings.Contains(out, "closed") || strings.Contains(out, `"ended"`) {
-		t.Errorf(`the groups belong in "ended_groups", since "ended" is a time in the report of a restore: %s`, out)
-	}
 	stake("trade/open", "3")
-
 	if out := c.Must("restore", file, "--overwrite", "--skip-ended"); !strings.Contains(out, "trade/closed") {
 		t.Errorf("the group that was left out isn't named: %s", out)
 	}
@@ -55,16 +48,36 @@ func TestARestoreDropsNoEndedGroupUnasked(t *testing.T) {
 func TestARestoreInPlaceBringsBackAGroupThatHasEnded(t *testing.T) {
 	c, file := up(t), filepath.Join(t.TempDir(), "backup")
 	deployTrade(t, c)
-	c.Must("call", "trade/closed", "poke")
+	minted := decode[struct{ Names []string }](t, c.Do("e1", http.MethodPost, "/v1/names/trade", `{"count":1}`).Body).Names[0]
+	trades := []string{"trade/closed", "trade/" + minted}
+	for _, trade := range trades {
+		c.Must("call", trade, "poke")
+	}
 	c.Must("backup", file)
-	c.Must("call", "trade/closed", "close")
-	awaitEnd(t, c, "trade/closed")
-	knownbug.Shows(t, "ended-groups-block-restore-in-place", func() error {
-		for _, command := range [][]string{{"restore", file, "--overwrite"}, {"call", "trade/closed", "poke"}} {
-			if r := c.Run(command...); r.Code != 0 {
-				return errors.New(r.Stderr)
+	for range 2 {
+		for _, trade := range trades {
+			c.Must("call", trade, "close")
+		}
+		for _, trade := range trades {
+			awaitEnd(t, c, trade)
+		}
+		localtest.Eventually(t, func() error {
+			if listed := c.Must("list", "trade"); strings.Contains(listed, "closed") || strings.Contains(listed, minted) {
+				return errors.New("the directory still lists " + listed)
+			}
+			return nil
+		})
+		refused := c.Run("restore", file, "--json")
+		wantFailure(t, refused, "--skip-ended")
+		wantFailure(t, refused, "--overwrite")
+		if out := refused.Stdout; !strings.Contains(out, `"ended_groups"`) || !strings.Contains(out, "closed") || strings.Contains(out, `"ended"`) {
+			t.Errorf(`the groups belong in "ended_groups", since "ended" is a time in the report of a restore: %s`, out)
+		}
+		out := c.Must("restore", file, "--overwrite")
+		for _, trade := range trades {
+			if got := strings.TrimSpace(c.Must("call", trade, "poke")); got != "2" || !strings.Contains(out, trade) {
+				t.Fatalf("%s holds %s after a restore that said: %s", trade, got, out)
 			}
 		}
-		return nil
-	})
+	}
 }

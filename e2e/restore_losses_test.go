@@ -39,14 +39,15 @@ func TestARestoreUndoesNoDeletedSendersMessageUnasked(t *testing.T) {
 	awaitWallet(t, c, "wallet/bob", "20")
 	c.Must("delete", "wallet/ann")
 	c.Must("delete", "wallet/escrow")
-	refused := c.Run("restore", file, "--overwrite", "--json")
-	wantFailure(t, refused, `from "wallet/ann" to "wallet/bob"`)
-	if lost := decode[map[string][]any](t, refused.Stdout)["lost_messages"]; len(lost) != 2 {
-		t.Errorf("it names %v", lost)
-	}
-	wantWallet(t, c, "wallet/bob", "20")
 	c.Must("restore", file, "--overwrite", "--skip-ended")
 	wantWallet(t, c, "wallet/bob", "0")
+	if revived := decode[struct{ Revived []any }](t, c.Must("restore", file, "--overwrite", "--json")).Revived; len(revived) != 2 {
+		t.Errorf("it has revived %v", revived)
+	}
+	awaitWallet(t, c, "wallet/bob", "10")
+	wantWallet(t, c, "wallet/ann", "0")
+	c.MustCall("e1", "wallet/escrow", "pay", "bob")
+	awaitWallet(t, c, "wallet/bob", "20")
 }
 
 func TestARestoreKeepsAMessageWhoseReceiverHasTakenItAndGone(t *testing.T) {

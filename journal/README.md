@@ -151,6 +151,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [What a feed costs, and what was taken off it](decisions/messages-and-backups/cost-of-a-feed.md)
 - [A failed message stays with its sender](decisions/messages-and-backups/failed-messages.md)
 - [What can't be known of a migration, and what was hidden](decisions/messages-and-backups/first-backups.md)
+- [A restore revives a deleted group as a new generation](decisions/messages-and-backups/generations.md)
 - [Groups that ended early, late or never](decisions/messages-and-backups/life-spans-meet-other-features.md)
 - [Groups that end, and leave nothing behind](decisions/messages-and-backups/life-spans.md)
 - [Forgetting a sender safely](decisions/messages-and-backups/message-counts.md)
@@ -284,7 +285,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A drained buddy and a restart made backups partial](bugs/backups/drained-buddy-spoils-backups-after-restart.md)
 - [A dump left out live keys by the operator's clock](bugs/backups/dump-drops-live-keys-by-own-clock.md)
 - [An edge passed requests to a regional that was cut off from the root](bugs/backups/edge-passes-exports-to-cut-off-regional.md)
-- [A game with life spans can seldom be restored in place](bugs/backups/ended-groups-block-restore-in-place.md)
+- [A game with life spans could seldom be restored in place](bugs/backups/ended-groups-block-restore-in-place.md)
 - [An export over HTTP that lacked saved writes answered 200](bugs/backups/export-over-http-hides-lack.md)
 - [Exports side by side took a node past its memory](bugs/backups/exports-pass-memory-budget.md)
 - [A refused import left its group created](bugs/backups/failed-import-creates-group.md)

@@ -34,6 +34,18 @@ func onGroup(serve func(*exchange, call.Group) *call.Error) func(*exchange) *cal
 }
 
 func (s *Server) createGroup(x *exchange, group call.Group) *call.Error {
+	return s.orderAtLevel(x, func(n service.Node, level call.Level, done func(*call.Error)) { n.Create(group, level, done) })
+}
+
+func (s *Server) reviveGroup(x *exchange, group call.Group) *call.Error {
+	barrier := x.barrier()
+	return s.orderAtLevel(x, func(n service.Node, level call.Level, done func(*call.Error)) {
+		n.Under(barrier).Revive(group, level, done)
+	})
+}
+
+// orderAtLevel serves a request whose body is a group's level.
+func (s *Server) orderAtLevel(x *exchange, order func(service.Node, call.Level, func(*call.Error))) *call.Error {
 	var body schema.GroupLevel
 	if err := x.decode(&body); err != nil {
 		return err
@@ -41,7 +53,7 @@ func (s *Server) createGroup(x *exchange, group call.Group) *call.Error {
 	if body.Consistency == 0 {
 		return call.Errorf(call.BadRequest, `the body must give "consistency": strict, bounded or causal`)
 	}
-	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Create(group, body.Consistency, done) }))
+	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { order(n, body.Consistency, done) }))
 }
 
 func (s *Server) inspectGroup(x *exchange, group call.Group) *call.Error {

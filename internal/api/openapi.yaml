@@ -205,6 +205,18 @@ paths:
       responses:
         "200": {description: The hold is in force., content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{function}/{group}/revive:
+    post:
+      operationId: reviveGroup
+      tags: [admin]
+      summary: Bring a deleted group back, empty and with its messages held. Only a step of a restore may.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - $ref: "#/components/parameters/group"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/GroupLevel"}}}}
+      responses:
+        "200": {description: The group lives., content: {application/json: {schema: {$ref: "#/components/schemas/GroupLevel"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/groups/{function}/{group}/failed:
     get:
       operationId: listFailed

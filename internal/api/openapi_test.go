@@ -117,6 +117,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	check(kept > time.Minute, err)
 	step, err := admin.RaiseBarrier(ctx, "a restore", 1)
 	check(true, err)
+	check(true, admin.Revive(step, "f", "g", client.Strict))
 	check(true, admin.HoldMessages(step, "f", "g", 0))
 	check(true, admin.NoteRestoreProgress(step, client.RestoreProgress{Backup: time.Now(), Stage: "ended", Failed: 1, Spared: []string{"f"}}))
 	check(true, admin.NoteRestoreProgress(step, client.RestoreProgress{Stage: "releasing"})) // as if it came late

@@ -66,6 +66,7 @@ func (s *Server) endpoints() []route {
 		always("GET /v1/groups/{function}/{group}/remains", onGroup(s.sendArchive(service.Node.Remains))),
 		at("PUT /v1/groups/{function}/{group}/archive", adminOnly, s.groupAtRegional(onGroup(s.importGroup))),
 		at("PUT /v1/groups/{function}/{group}/contents", adminOnly, s.groupAtRegional(onGroup(s.patchGroup))),
+		at("POST /v1/groups/{function}/{group}/revive", adminOnly, s.groupAtRegional(onGroup(s.reviveGroup))),
 		at("PUT /v1/groups/{function}/{group}/hold", adminOnly, s.groupAtRegional(onGroup(s.holdMessages))),
 		always("GET /v1/groups/{function}/{group}/failed", s.groupAtRegional(s.review(service.ListFailed))),
 		at("POST /v1/groups/{function}/{group}/failed/retry", adminOnly, s.groupAtRegional(s.review(service.RetryFailed))),

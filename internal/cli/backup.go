@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tagalong/internal/call"
 	"tagalong/internal/tools/operate"
 )
 
@@ -93,8 +94,8 @@ With --overwrite it turns a cluster back to the backup. Groups that are newer ar
 Groups of functions that the backup lacks are kept, unless messages link them to its own. Then they are emptied too,
 but if an earlier restore has kept their function, it stops and asks for --linked.
 
---overwrite also finishes a restore that was interrupted. A group that has been deleted since the backup stays deleted.
-If its function has a life span, or its messages would be lost, the restore stops before it changes anything, unless given --skip-ended.
+--overwrite also finishes a restore that was interrupted. A group that has been deleted since the backup stays deleted,
+unless its function has a life span, or its messages would be lost. --overwrite brings such groups back, and names them; --skip-ended leaves them out.
 
 Only a new cluster that has no login service gets the backup's.
 
@@ -157,10 +158,15 @@ func printRestored(cmd *cobra.Command, result operate.Restored) {
 	if result.KeptLogin {
 		printf(cmd, "The backup has another login service or other origins. The cluster's own have stayed: see `tagalong players`.\n")
 	}
-	if len(result.Deleted) > 0 {
-		printf(cmd, "%d groups have been deleted since the backup. They stay deleted:\n", len(result.Deleted))
+	printGroups(cmd, result.Revived, "had ended or been deleted since the backup. They are back")
+	printGroups(cmd, result.Deleted, "have been deleted since the backup. They stay deleted")
+}
+
+func printGroups(cmd *cobra.Command, groups []call.Group, what string) {
+	if len(groups) > 0 {
+		printf(cmd, "%d groups %s:\n", len(groups), what)
 	}
-	for _, g := range result.Deleted {
+	for _, g := range groups {
 		printf(cmd, "  %s\n", printable(g.String()))
 	}
 }

@@ -132,10 +132,14 @@ func (n importer) HoldMessages(group call.Group, d time.Duration, done func(*cal
 }
 
 func (n importer) hold(group call.Group, d time.Duration, options route.Options, done func(*call.Error)) {
+	n.sendHold(group, d, options, func(a *route.Answer) { done(a.Err) })
+}
+
+func (n importer) sendHold(group call.Group, d time.Duration, options route.Options, done func(*route.Answer)) {
 	holding := route.Holding{Millis: d.Milliseconds(), AtLeast: options.Bulk && n.barrier == 0 && n.mesh.Links.Version >= version.Third}
 	c := &route.Call{Op: route.Hold, Argument: wire.Encode(&holding), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
 	c.Began, c.Restores = n.barrier, n.barrier != 0
-	n.manage(group, c, options, func(a *route.Answer) { done(a.Err) })
+	n.manage(group, c, options, done)
 }
 
 // BulkImport implements service.Importer.

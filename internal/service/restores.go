@@ -24,6 +24,8 @@ type Importer interface {
 	Import(group call.Group, part []byte, done func(*call.Error))
 	HoldMessages(group call.Group, d time.Duration, done func(*call.Error))
 	Delete(group call.Group, done func(*call.Error))
+	// Revive brings a deleted group back, empty and at a level, with its messages held. A group that lives is only held.
+	Revive(group call.Group, level call.Level, done func(*call.Error))
 	// BulkImport takes an archive of one part, as Bulk would. Unless hold is zero, the group's messages are first held for so long.
 	BulkImport(group call.Group, archive []byte, hold time.Duration, done func(*call.Error))
 	// BulkHold is HoldMessages, as Bulk would.

@@ -315,6 +315,8 @@ func (n inner) HoldMessages(group call.Group, _ time.Duration, done func(*call.E
 	done(n.find(group))
 }
 
+func (n inner) Revive(group call.Group, _ call.Level, done func(*call.Error)) { done(n.find(group)) }
+
 func (n inner) PutBlob(string, []byte, func(*call.Error)) { panic("the API keeps no blobs") }
 func (n inner) GetBlob(string, func([]byte, *call.Error)) { panic("the API keeps no blobs") }
 

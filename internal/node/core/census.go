@@ -33,18 +33,5 @@ func (r *Replica) rehash(hash uint32) {
 	r.hash = hash
 }
 
-// bury keeps a group's birth voter from ever coming into being here.
-func (t *Table) bury(group state.Group) {
-	if key := keyspace.Tombstone.Key(string(group)); !t.buried(group) {
-		t.Disk.Set(key, nil)
-		t.Store.Records += state.Hash(key, nil)
-	}
-}
-
-func (t *Table) buried(group state.Group) bool {
-	_, buried := t.Disk.Get(keyspace.Tombstone.Key(string(group)))
-	return buried
-}
-
 // HasLeftRoot reports whether this disk has had a voter of the root, and given it up.
-func (t *Table) HasLeftRoot() bool { return t.buried(directory.Root) }
+func (t *Table) HasLeftRoot() bool { return t.buried(directory.Root, 0) }

@@ -67,7 +67,7 @@ func (r *Replica) stand(cause Cause) bool {
 	if _, known := r.fence(witnesses(&r.Header)); !known {
 		return false
 	}
-	ballot := state.Ballot{Round: max(r.Leader().Round, 1) + 1, Run: t.Run, Owner: t.Self}
+	ballot := state.Ballot{Round: max(r.Leader().Round, r.firstRound()) + 1, Run: t.Run, Owner: t.Self}
 	r.campaign = &campaign{ballot: ballot, cause: cause, began: t.Now()}
 	r.atNextTick()
 	return true

@@ -88,9 +88,10 @@ func (r *Replica) voterOn(node member.ID) state.VoterID {
 func (t *Table) onEnlist(from frames.Sender, e *enlist) {
 	// A birth voter must come into being before another takes its place, or its group would lose a voter.
 	t.voter(e.Group, e.Voter)
-	r := t.Get(e.Group)
+	generation := state.GenerationOf(e.Under)
+	r := t.getSince(e.Group, generation)
 	willing, ready := t.Listener.Welcome(e.Group)
-	if r == nil && !willing {
+	if r == nil && !willing || r != nil && r.generation() > generation {
 		t.Links.Send(from.ID, &enlisted{report{address: e.address, Verdict: unknown}, e.Under})
 		return
 	}

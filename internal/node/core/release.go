@@ -26,7 +26,7 @@ func releaseKey(node member.ID, group state.Group) []byte {
 func (t *Table) Release(group state.Group, config state.Config, nodes []member.ID) {
 	message := &release{group, config}
 	for _, node := range nodes {
-		if owed := t.owed(node, group); owed == nil || owed.Config.Number < config.Number {
+		if owed := t.owed(node, group); owed == nil || state.Rank(owed.Config.Number) < state.Rank(config.Number) {
 			t.Disk.Set(releaseKey(node, group), wire.Encode(message))
 		}
 		t.Links.Post(node, message, true)
@@ -74,23 +74,24 @@ func (t *Table) tickReleases() {
 }
 
 func (t *Table) onRelease(from frames.Sender, m *release) {
-	if r := t.Get(m.Group); r != nil {
+	generation := m.Config.Generation()
+	if r := t.getSince(m.Group, generation); r != nil {
 		r.Obey(m.Config)
-	} else if !m.Config.Has(state.VoterID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}) {
-		t.bury(m.Group) // a birth voter that was never used must not come into being now
+	} else if !m.Config.Has(t.birthVoter(generation)) {
+		t.bury(m.Group, generation) // a birth voter that was never used must not come into being now
 	}
 	t.Await(t.Unsynced(), func() { t.Links.Post(from.ID, &released{m.Group, m.Config.Number}, true) })
 }
 
 func (t *Table) onReleased(from frames.Sender, m *released) {
-	if owed := t.owed(from.ID, m.Group); owed != nil && owed.Config.Number <= m.Number {
+	if owed := t.owed(from.ID, m.Group); owed != nil && state.Rank(owed.Config.Number) <= state.Rank(m.Number) {
 		t.Disk.Delete(releaseKey(from.ID, m.Group))
 	}
 }
 
 // Obey deletes the voter if the directory's config shows that it is needless, and reports whether it did.
 func (r *Replica) Obey(directory state.Config) bool {
-	if directory.Has(r.ID) || directory.Number <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
+	if directory.Has(r.ID) || state.Rank(directory.Number) <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
 		return false
 	}
 	r.drop(directory)

@@ -266,8 +266,8 @@ func (r *Replica) drop(config state.Config) {
 	t.Store.Voters--
 	t.Disk.Delete(keyspace.Voter.Key(string(r.Group)))
 	r.rehash(0)
-	if r.ID.Serial == state.BirthSerial || r.Group == directory.Root {
-		t.bury(r.Group)
+	if _, first := r.ID.Begins(); first || r.Group == directory.Root {
+		t.bury(r.Group, r.generation())
 	}
 	t.forget(r)
 	t.Listener.Dropped(r, config)

@@ -204,8 +204,11 @@ func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Re
 	r := t.newReplica(group)
 	r.ID = state.VoterID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: serial}
 	r.MintedUnder, r.Slot = mintedUnder, t.Store.NewSlot()
-	if r.Confirmed = t.Guard.UncleanStarts(); serial == state.BirthSerial && r.Confirmed > 0 {
+	if r.Confirmed = t.Guard.UncleanStarts(); serial == r.generation().BirthSerial() && r.Confirmed > 0 {
 		r.Confirmed = neverConfirmed // the disk may have had it before
+	}
+	if r.generation() > 0 {
+		t.bury(group, r.generation()-1)
 	}
 	t.Store.Voters++
 	t.admit(r)
@@ -215,7 +218,8 @@ func (t *Table) create(group state.Group, serial uint32, mintedUnder uint64) *Re
 
 // voter finds the replica that a message is addressed to. A birth voter comes into being here, once.
 func (t *Table) voter(group state.Group, id state.VoterID) *Replica {
-	if r := t.Get(group); r != nil {
+	generation, _ := id.Begins()
+	if r := t.getSince(group, generation); r != nil {
 		if r.ID != id {
 			return nil
 		}
@@ -226,21 +230,21 @@ func (t *Table) voter(group state.Group, id state.VoterID) *Replica {
 		r.ID = id
 		return r
 	}
-	if id != (state.VoterID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}) {
+	if id != t.birthVoter(generation) {
 		return nil
 	}
-	if t.buried(group) && !mutant.On("late birth recreates a voter") {
+	if t.buried(group, generation) && !mutant.On("late birth recreates a voter") {
 		return nil
 	}
-	return t.create(group, state.BirthSerial, 1)
+	return t.create(group, id.Serial, generation.Floor()+1)
 }
 
 // Birth gives this node's voter of a group whose first header the directory or its name gives, or nil if it has none.
 func (t *Table) Birth(group state.Group, first state.Header) *Replica {
-	if r := t.Get(group); r != nil && r.Header.Exists() {
+	if r := t.getSince(group, first.Config.Generation()); r != nil && r.Header.Exists() {
 		return r
 	}
-	id := state.VoterID{Node: t.Self, Incarnation: t.Guard.Incarnation(), Serial: state.BirthSerial}
+	id := t.birthVoter(first.Config.Generation())
 	if !first.Config.Has(id) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/minted"
@@ -10,13 +11,36 @@ import (
 
 const tombstonesPerTick = 512
 
+// bury keeps a group's birth voters, up to those of a generation, from ever coming into being here.
+func (t *Table) bury(group state.Group, generation state.Generation) {
+	if t.buried(group, generation) {
+		return
+	}
+	key, value := keyspace.Tombstone.Key(string(group)), []byte(nil)
+	if generation > 0 {
+		value = binary.AppendUvarint(nil, uint64(generation))
+		if old, found := t.Disk.Get(key); found {
+			t.Store.Records -= state.Hash(key, old)
+		}
+	}
+	t.Disk.Set(key, value)
+	t.Store.Records += state.Hash(key, value)
+}
+
+func (t *Table) buried(group state.Group, generation state.Generation) bool {
+	value, found := t.Disk.Get(keyspace.Tombstone.Key(string(group)))
+	last, _ := binary.Uvarint(value)
+	return found && uint64(generation) <= last
+}
+
 // clearing is a pass over the tombstones, which follows each rise of the horizon.
 type clearing struct {
 	horizon minted.Horizon
 	from    []byte // nil between passes
 }
 
-// ClearTombstones deletes a slice of those of spent names. An empty birth voter of such a name asks the directory before it votes.
+// ClearTombstones deletes a slice of those of spent names. An empty birth voter of such a name asks the directory before it votes,
+// if it is of the first generation.
 func (t *Table) ClearTombstones(horizon minted.Horizon, names interface{ Spent(state.Group) bool }) {
 	c := &t.clearing
 	if c.from == nil && c.horizon == horizon {
@@ -35,7 +59,7 @@ func (t *Table) ClearTombstones(horizon minted.Horizon, names interface{ Spent(s
 		keys, c.from = keys[:most], keys[most]
 	}
 	for _, key := range keys {
-		if names.Spent(state.Group(key[1:])) {
+		if group := state.Group(key[1:]); names.Spent(group) && !t.buried(group, 1) {
 			t.Disk.Delete(key)
 			t.Store.Records -= state.Hash(key, nil)
 		}

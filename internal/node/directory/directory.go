@@ -4,7 +4,6 @@
 package directory
 
 import (
-	"math"
 	"strconv"
 	"time"
 
@@ -59,10 +58,10 @@ func (e *Entry) Code(c *wire.Coder) {
 	e.Config.Code(c)
 }
 
-// EntryOf gives the entry for a committed header. A deleted group's has the last config there can be, with no voters.
+// EntryOf gives the entry for a committed header.
 func EntryOf(h *state.Header) Entry {
 	if h.Deleted {
-		return Entry{h.Born, h.Level, state.Config{Number: math.MaxUint64}}
+		return Entry{h.Born, h.Level, h.Config.Generation().LastConfig()}
 	}
 	return Entry{h.Born, h.Level, h.Config}
 }
@@ -79,11 +78,11 @@ func (e *Entry) Deleted() bool { return len(e.Config.Voters) == 0 }
 func (e *Entry) Nodes() []member.ID { return state.Nodes(e.Config.Voters) }
 
 // Newborn reports whether the group still has the voters that it was born with.
-func (e *Entry) Newborn() bool { return e.Config.Number == 1 }
+func (e *Entry) Newborn() bool { return e.Config.First() }
 
 // FirstHeader is the state of a newborn group before any write.
 func (e *Entry) FirstHeader() state.Header {
-	first := state.Header{Born: e.Born, Level: e.Level, Config: e.Config, Published: 1}
+	first := state.Header{Born: e.Born, Level: e.Level, Config: e.Config, Published: e.Config.Number}
 	if state.BornMinted(e.Born) && !mutant.On("minted group is taken for listed") {
 		first.Published = 0
 	}
@@ -154,6 +153,9 @@ func (r Rules) Run(inv *function.Invocation) function.Outcome {
 	var req Request
 	if err := wire.Decode(inv.Argument, &req); err != nil {
 		return function.Outcome{Err: call.Errorf(call.BadRequest, "directory request: %v", err)}
+	}
+	if inv.Method == Revive {
+		return r.revive(inv.State, &req, inv.Now)
 	}
 	return r.run(inv.State, inv.Method, &req, inv.Now)
 }

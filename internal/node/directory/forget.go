@@ -72,21 +72,27 @@ func planToForget(keys function.State, group state.Group, now time.Time) (effect
 func (r Rules) forget(keys function.State, now time.Time) (outcome function.Outcome) {
 	horizon := r.Names.Forgettable()
 	var due []string // keys
+	var spent []state.Group
 	var next time.Time
 	keys.Scan(endedKeys, "", func(key, _ []byte) bool {
 		at, group := int64(binary.BigEndian.Uint64(key[len(endedKeys):])), state.Group(key[len(endedKeys)+8:])
 		switch own, err := r.Names.MintedHere(group); {
 		case at > now.Unix() || err != nil || own && !horizon.Covers(group):
 			next = now.Add(forgetEvery)
-		case len(due) >= forgetBatch:
+		case len(due)+2*len(spent) >= forgetBatch:
 			next = now.Add(time.Second)
 		case own:
-			due = append(due, string(key), entryKeys+string(group), remainsKeys+string(group))
+			due, spent = append(due, string(key)), append(spent, group)
 		default: // another cluster's name keeps its entry, and the horizon may never reach it
 			due = append(due, string(key))
 		}
 		return next.IsZero()
 	})
+	for _, group := range spent {
+		if !revived(keys, group) {
+			due = append(due, entryKeys+string(group), remainsKeys+string(group))
+		}
+	}
 	for _, key := range due {
 		if _, exists := keys.Get(key); exists {
 			outcome.Effects = append(outcome.Effects, function.Effect{Op: function.Delete, Key: key})

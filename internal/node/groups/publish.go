@@ -39,7 +39,9 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 		}
 		consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {
 			listed := stored != nil && stored.Born == entry.Born
-			if stored != nil && !listed {
+			// The directory had taken this generation's end before it began the next.
+			listed = listed || stored != nil && header.Deleted && stored.Config.Generation() > entry.Config.Generation()
+			if stored != nil && !listed && stored.Config.Generation() == entry.Config.Generation() {
 				s.Log.Error("the directory has another group of this name", "group", g.Group)
 			}
 			if finish(listed); listed {

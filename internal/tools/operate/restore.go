@@ -26,7 +26,9 @@ type Restored struct {
 	Summary
 	Emptied int `json:"emptied"` // groups that are newer than the backup
 	Kept    int `json:"kept"`    // groups of other functions, which have had nothing to do with the backup's
-	// Deleted are the backup's groups that have been deleted since, which is for good.
+	// Revived are the backup's groups that had ended or been deleted since, and are back.
+	Revived []call.Group `json:"revived,omitempty"`
+	// Deleted are those that stay deleted.
 	Deleted []call.Group `json:"deleted,omitempty"`
 	// MayHaveRun counts the backup's messages that a kept or deleted group may have taken since. Their senders keep them as failed.
 	MayHaveRun int `json:"may_have_run,omitempty"`
@@ -43,7 +45,7 @@ type Restored struct {
 // RestoreOptions are the operator's answers.
 type RestoreOptions struct {
 	Overwrite bool // or else a cluster that has groups of the backup's functions is refused
-	SkipEnded bool // or else one is refused in which some of the backup's groups have ended
+	SkipEnded bool // or else the backup's groups that have ended are revived, or the restore is refused if they can't be
 	Unsure    Unsure
 	Linked    Linked
 }
@@ -79,6 +81,8 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	for _, f := range r.result.Failed {
 		r.result.Groups -= int64(min(backup.groups[f.Group], 1))
 	}
+	r.result.Revived = slices.DeleteFunc(r.result.Revived, r.has)
+	slices.SortFunc(r.result.Revived, byName)
 	r.result.Deleted = slices.DeleteFunc(r.result.Deleted, r.has)
 	slices.SortFunc(r.result.Deleted, byName)
 	r.result.Groups -= int64(len(r.result.Deleted))
@@ -127,6 +131,7 @@ type restore struct {
 	emptied    map[call.Group]bool      // or it has tried to
 	undeployed map[string]error         // functions that can't be turned back
 	mortal     map[string]bool          // functions whose groups may end, and mustn't be left out unasked
+	revives    bool                     // it may bring those back
 	standIns   map[string]function.Code // samples that hold the place of a function's first version
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
 	dropsTraces bool
@@ -245,6 +250,11 @@ func (r *restore) putBack(ctx context.Context, deploys []deployStep) error {
 	}
 	if r.Overwrite {
 		if err := r.emptyNewer(ctx); err != nil {
+			return err
+		}
+	}
+	if r.revives {
+		if err := r.reviveEnded(ctx); err != nil {
 			return err
 		}
 	}

@@ -67,11 +67,16 @@ func (r *restore) checkVersion(ctx context.Context, deploys []deployStep) error 
 	if needs <= version.First {
 		return nil
 	}
-	status, err := Get(ctx, r.Cluster, func(a *client.Admin) (client.ClusterStatus, error) { return a.Status(ctx, client.StatusQuery{}) })
-	if has := UpgradeOf(status).Version; err == nil && has < needs {
+	has, err := r.clusterVersion(ctx)
+	if err == nil && has < needs {
 		return fmt.Errorf("the backup needs a cluster at version %d, and this one is at %d, so nothing was changed: run `tagalong upgrade finish` first", needs, has)
 	}
 	return err
+}
+
+func (r *restore) clusterVersion(ctx context.Context) (version.Cluster, error) {
+	status, err := Get(ctx, r.Cluster, func(a *client.Admin) (client.ClusterStatus, error) { return a.Status(ctx, client.StatusQuery{}) })
+	return UpgradeOf(status).Version, err
 }
 
 // restoreCatalog goes on past a function that the cluster refuses, as for a change of its level, or a lower bound in an outage. Its groups are left as they are.

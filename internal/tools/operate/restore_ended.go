@@ -11,14 +11,15 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/call"
+	"tagalong/internal/version"
 )
 
 // reprieve is how long groups are kept from ending, from the last look until the restore's own hold.
 const reprieve = time.Minute
 
-var errEnded = beyondMending{errors.New("it has ended or been deleted, which the restore's first look didn't show, so what the backup holds of it is left out: only a fresh cluster can take it")}
+var errEnded = errors.New("it has ended or been deleted since the restore looked, so what the backup holds of it is left out")
 
-// EndedError names the backup's groups that are gone, and have a life span or owe messages. No name is used twice, so they can't come back.
+// EndedError names the backup's groups that are gone, and have a life span or owe messages. This restore may not revive them.
 type EndedError struct {
 	Ended []call.Group `json:"ended_groups"`
 	Owed  []Debt       `json:"lost_messages,omitempty"`
@@ -29,47 +30,66 @@ func (e *EndedError) Error() string {
 	if len(e.Owed) > 0 {
 		what += fmt.Sprintf(", and the restore would undo messages that they can't send again, such as from %q to %q", e.Owed[0].From, e.Owed[0].To)
 	}
-	return what + ". This cluster can't bring them back, so nothing was changed. " +
-		"Restore into a fresh cluster, or give --skip-ended to restore the rest and lose what they held at the backup. --json names them all"
+	return what + ", so nothing was changed. To bring them back, give --overwrite, in a cluster whose upgrade is finished. " +
+		"Or give --skip-ended to restore the rest and lose what they held at the backup. --json names them all"
 }
 
-// askAboutEnded refuses a restore that would turn back a group's peers, and lose what the group held for them.
+// askAboutEnded refuses a restore that would turn back a group's peers, and can't revive the group with what it held for them.
 func (r *restore) askAboutEnded(ctx context.Context) error {
 	if r.SkipEnded || r.onlyHoldsAreLeft() {
 		return nil
 	}
-	debts, err := r.findDebts(ctx)
-	if err != nil {
-		return err
-	}
-	listed, unlisted, err := r.findMortal(ctx)
-	if err != nil {
-		return err
-	}
-	var lock sync.Mutex
-	ended := map[call.Group]bool{}
-	for _, debt := range debts {
-		ended[debt.From] = true
-	}
-	probe := func(hold time.Duration) step {
-		return func(ctx context.Context, _ *client.Admin, g call.Group) error {
-			_, deleted, err := r.export(ctx, g, hold)
-			if err == nil && deleted {
-				lock.Lock()
-				defer lock.Unlock()
-				ended[g] = true
-			}
+	if r.Overwrite {
+		has, err := r.clusterVersion(ctx)
+		if r.revives = has >= version.Third; err != nil || r.revives {
 			return err
 		}
 	}
 	look := r.look()
-	if err = look.each(ctx, unlisted, probe(0)); err == nil && len(ended) == 0 {
-		err = look.holdInBulk(ctx, listed, reprieve, probe(reprieve))
+	ended, listed, err := r.findEnded(ctx, look)
+	if err == nil && len(ended.groups) == 0 {
+		err = look.holdInBulk(ctx, listed, reprieve, r.probe(ended, reprieve))
 	}
-	if err != nil || len(ended) == 0 {
+	if err != nil || len(ended.groups) == 0 {
 		return err
 	}
-	return &EndedError{slices.SortedFunc(maps.Keys(ended), byName), debts}
+	return &EndedError{slices.SortedFunc(maps.Keys(ended.groups), byName), ended.debts}
+}
+
+// endedGroups are those of the backup that are gone, and have a life span or owe messages.
+type endedGroups struct {
+	lock   sync.Mutex
+	groups map[call.Group]bool
+	debts  []Debt
+}
+
+// findEnded gives those that the directory shows, and the listed groups that may be next. The asker notes the failures.
+func (r *restore) findEnded(ctx context.Context, asker *restore) (ended *endedGroups, listed []call.Group, err error) {
+	ended = &endedGroups{groups: map[call.Group]bool{}}
+	if ended.debts, err = r.findDebts(ctx); err != nil {
+		return nil, nil, err
+	}
+	for _, debt := range ended.debts {
+		ended.groups[debt.From] = true
+	}
+	listed, unlisted, err := r.findMortal(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	return ended, listed, asker.each(ctx, unlisted, r.probe(ended, 0))
+}
+
+// probe notes a group if it is deleted, and otherwise holds it for a time.
+func (r *restore) probe(ended *endedGroups, hold time.Duration) step {
+	return func(ctx context.Context, _ *client.Admin, g call.Group) error {
+		_, deleted, err := r.export(ctx, g, hold)
+		if err == nil && deleted {
+			ended.lock.Lock()
+			defer ended.lock.Unlock()
+			ended.groups[g] = true
+		}
+		return err
+	}
 }
 
 // findMortal notes the functions that have ever had a life span in this cluster, and gives the backup's groups of them.

@@ -50,7 +50,7 @@ func (im *importer) imports(ctx context.Context, hold time.Duration) *batches {
 		request: func(a *client.Admin, ctx context.Context, items []client.BulkItem) ([]client.BulkItem, error) {
 			return a.BulkImport(ctx, items, hold)
 		},
-		single: func(item client.BulkItem) { im.singly(item, revive(item.Archive, hold > 0)) },
+		single: func(item client.BulkItem) { im.singly(item, replace(item.Archive, hold > 0)) },
 	})
 }
 
@@ -65,7 +65,7 @@ func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
 		im.held[g], way = true, im.busy
 	}
 	if kept := im.keptReceivers(ctx, archive); len(kept) > 0 {
-		im.singly(item, im.reviveBeside(kept, item.Archive, way == im.busy))
+		im.singly(item, im.replaceBeside(kept, item.Archive, way == im.busy))
 		return ctx.Err()
 	}
 	if len(item.Archive) > largestInBulk {
@@ -115,10 +115,13 @@ func (im *importer) leaveDeleted(item client.BulkItem, remains *archives.Archive
 		return nil
 	}
 	saved, err := archives.Parse(item.Archive)
-	if err == nil && (im.mortal[item.Function] || len(saved.Owes(remains)) > 0) {
+	switch {
+	case err != nil || !im.mortal[item.Function] && len(saved.Owes(remains)) == 0:
+		return err
+	case im.revives:
 		return errEnded
 	}
-	return err
+	return beyondMending{errEnded}
 }
 
 func (im *importer) noteUnsure(messages int) {
@@ -167,8 +170,8 @@ func (r *restore) exact(g call.Group, archive *archives.Archive) *archives.Archi
 	return archive
 }
 
-// revive imports a group, after a hold if need be.
-func revive(archive []byte, hold bool) step {
+// replace imports a group, after a hold if need be.
+func replace(archive []byte, hold bool) step {
 	return func(ctx context.Context, a *client.Admin, g call.Group) error {
 		if hold {
 			parsed, err := archives.Parse(archive)

@@ -45,8 +45,8 @@ func (r *restore) present(ctx context.Context, g call.Group) (*archives.Archive,
 	return archives.Parse(state)
 }
 
-// reviveBeside is revive for a group whose letters may since have run at receivers that are kept.
-func (im *importer) reviveBeside(kept map[call.Group]func() archives.Receipts, saved []byte, hold bool) step {
+// replaceBeside is replace for a group whose letters may since have run at receivers that are kept.
+func (im *importer) replaceBeside(kept map[call.Group]func() archives.Receipts, saved []byte, hold bool) step {
 	var reconciled []byte // once only: an attempt that seems to fail may have replaced the group
 	var unsure int
 	return func(ctx context.Context, a *client.Admin, g call.Group) error {
@@ -66,7 +66,7 @@ func (im *importer) reviveBeside(kept map[call.Group]func() archives.Receipts, s
 			unsure = archive.Reconcile(g, present, receipts, time.Now().UnixMilli())
 			reconciled = archive.Bytes()
 		}
-		err := revive(reconciled, hold)(ctx, a, g)
+		err := replace(reconciled, hold)(ctx, a, g)
 		if err == nil {
 			im.noteUnsure(unsure)
 		}

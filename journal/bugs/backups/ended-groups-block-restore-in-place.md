@@ -1,13 +1,16 @@
-# A game with life spans can seldom be restored in place
+# A game with life spans could seldom be restored in place
 
-**Found by** a reading of [the fix that refuses such a restore](restore-drops-ended-groups.md). It is open.
+**Found by** a reading of [the fix that refused such a restore](restore-drops-ended-groups.md).
 
-**How it shows.** Some group of the backup has ended since, or has been deleted after sending messages. `restore --overwrite` refuses before it changes anything. The operator needs a new cluster, or must give up what those groups held with `--skip-ended`.
+**How it showed.** Some group of the backup had ended since, or had been deleted after sending messages. `restore --overwrite` refused before it changed anything. The operator needed a new cluster, or gave up what those groups held with `--skip-ended`.
 
-**Cause.** A deletion is final in the directory, in the first voters' tombstones, in the horizon of minted names, and for every sender that has heard of it.
+**Cause.** A deletion was final in the directory, in the first voters' tombstones and in the horizon of minted names.
 
-**Tried.** Nothing has been built.
+**Fix.** The restore revives each such group as [a new generation](../../decisions/messages-and-backups/generations.md), once all groups are held and their links are read. It then imports it as any other, and names it.
+Without `--overwrite`, or before the cluster's version is 7, it refuses as before. A deleted group that has no life span and owes nothing stays deleted.
 
-**Fix to try.** Let a restore's birth replace a deleted entry, as a chosen name with a new birth number. Tombstones are keyed by the name alone, so they would have to hold that number. A minted name would have to go by the directory's entry and not by its own voters, also at a node that has missed the restore.
+**Tests.** `TestARestoreInPlaceBringsBackAGroupThatHasEnded`, which was refused before, and `TestARestoreUndoesNoDeletedSendersMessageUnasked`. The simulator's six stories in `backups_revival_test.go` catch four mutants.
 
-**Test.** `TestARestoreInPlaceBringsBackAGroupThatHasEnded` is expected to fail.
+**What went wrong on the way.** At first the number of a deleted config was translated as it was read. The recorded messages of versions 5 and 6 hold its meaning as well as its bytes, so the comparisons translate it now.
+
+**Cost.** A player who was erased after sending a message comes back, as in a new cluster, and must be erased again. The decision has the other costs.

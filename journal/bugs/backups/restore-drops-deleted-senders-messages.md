@@ -12,4 +12,4 @@ Later messages count because an escrow that pays out and is deleted loses its st
 
 **Test.** `TestARestoreUndoesNoDeletedSendersMessageUnasked`, and `TestADeletedGroupOwesWhatItSentToReceiversThatItHasForgotten`.
 
-**Cost.** One more list for each function, and another pass over the file if it finds any. More restores need `--skip-ended`.
+**Cost.** One more list for each function, and another pass over the file if it finds any. More restores needed `--skip-ended`, until such a sender [could be revived](ended-groups-block-restore-in-place.md).

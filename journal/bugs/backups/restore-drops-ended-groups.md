@@ -8,7 +8,7 @@
 
 | option | verdict |
 | --- | --- |
-| Bring the group back under its name | Not built. The directory's entry, the tombstones, the horizon and the senders all take a deletion as final, and a minted name fixes its first seats and its birth. A second life would need a number of its own in each. The barrier fences off old calls, but not old votes |
+| Bring the group back under its name | Built [later](ended-groups-block-restore-in-place.md). The directory's entry, the tombstones, the horizon and the senders all take a deletion as final, and a minted name fixes its first seats and its birth. A second life would need a number of its own in each. The barrier fences off old calls, but not old votes |
 | Bring it back under a new name | Other groups' keys, and the players, hold the old one |
 | Deliver only its unsent messages | A stake in escrow is a key and a timer, and no message |
 | **Refuse before anything changes** | A fresh cluster takes the whole backup. `--skip-ended` accepts the loss |
@@ -18,4 +18,4 @@ If all are listed, it holds them for a minute, which puts off their ends and fin
 
 **Test.** `TestARestoreDropsNoEndedGroupUnasked`. The tester's run is now refused, and no transfer is half done.
 
-**Cost.** A game with short-lived groups can seldom be restored whole into its own cluster. If only the hold finds an end, the others' messages wait for that minute.
+**Cost.** Until groups could be revived, a game with short-lived ones could seldom be restored whole into its own cluster. If only the hold finds an end, the others' messages wait for that minute.

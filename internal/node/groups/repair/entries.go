@@ -163,7 +163,7 @@ func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]
 		awaited := found.awaited
 		for _, g := range suspects {
 			names = append(names, g.name)
-			if rp.note(found, g.name, &g.config) && g.config.Number == 1 && rp.misplaced(g.name, &g.config, 0) {
+			if rp.note(found, g.name, &g.config) && g.config.First() && rp.misplaced(g.name, &g.config, 0) {
 				wake = append(wake, g.name)
 			}
 		}

@@ -1,0 +1,40 @@
+package operate
+
+import (
+	"context"
+	"slices"
+
+	"tagalong/client"
+	"tagalong/internal/archives"
+	"tagalong/internal/call"
+)
+
+// reviveEnded brings back, for the imports to fill, those of the backup's groups that are gone and have a life span or owe messages.
+// All groups must be held, so that no more of them end. Their links must have been read, since a group that is revived loses its counts.
+func (r *restore) reviveEnded(ctx context.Context) error {
+	ended, listed, err := r.findEnded(ctx, r)
+	if err != nil {
+		return err
+	}
+	// The directory hears of an end only after a moment.
+	listed = slices.DeleteFunc(listed, func(g call.Group) bool { return !r.held[g] || r.has(g) })
+	if err := r.holdInBulk(ctx, listed, call.MaxHold, r.probe(ended, call.MaxHold)); err != nil || len(ended.groups) == 0 {
+		return err
+	}
+	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
+		return r.eachSaved(func(g call.Group, state []byte) error {
+			if !ended.groups[g] || r.undeployed[g.Function] != nil {
+				return nil
+			}
+			saved, err := archives.Describe(state)
+			if err != nil {
+				return r.note(ctx, g, err)
+			}
+			r.held[g], r.result.Revived = true, append(r.result.Revived, g)
+			start(g, func(ctx context.Context, a *client.Admin, g call.Group) error {
+				return a.Revive(ctx, g.Function, g.Name, saved.Level)
+			})
+			return ctx.Err()
+		})
+	})
+}
