@@ -58,7 +58,8 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 		return
 	}
 	archive := state.NewArchive(&g.Header)
-	archive.Source, archive.Born, archive.Lasting = g.Group, g.Header.Born, s.lasts(g)
+	archive.Source, archive.Born = g.Group, g.Header.Born
+	archive.Lasting, archive.Mortal = s.lasts(g)
 	if unheard != 0 {
 		archive.Unheard = s.Links.Name(unheard)
 	}

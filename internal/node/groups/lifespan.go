@@ -65,7 +65,11 @@ func (s *Server) noteLife(g *group, d *state.Draft, versions []function.Deployme
 			life.Began = 0
 		}
 		written := d.Header.FunctionVersion
-		if d.ByOperator() {
+		if imported, mortal := d.Revived(); imported && written != 0 {
+			if written = writtenBeforeExport(versions, written, mortal); function.LifespanSince(versions, written) == 0 {
+				return
+			}
+		} else if d.ByOperator() {
 			written = current
 		}
 		if s.Catalog.Version() >= version.Third {
@@ -80,6 +84,18 @@ func (s *Server) noteLife(g *group, d *state.Draft, versions []function.Deployme
 	if life != was || !found {
 		d.SetLife(life)
 	}
+}
+
+// writtenBeforeExport gives the earliest version under which an archive's group may last have been written. If its writer
+// has a migration, that may be all that it ran. A group that is known to be mortal was written under a life span.
+func writtenBeforeExport(versions []function.Deployment, writer uint64, mortal bool) uint64 {
+	if !versions[writer-1].Migrates() || versions[writer-1].Manifest.Lifespan == 0 {
+		return writer
+	}
+	for writer > 1 && (!mortal || versions[writer-2].Manifest.Lifespan != 0) {
+		writer--
+	}
+	return writer
 }
 
 // lastWritten is a life's Written. If none was stored it is the header's writer, unless a migration may have set that,
@@ -116,14 +132,14 @@ func endOf(name state.Group, h *state.Header, keys state.Keys, versions []functi
 	return life.Began + span.Milliseconds(), span != 0
 }
 
-// lasts reports whether a group stays although its function has a life span, if an archive can say so.
-func (s *Server) lasts(g *group) bool {
+// lasts reports whether a group stays although its function has a life span, or ends by it. It is neither if an archive can't say so.
+func (s *Server) lasts(g *group) (lasting, mortal bool) {
 	versions, _ := s.spans(g, &g.Header)
 	if versions == nil || s.Catalog.Version() < version.Third {
-		return false
+		return false, false
 	}
-	_, mortal := endOf(g.Group, &g.Header, g.Keys(), versions)
-	return !mortal
+	_, mortal = endOf(g.Group, &g.Header, g.Keys(), versions)
+	return !mortal, mortal
 }
 
 func (s *Server) isOverdue(g *group) bool {

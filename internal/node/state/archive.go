@@ -40,6 +40,8 @@ type Archive struct {
 	Undone bool
 	// Lasting says that the function has a life span, which has not begun for this group. It is false before version.Third.
 	Lasting bool
+	// Mortal says that it has begun. It too is false before version.Third.
+	Mortal bool
 	// Unheard names a node that may hold saved causal writes which the archive lacks.
 	Unheard string
 	// Fenced has an import refused if the group has had another since its version was Seen. It needs version.Third.
@@ -80,7 +82,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
 	lacking, named := a.Unheard != "", a.Source != ""
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone, &a.Mortal); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {

@@ -21,12 +21,13 @@ type Draft struct {
 	// Cluster is the version whose formats an owner's draft may use.
 	Cluster version.Cluster
 
-	base    Keys
-	began   uint64 // the base's Version
-	changes changeSet
-	counted []counted // see OriginOf
-	applied bool      // a run's effects
-	revived bool      // by an import, from which a life span counts
+	base      Keys
+	began     uint64 // the base's Version
+	changes   changeSet
+	counted   []counted // see OriginOf
+	applied   bool      // a run's effects
+	revived   bool      // by an import, from which a life span counts
+	wasMortal bool      // by the word of that import's archive
 }
 
 // NewDraft starts from a state.

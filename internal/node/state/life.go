@@ -35,12 +35,17 @@ func (d *Draft) SetLife(life Life) {
 }
 
 // importLife has a life begin afresh with an archive's last part, unless the archive's group had none, or was never written.
+// Nor does it in a restore that lacks the group's code, whose life span may have been any.
 func (d *Draft) importLife(part *Archive) {
-	d.revived = !part.Lasting && (part.WriterVersion != 0 || part.From != "" || len(part.Keys) > 0)
+	d.revived = !part.Lasting && (part.WriterVersion != 0 || part.From != "" || len(part.Keys) > 0) && (!part.Exact || d.Header.FunctionVersion != 0)
+	d.wasMortal = part.Mortal
 	if _, found := d.Get(lifeKey); found {
 		d.delete(lifeKey)
 	}
 }
+
+// Revived reports whether the draft is an import that may begin a life, and whether its archive says that the group had one.
+func (d *Draft) Revived() (revived, wasMortal bool) { return d.revived, d.revived && d.wasMortal }
 
 // NeverWritten holds although a deploy has raised the version of a group that is watched.
 func (h *Header) NeverWritten() bool {

@@ -75,10 +75,7 @@ func (s *stage) drawLifespans() {
 		case 4:
 			s.demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(g.Group, pick(s.rand, s.a, s.c).Name, done) })
 		case 5:
-			if model.span != 0 {
-				model.span = 0
-				model.write(s.now)
-			}
+			model.began = s.now
 			s.mustWork(g.restore(g.export()))
 		default:
 			s.pass(4 * time.Second)
@@ -146,6 +143,25 @@ var _ = deploysStories.tell(
 			s.mustWork(s.addTo(g).Err)
 			s.mustEnd(g)
 		}
+	}, nil},
+
+	story{"idle groups are imported under a shorter life span, from new archives and old", strict, func(s *stage) {
+		timeless, long := aside{s, named("brief", "timeless")}, aside{s, named("brief", "long")}
+		s.deployBrief("kv", call.Strict, 0)
+		s.mustWork(s.addTo(timeless.Group).Err)
+		s.deployBrief("kv", call.Strict, 40*time.Second)
+		s.mustWork(s.addTo(long.Group).Err)
+		s.deployBrief(pick(s.rand, "kv", "mended kv"), call.Strict, 2*time.Second)
+		for _, g := range []aside{timeless, long} {
+			s.mustLive(g.Group) // which may migrate it
+			archive := g.export()
+			archive.Lasting, archive.Exact = false, s.chance(0.5)
+			s.mustWork(g.restore(archive))
+		}
+		s.pass(35 * time.Second)
+		s.mustLive(long.Group)
+		s.mustEnd(long.Group)
+		s.mustLive(timeless.Group)
 	}, nil},
 
 	story{"a repeating timer always has a message on its way, beyond a life span", strict, func(s *stage) {

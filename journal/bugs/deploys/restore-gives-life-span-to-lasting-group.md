@@ -10,4 +10,4 @@
 
 **Test.** The simulator's story "groups whose life span has not begun are imported", which failed without the fix.
 
-**Cost.** A flag in archives, from cluster version 7. An earlier archive lacks it, and its import begins a life as before.
+**Cost.** A flag in archives, from cluster version 7. An earlier archive lacks it, and [goes by its writer](restore-applies-shorter-life-span.md).

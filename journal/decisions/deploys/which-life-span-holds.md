@@ -2,7 +2,7 @@
 
 An end can't be undone, so a group in doubt ends late.
 
-Beside the time at which its life began, a group stores its function's version at its last real write: a call, a message, a timer, a patch or an import. Its span is the longest of that version's and all later ones. If any of those had none, it has none until its next write.
+Beside the time at which its life began, a group stores its function's version at its last real write: a call, a message, a timer or a patch. An import counts under the version that wrote its archive. Its span is the longest of that version's and all later ones. If any of those had none, it has none until its next write.
 
 | option | against it |
 | --- | --- |
