@@ -104,6 +104,10 @@ func Check(d *function.Deployment, group call.Group, name string, caller call.Ca
 // Prepare binds a call to the latest version that this node knows, which is never older than the entry's or the group's.
 // If it can't, it gives the answer.
 func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.Answer) {
+	return iv.prepare(c, header, iv.versionsOf(c.Group))
+}
+
+func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []function.Deployment) (*Job, *route.Answer) {
 	job := iv.spare
 	if iv.spare = nil; job == nil {
 		job = new(Job)
@@ -121,13 +125,12 @@ func (iv *Invoker) Prepare(c *route.Call, header *state.Header) (*Job, *route.An
 	if header.Importing && !mutant.On("copy shows half an import") {
 		return nil, route.NotNow(call.Timeout, "%q is being imported", c.Group)
 	}
-	d := iv.Catalog.Current(job.Group.Function)
-	if d == nil || d.Version < max(c.FunctionVersion, header.Form()) {
+	if uint64(len(versions)) < max(c.FunctionVersion, header.Form(), 1) {
 		iv.Catalog.Refresh(nil)
 		return nil, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", job.Group.Function)
 	}
+	d := &versions[len(versions)-1]
 	job.timing = timing{sent: c.Sent, arrived: c.Arrived, wake: header.Wake, mortal: d.Manifest.Lifespan > 0, yields: c.Op == route.Invoke && !c.Dated}
-	versions := iv.Catalog.Versions(d.Name)
 	migration, owed := missed(versions, header)
 	job.Deployed, job.Outdated = d.Version, owed
 	job.Doubtful = owed || migration != nil && !mutant.On("copy overlooks a dropped migration")

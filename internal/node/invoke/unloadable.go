@@ -1,6 +1,9 @@
 package invoke
 
-import "tagalong/internal/node/state"
+import (
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
 
 // CannotLoad reports whether this node has failed to load the code that a group needs next.
 func (iv *Invoker) CannotLoad(group state.Group, header *state.Header) bool {
@@ -10,4 +13,25 @@ func (iv *Invoker) CannotLoad(group state.Group, header *state.Header) bool {
 	}
 	migration := iv.Migration(group, header)
 	return iv.Catalog.Unloadable(d.Code.Module) || migration != nil && iv.Catalog.Unloadable(migration.Code.Module)
+}
+
+// PrepareLoadable is Prepare for a site that is cut off. If it has failed to load the latest code, it goes on as if it had missed that deploy,
+// but keeps to its rules too.
+func (iv *Invoker) PrepareLoadable(c *route.Call, header *state.Header) (*Job, *route.Answer) {
+	all := iv.versionsOf(c.Group)
+	versions := all
+	for len(versions) > 0 && iv.Catalog.Unloadable(versions[len(versions)-1].Code.Module) {
+		versions = versions[:len(versions)-1]
+	}
+	if len(versions) == len(all) {
+		return iv.prepare(c, header, all)
+	}
+	method, err := Check(&all[len(all)-1], c.Group.Public(), c.Method, c.Caller)
+	earlier := *c
+	earlier.FunctionVersion = 0 // which is only this node's
+	if job, _ := iv.prepare(&earlier, header, versions); job != nil && err == nil && job.Write == method.Write {
+		job.timed, job.narrowed, c.Order = nil, true, earlier.Order
+		return job, nil
+	}
+	return iv.prepare(c, header, all)
 }

@@ -164,12 +164,14 @@ func TestASiteThatIsOutKeepsAQuietGroupFromForgettingRequests(t *testing.T) {
 	}}.takeAll(t)
 }
 
-func TestACutOffSiteThatLacksADeploysModuleGoesOnServing(t *testing.T) {
+func TestACutOffSiteThatLacksTheModuleOfItsCopysWriterGoesOnServing(t *testing.T) {
 	t.Parallel()
 	shows(t, "cut-off-site-lacks-new-module", func(s *stage) error {
 		g := s.asideAt(s.c)
 		s.deployBesideFullDisks(s.c)
 		defer func() { s.c.cantLoad = false }() // the checks that end a story need every node well
+		g.add(s.owner)
+		s.pass(time.Second)
 		s.isolate(s.c)
 		s.pass(3 * time.Second)
 		return refused("a read", g.callWith("", s.c, "count", `{"key":"n"}`, ""))

@@ -1,11 +1,15 @@
-# A cut-off site that lacks a deploy's module refuses its calls
+# A cut-off site that lacked a deploy's module refused its calls
 
-**Open.** **Found by** a developer (a model), reading the code. It was shown in the simulator only.
+**Found by** a developer (a model), reading the code. It was shown in the simulator only. One case is open, and has no fix.
 
-**How it shows.** A node hears of a deploy, but has yet to fetch its module, or can't store it. It is then cut off. Its causal sites answer that function's calls with 503 until it is back. Nothing is lost.
+**How it showed.** A node heard of a deploy, but couldn't fetch or store its module. It was then cut off. Its causal sites answered that function's calls with 503 until it was back.
 
-**Cause.** A call runs the newest version that its node knows. A deploy has the nodes in reach load the module first, so this takes a node that was out or failing then, and a second fault soon after.
+**Cause.** A call ran the newest version that its node knew.
 
-**Not tried.** The site could go on with the old code, as it does for a [postponed migration](deploy-loses-causal-adds.md), if the new code hasn't written its copy. It would have to tell a module that is missing from one that is only being opened, or a node that had confirmed a deploy would go back to the code that it replaced.
+**Fix.** A site that has lost its owner passes over the versions whose load has failed, and runs the last one before them. The caller must pass the newest version's rules too. A module that is only being opened has not failed, so it is still waited for.
 
-**Test.** `TestACutOffSiteThatLacksADeploysModuleGoesOnServing` in the simulator is expected to fail.
+**What remains has no fix.** The new code may have written the copy before the cut. The node then has no code that is known to read those keys, and no earlier state: an answer could be wrong, so it refuses.
+
+**Test.** The story "a site is cut off before it has a deploy's module", which failed without the fix. `TestACutOffSiteThatLacksTheModuleOfItsCopysWriterGoesOnServing` is expected to fail.
+
+**Cost.** None.
