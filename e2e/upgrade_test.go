@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 	"tagalong/internal/tools/operate"
 	"tagalong/internal/version"
@@ -142,12 +141,12 @@ func TestAClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	c.Fault("start", "e4")
 	awaitBarred("e4")
 	localtest.Eventually(t, func() error {
-		if status := c.Must("status"); !strings.Contains(status, "/healthz") {
-			return fmt.Errorf("status doesn't say where a barred node shows:\n%s", status)
+		if status := c.Must("status"); !strings.Contains(status, "e4: barred") {
+			return fmt.Errorf("status doesn't name the barred node:\n%s", status)
 		}
 		return nil
 	})
-	knownbug.Shows(t, "barred-empty-node-shows-as-silent", func() error {
+	localtest.Eventually(t, func() error {
 		if got := decode[operate.Upgrade](t, c.Must("upgrade", "--json")); !slices.Contains(got.Barred, "e4") {
 			return fmt.Errorf("upgrade gives %+v", got)
 		}

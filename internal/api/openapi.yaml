@@ -959,6 +959,7 @@ components:
         - type: object
           properties:
             error: {type: string, description: Why the node gave no status.}
+            outdated: {$ref: "#/components/schemas/Names"}
             sent: {$ref: "#/components/schemas/Tally"}
             received: {$ref: "#/components/schemas/Tally"}
             usage:

@@ -35,7 +35,7 @@ func (s *Server) Answer(n service.Node, _ string, asked []byte) []byte {
 	case q.Report != nil:
 		status := n.Status()
 		status.Down, status.Awaiting, status.RecentMoves = orEmpty(status.Down), orEmpty(status.Awaiting), orEmpty(status.RecentMoves)
-		report := schema.NodeReport{Status: &status, Process: s.process(), Usage: s.usage(n)}
+		report := schema.NodeReport{Status: &status, Process: s.process(), Usage: s.usage(n), Outdated: s.cfg.Host.Outdated(status.Version)}
 		if !q.Report.Functions {
 			report.Usage.Functions = nil
 		}

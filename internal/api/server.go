@@ -23,6 +23,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/outbound/endpoint"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // Host is the process around the node.
@@ -53,6 +54,8 @@ type Host interface {
 	Module(ctx context.Context, hash string) ([]byte, *call.Error)
 	// CertificateExpires is the end of the certificate that clients are served with, or zero. It never blocks.
 	CertificateExpires() time.Time
+	// Outdated names the connected peers whose release lacks a version. It is called within a turn.
+	Outdated(version.Cluster) []string
 	// Traffic counts the bytes exchanged with each peer. It is called within a turn.
 	Traffic() (sent, received map[string]uint64)
 	// Add gives a credential its first token.

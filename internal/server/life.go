@@ -327,5 +327,8 @@ func (l *life) Do(f func(service.Node)) { l.loop.Do(func() { f(l.node) }) }
 // Backlog is how long the oldest event has waited for its turn.
 func (l *life) Backlog() time.Duration { return l.loop.Backlog() }
 
+// Outdated names the connected peers whose release lacks a version.
+func (l *life) Outdated(v version.Cluster) []string { return l.network.Outdated(v) }
+
 // Traffic counts the bytes exchanged with each peer.
 func (l *life) Traffic() (sent, received map[string]uint64) { return l.network.Traffic() }

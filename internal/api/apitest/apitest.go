@@ -405,3 +405,6 @@ func (n inner) Status() service.Status {
 	move := service.Move{Group: call.Group{Function: "f", Name: "g"}, At: time.Unix(1, 0), From: "elsewhere", To: n.Name, Reason: "latency"}
 	return service.Status{Name: n.Name, Ready: true, Owned: int64(len(n.groups)), RecentMoves: []service.Move{move}}
 }
+
+// Outdated implements api.Host.
+func (*Node) Outdated(version.Cluster) []string { return nil }

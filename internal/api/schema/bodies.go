@@ -103,6 +103,7 @@ type NodeReport struct {
 	Usage    function.Usage    `json:"usage,omitzero"`
 	Sent     map[string]uint64 `json:"sent,omitempty"` // bytes, by peer
 	Received map[string]uint64 `json:"received,omitempty"`
+	Outdated []string          `json:"outdated,omitempty"` // connected peers whose release lacks the cluster's version
 }
 
 // Process is what a node costs its machine.

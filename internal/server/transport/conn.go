@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/server/loop"
 	"tagalong/internal/server/pki"
+	"tagalong/internal/version"
 )
 
 // conn is one authenticated connection.
@@ -18,6 +19,7 @@ type conn struct {
 	socket   *eager.Conn
 	holder   pki.Holder
 	lane     env.Lane
+	version  version.Cluster // the latest that both releases have
 	dialed   bool
 	openedAt time.Duration
 	path     *path // nil unless Conditions slow the network

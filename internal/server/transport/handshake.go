@@ -94,7 +94,7 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	if lane < 0 {
 		return nil, nil
 	}
-	if c.lane = env.Lane(lane); !keep() {
+	if c.lane, c.version = env.Lane(lane), versionOf(protocol); !keep() {
 		return nil, net.ErrClosed
 	}
 	return c, nil

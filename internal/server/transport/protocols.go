@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tagalong/internal/env"
@@ -32,4 +33,21 @@ func checkRelease(offered []string) error {
 		return nil
 	}
 	return fmt.Errorf("the peer offers %.60q, and this release works at cluster version %v: upgrade the older of the two", strings.Join(offered, " "), version.Supported())
+}
+
+// Outdated names the connected peers whose release lacks a version that this one has.
+func (n *Network) Outdated(v version.Cluster) (names []string) {
+	for c := range n.conns {
+		if c.version < v {
+			names = append(names, c.holder.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// versionOf reads one of laneProtocols.
+func versionOf(protocol string) version.Cluster {
+	v, _ := strconv.Atoi(strings.TrimPrefix(protocol, lanePrefixes[laneOf(protocol)]))
+	return version.Cluster(v)
 }

@@ -24,15 +24,19 @@ type Upgrade struct {
 // UpgradeOf reads that off the nodes' status.
 func UpgradeOf(status client.ClusterStatus) Upgrade {
 	u := Upgrade{Behind: []string{}, Silent: []string{}, Barred: []string{}}
+	outdated := map[string]bool{} // one that is barred on an empty disk can't renew its entry in the catalog
 	for _, n := range status.Nodes {
 		if n.Status != nil && n.Standing != member.Removed {
 			u.Version, u.Next = max(u.Version, n.Status.Version), max(u.Next, n.Status.Version, latestOf(n))
+			for _, name := range n.Outdated {
+				outdated[name] = true
+			}
 		}
 	}
 	for _, n := range status.Nodes {
 		switch {
 		case n.Standing == member.Removed:
-		case n.Status == nil && n.Versions.Latest < u.Version, n.Status != nil && n.Status.Barred != "":
+		case n.Status == nil && (n.Versions.Latest < u.Version || outdated[n.Name]), n.Status != nil && n.Status.Barred != "":
 			u.Barred = append(u.Barred, n.Name)
 		case latestOf(n) >= u.Next:
 		case n.Status == nil:

@@ -1,13 +1,13 @@
-# A barred node with an empty or old disk shows as silent
+# A barred node with an empty or old disk showed as silent
 
-**Found by** an independent tester (a model), rehearsing an upgrade. It is open.
+**Found by** an independent tester (a model), rehearsing an upgrade.
 
-**How it shows.** After an upgrade is finished, a node that had the new release is started with the old one, on an empty disk or an old copy. It is barred, and says so at `/healthz` and in its log. But `status` shows it as silent, and `tagalong upgrade` leaves it out.
+**How it showed.** After an upgrade was finished, a node that had had the new release was started with the old one, on an empty disk. It was barred, but `status` showed it as silent, and `tagalong upgrade` left it out.
 
-**Cause.** A barred node says nothing to its peers, so both commands judge it by the versions in its entry in the root. It is barred before it can write there, and the entry is still the new release's.
+**Cause.** A barred node says nothing to its peers, so both commands judged it by its entry in the root. It was barred before it could write there.
 
-**What was done.** The remedy for a silent node names `/healthz`, and the docs describe the case.
+**Fix.** A handshake agrees on the latest version that both releases have. Each node's report names the peers whose open connection is below the cluster's version, and a silent one of those counts as barred. Nothing is remembered once a connection closes, so a node that is upgraded and then dies is not taken for barred.
 
-**Fix to try.** Each peer keeps the versions that a node offered at its last handshake, and gives them in its status. Those would count before the root's.
+**Test.** The last checks of `TestAClusterIsUpgradedOneNodeAtATime`.
 
-**Test.** The last check of `TestAClusterIsUpgradedOneNodeAtATime` is expected to fail.
+**Cost.** A field in a node's status, `outdated`.
