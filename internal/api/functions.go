@@ -14,6 +14,9 @@ const maxModuleBytes = 32 << 20
 
 func (s *Server) listFunctions(x *exchange) *call.Error {
 	all, err := Look(x.Context(), s, service.Node.Functions)
+	for i, d := range all {
+		all[i] = d.Whole()
+	}
 	return x.send(schema.Functions{Functions: orEmpty(all)}, err)
 }
 
@@ -59,7 +62,7 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 			done(function.Deployment{}, call.Errorf(call.Conflict, "%q is at version %d here, not %d", name, next.Version-1, becomes-1))
 			return
 		}
-		n.DeployVersion(next, done)
+		n.DeployVersion(next.Whole(), done)
 	}))
 }
 

@@ -75,6 +75,8 @@ type Deployment struct {
 	At int64 `json:"-"`
 	// rollsBackTo is the first version that had the same code, or zero. Append sets it.
 	rollsBackTo uint64
+	// shared takes the place of the Manifest's Methods once Append has added a later version. See Method and Whole.
+	shared *sharedMethods
 }
 
 // State is a group's keys as they stood when a call began. The slices it gives are valid until its next use.

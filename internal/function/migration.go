@@ -9,7 +9,7 @@ import (
 
 // Migrates reports whether a version has a migration.
 func (d Deployment) Migrates() bool {
-	_, has := d.Manifest.Methods[MigrateMethod]
+	_, has := d.Method(MigrateMethod)
 	return has
 }
 
@@ -24,6 +24,9 @@ func Append(versions []Deployment, next Deployment) []Deployment {
 			next.rollsBackTo = uint64(i + 1)
 			break
 		}
+	}
+	if len(versions) > 0 {
+		shareMethods(versions)
 	}
 	return append(versions, next)
 }

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
-	"maps"
 	"slices"
 	"time"
 
@@ -223,9 +222,6 @@ func (k *Catalog) addFunction(value []byte) {
 	}
 	if delete(k.heldBounds, d.Name); d.Held.Barrier != 0 {
 		k.heldBounds[d.Name] = d.Held
-	}
-	if last := k.Current(d.Name); last != nil && maps.Equal(last.Manifest.Methods, d.Manifest.Methods) {
-		d.Manifest.Methods = last.Manifest.Methods
 	}
 	k.functions[d.Name] = function.Append(k.functions[d.Name], d.Deployment)
 	k.loadedAll = false

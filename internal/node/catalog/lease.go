@@ -54,7 +54,7 @@ func (v *View) Shown() uint64 { return v.catalog.newestShown() }
 // findUnaware completes a deploy's answer. If it has narrowed access, that names the nodes which may still go by the wider rules.
 func (k *Catalog) findUnaware(deployed function.Deployment, done func(function.Deployment)) {
 	versions := k.Versions(deployed.Name)
-	if deployed.Version < 2 || uint64(len(versions)) < deployed.Version || !deployed.Manifest.Narrows(versions[deployed.Version-2].Manifest) {
+	if deployed.Version < 2 || uint64(len(versions)) < deployed.Version || !deployed.Manifest.Narrows(versions[deployed.Version-2].Whole().Manifest) {
 		done(deployed)
 		return
 	}

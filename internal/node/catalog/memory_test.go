@@ -7,7 +7,6 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/node/frames"
 )
 
@@ -42,7 +41,7 @@ func TestVersionsWithTheSameMethodsTakeLittleMemory(t *testing.T) {
 }
 
 func TestVersionsWithOtherMethodsTakeLittleMemory(t *testing.T) {
-	knownbug.Shows(t, "old-manifests-stay-in-memory", func() error {
-		return checkOldVersions(func(version uint64) string { return fmt.Sprint("first", version) })
-	})
+	if err := checkOldVersions(func(version uint64) string { return fmt.Sprint("first", version) }); err != nil {
+		t.Error(err)
+	}
 }

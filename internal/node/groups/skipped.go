@@ -91,7 +91,7 @@ func (s *Server) oweSkipped(g *group, m *merge, w *state.Write) {
 func (s *Server) rerunAsPresent(g *group, c *route.Call, m *merge, w *state.Write) (alone func()) {
 	present := *w
 	present.Record.FunctionVersion = m.Header.Form()
-	if s.Catalog.Versions(g.Group.Public().Function)[m.Header.Form()-1].Manifest.Methods[w.Run.Method].Write {
+	if method, _ := s.Catalog.Versions(g.Group.Public().Function)[m.Header.Form()-1].Method(w.Run.Method); method.Write {
 		return s.rerun(g, c, m, &present)
 	}
 	const cause = "its site ran it before a migration that the group has skipped, and the later code has no such write"

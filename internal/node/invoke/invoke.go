@@ -91,7 +91,7 @@ func Check(d *function.Deployment, group call.Group, name string, caller call.Ca
 	if d == nil {
 		return function.Method{}, call.Errorf(call.NotFound, "there is no function %q", group.Function)
 	}
-	method, ok := d.Manifest.Methods[name]
+	method, ok := d.Method(name)
 	if !ok || name == function.MigrateMethod {
 		return method, call.Errorf(call.NotFound, "function %q has no method %q", d.Name, name)
 	}

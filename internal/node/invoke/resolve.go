@@ -32,7 +32,7 @@ func (iv *Invoker) Allows(group call.Group, method string, caller call.Caller) b
 // WasWrite reports whether any version of the function has let a caller use a method as a write.
 func (iv *Invoker) WasWrite(group call.Group, name string, caller call.Caller) bool {
 	return slices.ContainsFunc(iv.Catalog.Versions(group.Function), func(d function.Deployment) bool {
-		method := d.Manifest.Methods[name]
+		method, _ := d.Method(name)
 		return method.Write && name != function.MigrateMethod && method.Access.Allows(caller, group.Name)
 	})
 }
@@ -40,7 +40,7 @@ func (iv *Invoker) WasWrite(group call.Group, name string, caller call.Caller) b
 // everWas reports whether some version of a function has had the method as a write, or else as a read.
 func (iv *Invoker) everWas(of, name string, write bool) bool {
 	return slices.ContainsFunc(iv.Catalog.Versions(of), func(d function.Deployment) bool {
-		method, ok := d.Manifest.Methods[name]
+		method, ok := d.Method(name)
 		return ok && method.Write == write
 	})
 }
