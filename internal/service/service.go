@@ -73,7 +73,7 @@ type Node interface {
 	// CatalogVersion rises whenever Members, Functions or Setting would change.
 	CatalogVersion() uint64
 	Members() []member.Member
-	// Functions lists every version of every function, by name and version.
+	// Functions lists every version of every function, by name and version. A replaced one gives its methods through Whole.
 	Functions() []function.Deployment
 	Setting(name string) []byte
 	Status() Status

@@ -381,7 +381,7 @@ func (n inner) Query(node string, question []byte, done func([]byte, *call.Error
 
 func (n inner) CatalogVersion() uint64           { return n.version }
 func (n inner) Members() []member.Member         { return n.members }
-func (n inner) Functions() []function.Deployment { return n.functions }
+func (n inner) Functions() []function.Deployment { return slices.Clone(n.functions) }
 func (n inner) Setting(name string) []byte       { return n.settings[name] }
 func (n inner) AwaitsTime() bool                 { return n.Guessing }
 func (n inner) AwaitsOperator() bool             { return n.Unsure }

@@ -201,4 +201,6 @@ var _ = deploysStories.tell(
 	}, nil},
 
 	story{"life spans are deployed at random, between a group's reads, writes, moves and imports", strict, (*stage).drawLifespans, nil},
+
+	story{"life spans are deployed at random, among faults", strict, func(s *stage) { s.playLifespans() }, nil},
 )

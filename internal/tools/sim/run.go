@@ -20,6 +20,7 @@ import (
 	"tagalong/internal/service"
 	"tagalong/internal/tools/check"
 	"tagalong/internal/tools/history"
+	"tagalong/internal/version"
 )
 
 // Stats counts what happened, to show that a run met what it was meant to.
@@ -112,6 +113,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			feeds.catchUp()
 		case seed%lotteryEvery == 0:
 			w.playLottery(pick(rng, w.machines...), pick(rng, w.machines...))
+		case seed%lifespansEvery == 1 && !w.wrongClocks && w.machines[0].disk.format() >= version.Third: // an upgrade may be unfinished
+			w.playLifespans()
 		}
 	})
 	return Result{Seed: seed, Failure: failure, Simulated: w.now - w.skipped, Stats: w.stats, Digest: w.digest}

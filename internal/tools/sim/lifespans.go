@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node"
+)
+
+// A mayfly counts its writes. The moulting kind has a migration, which must not count as one.
+func init() {
+	add := method{true, func(c *invocation) object { return object{"count": c.add("n", 1)} }}
+	count := method{false, func(c *invocation) object { return object{"count": c.count("n")} }}
+	moult := method{true, func(c *invocation) object { return object{"moults": c.add("moults", 1)} }}
+	functions["mayfly"] = native{methods: map[string]method{"add": add, "count": count}}
+	functions["moulting mayfly"] = native{methods: map[string]method{"add": add, "count": count, function.MigrateMethod: moult}}
+}
+
+// lifespansEvery so many seeds end with life spans. No other checker expects a group to end.
+const lifespansEvery = 3
+
+// swarm is the mayflies, and the life spans that have been deployed for them.
+type swarm struct {
+	*world
+	level      call.Level
+	spans      []time.Duration // by version, from 1
+	deployedBy []time.Duration
+	until      time.Duration
+}
+
+// life is what the manual says of a group's end, given its writes.
+type life struct {
+	began   time.Duration // at the earliest
+	written int           // the version of its last write
+}
+
+type mayfly struct {
+	call.Group
+	life
+	writes        int64
+	writing       bool
+	writingSince  time.Duration
+	ended, rested bool
+}
+
+// span is the one that holds under a version: the longest since the last write, or none if any was none.
+func (s *swarm) span(l life, version int) time.Duration {
+	if since := s.spans[max(l.written, 1)-1 : version]; l.written != 0 && !slices.Contains(since, 0) {
+		return slices.Max(since)
+	}
+	return 0
+}
+
+func (s *swarm) afterWrite(l life, sent time.Duration, version int) life {
+	if s.span(l, version) == 0 {
+		l.began = sent
+	}
+	return life{l.began, version}
+}
+
+// mayHaveEnded reports whether a life ran out under some version, before the next had been deployed.
+func (s *swarm) mayHaveEnded(l life) bool {
+	const clocksDiffer = 100 * time.Millisecond
+	for version := max(l.written, 1); version <= len(s.spans); version++ {
+		replaced := s.now
+		if version < len(s.deployedBy) {
+			replaced = s.deployedBy[version]
+		}
+		if span := s.span(l, version); span != 0 && l.began+span <= replaced+clocksDiffer {
+			return true
+		}
+	}
+	return false
+}
+
+// judgeEnd allows for an unanswered write, which may have run under any version.
+func (s *swarm) judgeEnd(f *mayfly) {
+	f.ended = s.mayHaveEnded(f.life)
+	for version := max(f.written, 1); f.writing && version <= len(s.spans); version++ {
+		f.ended = f.ended || s.mayHaveEnded(s.afterWrite(f.life, f.writingSince, version))
+	}
+	if !f.ended {
+		s.failf("%s has ended early: its life is %+v, under the spans %v, deployed by %v", f.Group, f.life, s.spans, s.deployedBy)
+	}
+	s.stats["ended groups"]++
+}
+
+// use makes one call after another. It repeats a write until its outcome is known.
+func (s *swarm) use(f *mayfly, writes float64) {
+	if f.rested = f.ended || s.now >= s.until; f.rested {
+		return
+	}
+	req := call.Request{Group: f.Group, Method: "count", Argument: encode(argument{}), Timeout: time.Second}
+	if f.writing, f.writingSince = f.writes == 0 || s.chance(writes), s.now; f.writing {
+		req.Method, req.ID = "add", s.timedID(0)
+	}
+	var attempt func()
+	attempt = func() {
+		s.send(pick(s.rand, s.machines...), req, func(reply call.Reply) {
+			switch {
+			case reply.Err != nil && reply.Err.Code == call.NotFound:
+				s.judgeEnd(f)
+			case f.writing && reply.Err != nil:
+				s.after(100*time.Millisecond, attempt)
+				return
+			case f.writing:
+				f.life, f.writes, f.writing = s.afterWrite(f.life, f.writingSince, int(reply.FunctionVersion)), f.writes+1, false
+			}
+			s.after(s.upTo(2*time.Second), func() { s.use(f, writes) })
+		})
+	}
+	attempt()
+}
+
+func (s *swarm) deploy() {
+	span := pick(s.rand, 0, time.Second, 3*time.Second, 3*time.Second, 10*time.Second, 20*time.Second)
+	s.spans = append(s.spans, span)
+	next := function.Deployment{Name: "mayfly", Version: uint64(len(s.spans))}
+	next.Code = function.Code{Module: "mayfly " + strconv.Itoa(len(s.spans)), Export: pick(s.rand, "mayfly", "moulting mayfly")}
+	next.Manifest = functions[next.Code.Export].manifest()
+	next.Manifest.Level, next.Manifest.Lifespan, next.Manifest.LocalWrites = s.level, span, false
+	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
+		at.DeployVersion(next, func(_ function.Deployment, err *call.Error) { done(err) })
+	})
+	s.deployedBy = append(s.deployedBy, s.now)
+}
+
+// disturb takes one node out at a time, and moves groups.
+func (s *swarm) disturb(flies []*mayfly) {
+	if s.now >= s.until {
+		return
+	}
+	m := pick(s.rand, s.machines...)
+	undo := m.start
+	switch s.rand.IntN(4) {
+	case 0:
+		m.crash()
+	case 1:
+		undo = m.pause()
+	case 2:
+		undo = s.sever(&cut{blocks: func(from, to *machine) bool { return (from == m) != (to == m) }})
+	default:
+		m.operate(func(at *node.Node, done func(*call.Error)) { at.Move(pick(s.rand, flies...).Group, m.Name, done) }, func(*call.Error) {})
+	}
+	s.after(s.upTo(3*time.Second), func() {
+		undo()
+		s.after(time.Second, func() { s.disturb(flies) })
+	})
+}
+
+// playLifespans deploys life spans at random, among calls, moves and faults. No group may end early, and in the end just those are left that have no span.
+func (w *world) playLifespans() {
+	s := &swarm{world: w, level: pick(w.rand, call.Strict, call.Bounded, call.Causal)}
+	s.deploy()
+	s.until = w.now + 25*time.Second
+	var flies []*mayfly
+	for i := range 10 {
+		f := &mayfly{Group: call.Group{Function: "mayfly", Name: strconv.Itoa(i)}}
+		flies = append(flies, f)
+		w.after(w.upTo(20*time.Second), func() { s.use(f, pick(w.rand, 0, 0.1, 0.5)) })
+	}
+	for s.disturb(flies); w.now < s.until; w.pass(w.upTo(8 * time.Second)) {
+		s.deploy()
+	}
+	for _, f := range flies {
+		w.await(2*time.Minute, func() string { return s.judgeRest(f) })
+	}
+}
+
+func (s *swarm) judgeRest(f *mayfly) (complaint string) {
+	if !f.rested {
+		return fmt.Sprint("a call to ", f.Group, " is never answered")
+	}
+	reply := s.callAt(pick(s.rand, s.machines...), call.Request{Group: f.Group, Method: "count", Argument: encode(argument{})})
+	if reply.Err != nil && reply.Err.Code == call.NotFound {
+		s.judgeEnd(f)
+		return ""
+	}
+	var result struct{ Count int64 }
+	span := s.span(f.life, len(s.spans))
+	if json.Unmarshal(reply.Result, &result) == nil && !f.ended && span == 0 && result.Count == f.writes {
+		return ""
+	}
+	s.pass(time.Second)
+	return fmt.Sprintf("%s, with %d writes and a span of %v, gives %s, %v", f.Group, f.writes, span, reply.Result, reply.Err)
+}
