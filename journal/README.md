@@ -519,11 +519,11 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Deploys
 
-- [A barred node with an empty or old disk shows as silent](bugs/deploys/barred-empty-node-shows-as-silent.md)
+- [A barred node with an empty or old disk showed as silent](bugs/deploys/barred-empty-node-shows-as-silent.md)
 - [A group that only a cut-off site had read missed a hook that was then dropped](bugs/deploys/call-at-cut-off-site-owes-no-migration.md)
 - [A deploy claimed to have closed a method that cut-off edges still served](bugs/deploys/closed-method-stays-open-in-cut.md)
 - [A cut-off site refused a group that had been idle through four deploys](bugs/deploys/cut-off-site-drops-old-code.md)
-- [A cut-off site that lacks a deploy's module refuses its calls](bugs/deploys/cut-off-site-lacks-new-module.md)
+- [A cut-off site that lacked a deploy's module refused its calls](bugs/deploys/cut-off-site-lacks-new-module.md)
 - [After a deploy, a cut-off site refused even reads](bugs/deploys/cut-off-site-refuses-all-after-deploy.md)
 - [A cut-off site went back to retired code, whose writes nothing migrated](bugs/deploys/cut-off-site-writes-with-retired-code.md)
 - [A deploy while a far site is out holds writes with old IDs](bugs/deploys/deploy-beside-absent-site-holds-old-ids.md)
@@ -558,6 +558,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A refused deploy left its lower bound in force](bugs/deploys/refused-deploy-lowers-bound.md)
 - [`remove` threw away the writes that `failed` listed as kept](bugs/deploys/remove-loses-writes-kept-for-migration.md)
 - [The repeat of an applied write was refused after a deploy](bugs/deploys/repeat-refused-after-deploy.md)
+- [A restore put idle groups under a shorter life span](bugs/deploys/restore-applies-shorter-life-span.md)
 - [A restore had a group deleted whose life span had never begun](bugs/deploys/restore-gives-life-span-to-lasting-group.md)
 - [A restored group ran the migration that the restore had undone](bugs/deploys/restored-group-runs-undone-migration.md)
 - [A rollback that was undone made a group skip its postponed migration](bugs/deploys/roll-forward-skips-postponed-migration.md)
@@ -718,7 +719,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A write that replaces megabytes of keys takes a small node past its memory](bugs/memory/long-expiring-keys-pass-memory.md)
 - [Eight Go functions took a 128 MiB edge past its memory](bugs/memory/many-modules-pass-small-edges-memory.md)
 - [A module within all limits took a node past its memory](bugs/memory/odd-module-passes-memory-budget.md)
-- [Every node keeps the methods of each old version in memory](bugs/memory/old-manifests-stay-in-memory.md)
+- [Every node kept the methods of each old version in memory](bugs/memory/old-manifests-stay-in-memory.md)
 - [One player took a node's memory](bugs/memory/one-player-fills-a-node.md)
 - [Functions with large tables took an edge past its memory, unseen](bugs/memory/open-modules-hide-from-memory-budget.md)
 - [Strangers at the peers' port could have TLS gather large messages](bugs/memory/peer-handshakes-gather-large-messages.md)

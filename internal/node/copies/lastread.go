@@ -2,6 +2,7 @@ package copies
 
 import (
 	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/state"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -34,9 +35,13 @@ func (r *replica) noteRead(job *invoke.Job) {
 	}
 }
 
-// reported follows the owner's answer to a renewal that named a read.
+// reported follows the owner's answer to a renewal that named a read. That is named again until the copy shows what has come of it.
 func (r *replica) reported(read LastRead) {
-	if r.lastRead == read {
+	iv := r.keeper.invoker
+	if r.lastRead != read || read.At == 0 || iv.Catalog.Shown() > iv.Links.CatalogVersion() {
+		return
+	}
+	if !iv.ReadWithout(r.group, &r.Header, read.At, read.Version) || state.MigrationPending(&r.Header, r) {
 		r.lastRead, r.storedRead = LastRead{}, LastRead{}
 	}
 }

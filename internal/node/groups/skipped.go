@@ -60,7 +60,7 @@ func (s *Server) awaitsSkip(g *group, c *route.Call) bool {
 
 // noteRead has a group owe the migration that a site's read went without. It reports whether the site's renewal may go on.
 func (s *Server) noteRead(g *group, c *route.Call, read copies.LastRead) bool {
-	if read.At == 0 || g.Header.Postponed || g.Header.Level != call.Causal {
+	if read.At == 0 || g.Header.Level != call.Causal || state.MigrationPending(&g.Header, g.Keys()) {
 		return true
 	}
 	header := g.Header
@@ -72,6 +72,10 @@ func (s *Server) noteRead(g *group, c *route.Call, read copies.LastRead) bool {
 	}
 	if !s.mayWrite(g, c) {
 		return false
+	}
+	if s.Invoker.Migration(g.Group, &g.Header) != nil { // as a call would. If it counted as postponed, a deploy with no hook couldn't mend its failure
+		s.pursueMigration(g, true)
+		return true
 	}
 	d := g.Draft()
 	d.Header.SkippedTo = header.SkippedTo

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tagalong/internal/call"
 )
 
 // undoPostponedHook leaves a wall of the old form with a count of 2, under a rollback of a hook that was postponed and dropped.
@@ -91,6 +93,28 @@ var _ = deploysStories.tell(
 		g.add(s.owner)
 		back()
 		g.mustEndNew(2, 3)
+	}, nil},
+
+	story{"a failing hook is deployed amid a site's reads, and dropped", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		for i := range 400 {
+			s.after(time.Duration(i)*5*ms, func() { s.send(s.c, invoking(g.Group, "count", `{}`, ""), func(call.Reply) {}) })
+		}
+		s.deployWall("failing wall", 1)
+		s.pass(8 * time.Second)
+		s.deployWall("old wall", 2)
+		g.mustRun(s.owner, "count", `{}`, 3, nil)
+	}, nil},
+
+	story{"a site is read in a cut under a hook, and is back before the hook is dropped", causal, func(s *stage) {
+		g := s.oldWallAt(s.c, s.d)
+		back := s.isolate(s.c)
+		s.deployWall("moving wall", 1)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		back()
+		s.pass(s.upTo(8 * time.Second))
+		s.deployWall("new wall", 1)
+		g.mustEndNew(1, 3)
 	}, nil},
 
 	story{"a hook comes and goes just after a group's last reads, beside its idle sites", causal, func(s *stage) {

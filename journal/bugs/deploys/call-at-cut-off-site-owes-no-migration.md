@@ -15,4 +15,6 @@ The same holds for any group whose owner is cut off from both deploys. Such a re
 
 **Test.** The stories of `deploys_dropped_test.go`, and `TestAReadAtACutOffSiteOwesItsHooksInAnyHistoryOfFiveDeploys`. `TestAReadAtACutOffSiteWithNoStreamOutlastsALaterWrite` is expected to fail.
 
+**What we got wrong.** At first every such report marked the migration as postponed. A busy site is read during each deploy, so a failing hook could then no longer be mended by dropping it. A report under the hook's own version now only begins the migration.
+
 **Cost.** About seven bytes in the renewal of a site that has been called, at cluster version 7. A group whose site with a stream is out gets a dropped hook even if nobody called it, and runs its old code until that site is back. A rollback still withdraws the hook.

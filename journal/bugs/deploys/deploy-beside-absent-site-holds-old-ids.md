@@ -6,4 +6,8 @@
 
 **Cause.** The owner can't tell whether the site has answered that ID under the old code. The lease's entry weighs the other options.
 
+**No fix while a buddy is out too.** Take two runs: in one the site has answered that ID `yes` beside its buddy, and in the other it has not. The owner gets the same in both. In the first it must not give the new code's result. In the second it must not give the old code's, or a player could choose the code that a deploy has mended. So it gives neither.
+
+With all its buddies in reach, a fix needs their promise to hold no more for the site. [That design](postponed-migration-stops-renamed-method.md) loses a saved write to one old disk.
+
 **Test.** `TestAWriteThatNeverRanIsTakenAfterADeployWhileAFarSiteIsOut` in the simulator is expected to fail.
