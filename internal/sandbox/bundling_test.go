@@ -80,6 +80,10 @@ func TestACaseMayCallAFunctionThatALaterOneDeclares(t *testing.T) {
 			default: function text(a = {}, b = function () { return 1 }) { return b() } async function json() {} function* log() { yield 2 } }`, `["text","json",[2]]`},
 		{"late.js", `export let v; switch (1) { case 1: try { f() } catch (e) { v = e.name } break; case 2: let f = function () {} }`, `"ReferenceError"`},
 		{"late.js", `export let v; switch (1) { case 1: let f = function (o = {}) { return this }.bind(2), n = function () { return 3 }.call(), g = function g() {}; v = [f(), n, g.name] }`, `[2,3,"g"]`},
+		{"late.js", `let n, f = () => 0; switch (1) { case 1: n = 1, f = process.env.NODE_ENV !== "test" && function () { return 2 } } export const v = n + f()`, `3`},
+		{"late.js", `export let v; switch (1) { case 1: let f = null ?? function () { return g() }, n = 1; v = [f() + n, g.name]; function g() { return 2 } }`, `[3,"g"]`},
+		{packageFile, `switch (1) { case 1: var n = f(); n++, f = false || function () { return 5 }; exports.v = [n, f()]; break; case 2: function f() { return 1 } }`, `[2,5]`},
+		{packageFile, `switch (1) { case 1: var n = eval("f()"); n++, f = false || function () { return 5 }; exports.v = [n, f()]; break; case 2: function f() { return 1 } }`, `[2,5]`},
 	} {
 		if err := f.check(r); err != nil {
 			t.Error(err)

@@ -25,6 +25,12 @@ type block struct {
 	parens  int            // that are open
 	exists  map[string]int // the place from which each function that it declares does
 	pending []string       // functions that exist once the present statement ends
+
+	definitions map[string][]token // among cases, each variable's latest `f = function`, from the token before it
+}
+
+func newBlock(start int, cases bool) *block {
+	return &block{start: start, cases: cases, exists: map[string]int{}, definitions: map[string][]token{}}
 }
 
 // The bundler numbers even its own helpers and their parameters, if a package with a direct eval has their names.
@@ -46,12 +52,12 @@ func restoreNames(script []byte) ([]byte, error) {
 	}
 	namer, definer := string(script[helper[2]:helper[3]]), string(script[helper[4]:helper[5]])
 	var edits []edit
-	blocks := []*block{{exists: map[string]int{}}}
+	blocks := []*block{newBlock(0, false)}
 	for i, t := range tokens {
 		b, rest := blocks[len(blocks)-1], tokens[i:]
 		switch {
 		case t.kind == js.OpenBraceToken:
-			blocks = append(blocks, &block{start: t.end, cases: spells(rest, "{", "case") || spells(rest, "{", "default"), exists: map[string]int{}})
+			blocks = append(blocks, newBlock(t.end, spells(rest, "{", "case") || spells(rest, "{", "default")))
 		case t.kind == js.CloseBraceToken && len(blocks) > 1:
 			blocks = blocks[:len(blocks)-1]
 		case t.start < helper[1]: // no function can be named sooner
@@ -67,37 +73,29 @@ func restoreNames(script []byte) ([]byte, error) {
 			}
 			b.pending = nil
 		case spells(rest, "function", "", "("):
-			b.exists[rest[1].text] = b.start
+			b.declare(rest[1].text)
 		case spells(rest, "function", "*", "", "("):
-			b.exists[rest[2].text] = b.start
+			b.declare(rest[2].text)
 		case spells(rest, "", "=", "function"), spells(rest, "", "=", "async", "function"): // as a declaration in an inner block is rewritten
-			if before := tokens[i-1]; b.cases && b.parens == 0 && (before.text == "let" || before.text == ",") && isBare(rest[2:]) {
-				b.exists[t.text], edits = b.start, append(edits, redeclare(before, rest)...)
-			} else {
-				b.pending = append(b.pending, t.text)
+			if b.pending = append(b.pending, t.text); b.cases && b.parens == 0 {
+				b.definitions[t.text] = tokens[i-1:]
 			}
 		case spells(rest, namer, "(", "", ",", "", ")", ";") && beginsLine(script, t.start):
+			// Only a declaration is named by a statement, and none of the script's own comes between the two.
+			if definition := b.definitions[rest[2].text]; definition != nil {
+				edits = append(edits, redeclare(definition[0], definition[1:])...)
+				b.declare(rest[2].text)
+			}
 			edits = append(edits, moveNaming(blocks, rest, definer)...)
 		}
 	}
 	return apply(script, edits), nil
 }
 
-// isBare reports whether a function is its variable's whole value. The bundler wraps each such one of the script's own in a call that names it.
-func isBare(function []token) bool {
-	depth := 0
-	for i, t := range function {
-		switch t.text {
-		case "(", "{":
-			depth++
-		case ")", "}":
-			depth--
-		}
-		if depth == 0 && t.kind == js.CloseBraceToken {
-			return spells(function[i:], "}", ";") || spells(function[i:], "}", ",")
-		}
-	}
-	return false
+// declare notes a function that the engine hoists.
+func (b *block) declare(function string) {
+	b.exists[function] = b.start
+	delete(b.definitions, function)
 }
 
 // redeclare turns `let f = function` back into a declaration. The bundler can't move it to the top of a switch, where other cases would see it.

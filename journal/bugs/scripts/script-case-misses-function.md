@@ -6,7 +6,7 @@
 
 **Cause.** The bundler turns the declaration into a `let` where it stands. In other blocks it also moves it to the top, but no statement may stand at the top of a `switch`.
 
-**Fix.** The build turns that `let` back into a declaration, where it stands, and the engine hoists it. No line moves. A `let` of the script's own is told apart by the call that names its function. It needs a new deploy.
+**Fix.** The build turns that `let` back into a declaration, where it stands, and the engine hoists it. No line moves. It knows such a `let` by [the statement that names its function](case-breaks-folded-function.md). It needs a new deploy.
 
 **Test.** `TestACaseMayCallAFunctionThatALaterOneDeclares`, which was expected to fail.
 

@@ -6,7 +6,7 @@
 
 **Cause.** That fix took the expression for a declaration, and rewrote it.
 
-**Fix.** It rewrites only a function that is its variable's whole value.
+**Fix.** It rewrote only a function that is its variable's whole value. That [was not enough](case-breaks-folded-function.md).
 
 **Test.** A case of `TestACaseMayCallAFunctionThatALaterOneDeclares`.
 
