@@ -649,7 +649,9 @@ An entry describes the code as it was when it was written, in the words of that 
 - [On a small edge some functions were never opened again](bugs/functions/module-starves-at-load-gate.md)
 - [`Near` placed a value by another field than its `lat`](bugs/functions/near-reads-another-field.md)
 - [An older Go folder still swapped saves](bugs/functions/old-go-folder-still-swaps-saves.md)
+- [Goroutines of older modules still took each other's answers](bugs/functions/old-go-subfolder-is-not-mended.md)
 - [The parts of one decoded text are freed together](bugs/functions/parts-of-one-json-text-are-freed-together.md)
+- [A Go function ran out of fuel once it was built again](bugs/functions/rebuilt-go-module-runs-out-of-fuel.md)
 - [Go's `select` chose alike in every call](bugs/functions/select-chooses-alike.md)
 - [Recursion with wide frames ran far past the stack's limit](bugs/functions/wide-frames-pass-stack-limit.md)
 
@@ -772,6 +774,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Scripts
 
+- [An assignment in a case became a declaration](bugs/scripts/case-breaks-folded-function.md)
 - [A script with an old copy of the SDK lost every key that it put](bugs/scripts/old-sdk-copy-loses-every-put.md)
 - [An async generator left its last requests unanswered](bugs/scripts/script-async-generator-stops-halfway.md)
 - [Four of a script's built-in functions quietly differed from Node's](bugs/scripts/script-builtins-differ-quietly.md)
@@ -792,6 +795,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A large number arrived from a timer or a message as a bigint](bugs/scripts/script-float-becomes-bigint.md)
 - [A throw from `for await` didn't wait for its generator](bugs/scripts/script-for-await-skips-clean-up.md)
 - [A script saw a function under the bundler's name](bugs/scripts/script-function-name-above-declaration.md)
+- [A script that printed its globals failed](bugs/scripts/script-globals-still-trip-guard.md)
 - [A script's own JSON rounded 64-bit IDs](bugs/scripts/script-json-rounds-big-ids.md)
 - [Keeping names broke functions that were used above their declaration](bugs/scripts/script-kept-names-break-hoisted-functions.md)
 - [A script's `localeCompare` differed from Node's](bugs/scripts/script-locale-compare-differs.md)

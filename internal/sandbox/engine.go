@@ -76,7 +76,10 @@ func (e *engine) link(ctx context.Context) error {
 	platform := e.runtime.NewHostModuleBuilder(abiModule)
 	for name, f := range abi {
 		signature := wasm.Signature(f.params, f.results)
-		export(platform, name, signature.Params, signature.Results, f.call)
+		export(platform, name, signature.Params, signature.Results, func(in *instance, a []uint64) {
+			in.setAside()
+			f.call(in, a)
+		})
 	}
 	metering := e.runtime.NewHostModuleBuilder(meter.HostModule)
 	export(metering, meter.Checkpoint, nil, nil, (*instance).refuel)

@@ -26,6 +26,7 @@ type instance struct {
 	entry       entryPoint
 	fuel, stack api.MutableGlobal
 	globals     []api.MutableGlobal
+	goroutine   api.Global // that is running, if the guest is Go's
 
 	usual int // the size at which each call begins
 	wear  wear
@@ -68,6 +69,7 @@ func (e *engine) instantiate(snapshot *memory.Snapshot) (*instance, error) {
 	for global := in.global(meter.GlobalName(0)); global != nil; global = in.global(meter.GlobalName(len(in.globals))) {
 		in.globals = append(in.globals, global)
 	}
+	in.goroutine = goroutineRegister(in.globals)
 	return in, nil
 }
 
@@ -152,6 +154,10 @@ func (in *instance) refuel([]uint64) {
 	in.checkpoint(spent)
 }
 
+func (in *instance) usedFuel() int64 {
+	return in.spent + in.hostFuel + sliceFuel - int64(in.fuel.Get())
+}
+
 // report is the end of one attempt at a call.
 type report struct {
 	function.Outcome
@@ -166,7 +172,7 @@ type report struct {
 func (in *instance) execute(r run) report {
 	spare := scratches.Get().(*scratch)
 	r.memory, r.state = in.memory, overlay{base: r.inv.State, written: spare.written}
-	r.pending, r.converted, r.result = spare.pending[:0], spare.converted[:0], spare.result[:0]
+	r.pending, r.result = spare.pending[:0], spare.result[:0]
 	in.run = r
 	in.fuel.Set(sliceFuel)
 	in.stack.Set(sliceStackBytes)
@@ -182,7 +188,7 @@ func (in *instance) execute(r run) report {
 
 	done := report{output: string(in.output), large: in.large, outgrown: errors.Is(in.stopped, errOutgrown)}
 	done.Overran, done.Observed = in.overran && in.refusal == nil, in.observed
-	done.fuel, done.unbilled = in.spent+in.hostFuel+sliceFuel-int64(in.fuel.Get()), in.unbilled
+	done.fuel, done.unbilled = in.usedFuel(), in.unbilled
 	if in.scannedAll {
 		done.scanned = in.scanned
 	}
@@ -202,8 +208,8 @@ func (in *instance) execute(r run) report {
 
 // scratch is space that calls pass on. Besides saving garbage, it spares a call the page faults of new memory.
 type scratch struct {
-	written                    changes
-	pending, converted, result []byte
+	written         changes
+	pending, result []byte
 }
 
 var scratches = sync.Pool{New: func() any { return &scratch{written: changes{}} }}
@@ -211,8 +217,8 @@ var scratches = sync.Pool{New: func() any { return &scratch{written: changes{}} 
 // forget drops the last call, and passes on its scratch space if that is small.
 func (in *instance) forget(spare *scratch) {
 	const mostBytes, mostKeys = 512 << 10, 8
-	spare.pending, spare.converted, spare.result = in.pending, in.converted, in.result
-	if cap(in.pending)+cap(in.converted)+cap(in.result) <= mostBytes && len(spare.written) <= mostKeys {
+	spare.pending, spare.result = in.pending, in.result
+	if cap(in.pending)+cap(in.result) <= mostBytes && len(spare.written) <= mostKeys {
 		clear(spare.written)
 		scratches.Put(spare)
 	}

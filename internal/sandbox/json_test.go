@@ -114,6 +114,27 @@ func TestWhatJSONAllocatesIsFreed(t *testing.T) {
 	g.want(g.invocation(g.hash, "odd.dropTexts", ``), ``)
 }
 
+func TestConversionsThatFittedTheFourthReleasesLimitStillDo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	hash := r.load(build(t, "testdata/decoder"))
+	convert := func(method string, left, waived int64) error {
+		done, in := r.modules[hash].image.attempt(nil, run{inv: r.invocation(hash, "decoder."+method, `30000`), tolls: maxFuel + waived - left, waived: waived}, 0)
+		if in.close(); done.Err != nil {
+			return done.Err
+		}
+		return nil
+	}
+	for method, took := range map[string]int64{"pointers": 63_878_000, "lists": 95_998_000, "numbers": 90_059_000, "items": 544_206_000} {
+		if err := convert(method, took, 0); err != nil {
+			t.Errorf("%s, with the %d fuel that it took then: %v", method, took, err)
+		}
+	}
+	if convert("pointers", 63_878_000, maxWaivedFuel) == nil {
+		t.Error("fuel is waived without end")
+	}
+}
+
 func TestThePartsOfOneTextAreFreedApart(t *testing.T) {
 	t.Parallel()
 	g := newOddGuest(t)
@@ -135,6 +156,8 @@ func TestGoroutinesGetTheirOwnAnswers(t *testing.T) {
 		}
 	}
 	r.wantFailure(r.invocation(hash, "goroutines.overtake", ``), "deploy it again")
+	r.want(r.invocation(hash, "goroutines.crowd", `30`), ``)
+	r.wantFailure(r.invocation(hash, "goroutines.crowd", `40`), "deploy it again")
 }
 
 // Run it on one core, as with taskset: on several, the instrumented compiler passes its time limit.

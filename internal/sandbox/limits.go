@@ -11,6 +11,7 @@ const (
 	MaxModuleBytes = 32 << 20
 
 	maxFuel        = 2_000_000_000
+	maxWaivedFuel  = 2 * maxFuel
 	maxStackBytes  = 4 << 20 // of native stack, which the engine doubles as needed
 	maxMemoryBytes = 64 << 20
 	maxKeyBytes    = call.MaxArgumentBytes
@@ -18,6 +19,9 @@ const (
 	maxLogBytes    = 16 << 10               // of one call; the rest is dropped
 	maxDetailBytes = 4 << 10
 	minTimerPeriod = call.MinTimerPeriod
+
+	maxAsideBytes = 2 * call.MaxGroupBytes     // of answers that goroutines have yet to take
+	maxGoroutines = maxMemoryBytes / (2 << 10) // as many as have room for a stack
 
 	maxCompileTime  = 20 * time.Second // of CPU
 	maxCompileBytes = 768 << 20
@@ -60,6 +64,9 @@ const (
 	entryFuel    = 300   // for each key that a scan passes
 	collateFuel  = 500   // for each byte of two texts that are compared
 )
+
+// pinFuel is what a Go guest spends on pinning a goroutine for one conversion.
+const pinFuel = 800
 
 // A guest calls the host after each slice of fuel, or of frames.
 const (

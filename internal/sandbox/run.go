@@ -50,6 +50,8 @@ type run struct {
 	hostFuel   int64 // since the last checkpoint
 	unbilled   int64 // see exert
 	tolls      int64 // see toll
+	waived     int64 // see waive
+	shortSince int64 // the fuel at which the last decoding began, if it asked for spares
 	elapsed    time.Duration
 	sliceStart time.Duration
 	cpu        cpuClock // runs only on a worker
@@ -109,9 +111,12 @@ func (r *run) toll(fuel int) {
 	r.checkFuel()
 }
 
+// waive keeps some fuel that was spent from counting towards the call's limit.
+func (r *run) waive(fuel int64) { r.waived = min(r.waived+fuel, maxWaivedFuel) }
+
 func (r *run) checkFuel() {
 	switch {
-	case r.spent+r.tolls <= maxFuel:
+	case r.spent+r.tolls-r.waived <= maxFuel:
 	case r.tolls > r.spent:
 		r.fail("the function ran out of fuel: a call has %d million, and each ranked query counts as a scan of its prefix", maxFuel/1_000_000)
 	default:

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/function"
 	"tagalong/internal/sandbox/quickjs"
 	"tagalong/internal/tools/project"
 )
@@ -32,7 +31,7 @@ define("bag", { consistency: "strict", methods: { put: write("any", (call) => (c
 
 func TestAScriptMayLookThroughItsGlobals(t *testing.T) {
 	t.Parallel()
-	if err := (sample{packageFile, `exports.v = typeof { ...globalThis }`, `"object"`}).check(newRig(t, Config{})); err != nil {
+	if err := (sample{packageFile, `exports.v = Object.values(globalThis).every((g) => typeof g !== "function" || String(g) + g.name.length + JSON.stringify(g))`, `true`}).check(newRig(t, Config{})); err != nil {
 		t.Error(err)
 	}
 }
@@ -44,14 +43,21 @@ func TestGoroutinesGetTheirOwnKeysWithAnOlderSDK(t *testing.T) {
 	err := project.Init(dir)
 	main, _ := os.ReadFile("testdata/goroutines/main.go")
 	sdk, _ := os.ReadFile(file)
-	get := func(room string) *function.Invocation {
-		take := "func (p *Platform) take(ask func() int32) []byte {\nlength := ask()\n" + room + "\nhostTake(unsafe.Pointer(unsafe.SliceData(b)))\nreturn b\n}\n"
-		older := strings.Replace(string(sdk), ") take(", ") newer(", 1) + take
-		if err := errors.Join(err, os.WriteFile(filepath.Join(dir, "main.go"), main, 0o600), os.WriteFile(file, []byte(older), 0o600)); err != nil {
-			t.Fatal(err)
-		}
-		return r.invocation(r.load(build(t, dir)), "goroutines.get", ``)
+	older := strings.NewReplacer(") take(", ") newer(", `import "unsafe"`, `import ("runtime"; "unsafe")`).Replace(string(sdk)) + `
+func (p *Platform) take(ask func() int32) []byte {
+	b := p.Room(int(ask()))
+	runtime.Gosched() // as the collector may
+	hostTake(unsafe.Pointer(unsafe.SliceData(b)))
+	return b
+}`
+	dir = filepath.Join(dir, "subfolder")
+	if err := errors.Join(err, os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "main.go"), main, 0o600), os.WriteFile(file, []byte(older), 0o600)); err != nil {
+		t.Fatal(err)
 	}
-	r.want(get("b := p.Room(int(length))"), ``)
-	r.wantFailure(get("b := make([]byte, length)"), "deploy it again") // which the build doesn't mend, as if it were an earlier release's
+	both := r.loadBoth(dir)
+	for built, module := range map[string]string{"by hand": both.stock, "by deploy": both.deployed} {
+		if got := r.call(r.invocation(module, "goroutines.get", ``)); got.Err != nil {
+			t.Errorf("built %s: %v", built, got.Err)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package hostjson
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"math"
 	"strconv"
 	"sync"
@@ -34,6 +35,11 @@ func Decode(holes, memory []byte, meter Meter, text []byte, textShape, valueShap
 		decoders.Put(d)
 	}
 	return holes, done
+}
+
+// AsksForSpares reports whether the holes that Decode gave are requests.
+func AsksForSpares(holes []byte) bool {
+	return len(holes) > 0 && binary.LittleEndian.Uint64(holes[unsafe.Offsetof(hole{}.at):]) == 0
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}

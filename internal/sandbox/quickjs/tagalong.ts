@@ -284,7 +284,8 @@ const platform = globalThis as unknown as {
 const host = platform.__tagalong_host;
 
 // Another copy may be of a release whose calls of the host meant something else.
-platform.__tagalong_host = new Proxy(refuseCopy, { get: () => refuseCopy }) as unknown as Host;
+if (typeof host === "function") (host as typeof refuseCopy)(); // this is that copy
+platform.__tagalong_host = new Proxy(refuseCopy, { get: (own, key) => (Object.hasOwn(host, key) ? own : Reflect.get(own, key)) }) as unknown as Host;
 
 function refuseCopy(): never {
   const message = 'the script holds a second copy of the SDK: import it as "tagalong", and leave that out of any bundle of your own';

@@ -38,28 +38,7 @@ func overlayLibrary(ctx context.Context, build *exec.Cmd, scratch string) error 
 	for name := range files {
 		replace[filepath.Join(library, name)] = filepath.Join(scratch, name)
 	}
-	platform := filepath.Join(build.Dir, sdkDir, "guest/internal/abi/platform_wasip1.go")
-	if mended := pinOlderSDK(platform); mended != nil && files["runtime/tagalong_collector.go"] != nil {
-		files["platform.go"], replace[platform] = mended, filepath.Join(scratch, "platform.go")
-	}
 	files["overlay.json"], _ = json.Marshal(map[string]any{"Replace": replace})
 	build.Args = slices.Insert(build.Args, 2, "-overlay", filepath.Join(scratch, "overlay.json"))
 	return files.write(scratch)
-}
-
-// pinOlderSDK mends a scaffold's copy that lets other goroutines run between a question to the host and its take. For any other it gives nil.
-func pinOlderSDK(platform string) []byte {
-	const allocation = "b := p.Room(int(length))"
-	text, _ := os.ReadFile(platform)
-	before, rest, found := strings.Cut(string(text), allocation)
-	if !found {
-		return nil
-	}
-	return []byte(before + "if int(length) > len(p.room)-p.used { pin(); defer unpin() }; " + allocation + rest + `
-//go:linkname pin runtime.procPin
-func pin() int
-
-//go:linkname unpin runtime.unpin
-func unpin()
-`)
 }

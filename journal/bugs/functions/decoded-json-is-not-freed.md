@@ -10,4 +10,4 @@
 
 **Test.** `TestWhatJSONAllocatesIsFreed`.
 
-**Cost.** The host reads a text twice if it has pointers, maps or slices of strings: once to count, and once to store. By `BenchmarkGoStudio`, changing one item went from 41,000 fuel to 46,000, listing 200 from 1.4 million to 2.6, and 200 letters from 5.1 million to 7.1. That includes [the pin](goroutines-get-each-others-json.md).
+**Cost.** The host reads a text twice if it has pointers, maps or slices of strings: once to count, and once to store. By `BenchmarkGoStudio`, changing one item went from 41,000 fuel to 46,000, listing 200 from 1.4 million to 2.6, and 200 letters from 5.1 million to 7.1. That includes [the pin](goroutines-get-each-others-json.md). At first it made [some calls pass their limit](rebuilt-go-module-runs-out-of-fuel.md).

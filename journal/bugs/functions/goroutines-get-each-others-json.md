@@ -10,9 +10,9 @@
 
 - `encoding/json` pins its goroutine until it has taken the answer. No collection starts under a pin, so the unpinning starts one if it is due. Otherwise a loop of `Marshal` might never collect.
 - The SDK counts its questions, and asks again if another came while it allocated. That needs no patched runtime, so it holds in a module that is built by hand.
-- The host holds JSON's answer apart from the others, so a conversion can't replace the answer of a `Get`, even in a folder that has an older SDK.
+- The host [keeps each goroutine's answer](old-go-subfolder-is-not-mended.md), so a conversion can't replace that of a `Get`, even in a folder that has an older SDK.
 
-A module that was built before this can't be mended. But the host sees a conversion's answer replaced, and then one answer taken twice, and fails that call with the advice to deploy again. The 9 calls in 20 that had spoilt saves now all fail so.
+A module that was built before this can't be mended. But the host sees another goroutine come between a conversion and its take, and fails that call with the advice to deploy again. The 9 calls in 20 that had spoilt saves now all fail so.
 
 **Test.** `TestGoroutinesGetTheirOwnAnswers` runs four goroutines under a collector that never rests. Each of its parts failed before. `TestWhatJSONAllocatesIsFreed` has the loop of `Marshal`. Their guests also passed once under Go 1.24 and 1.25.
 

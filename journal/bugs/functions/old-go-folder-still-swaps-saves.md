@@ -6,8 +6,8 @@
 
 **Cause.** The fix of `Get` was in the SDK, of which a folder keeps its own copy.
 
-**Fix.** The build lays a mended file over an older copy's, in which the goroutine is pinned until it has taken its answer. That needs the patched runtime, so Go 1.24 to 1.26. In any other module that seeds its runtime, as `deploy` has had it do since the second release, the host fails a call that takes one answer twice after leaving another. A module that is built by hand needs this release's SDK.
+**Fix.** At first the build laid a mended file over an older copy's. That [missed some folders and modules](old-go-subfolder-is-not-mended.md), and now the host keeps each goroutine's answer instead.
 
 **Test.** `TestGoroutinesGetTheirOwnKeysWithAnOlderSDK`.
 
-**Cost.** A pin for each answer that is allocated; not measured.
+**Cost.** See that entry.

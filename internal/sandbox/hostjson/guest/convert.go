@@ -17,6 +17,7 @@ func hostDecode(text address, textBytes uint32, textShape, shape, at address) in
 func hostEncode(shape, at address, flags valueFlags) int32
 
 //go:wasmimport tagalong_v1 take
+//go:noescape
 func hostTake(to address)
 
 // The host holds one conversion's answer. Allocating room for it could start the collector, and so let another goroutine replace it.
@@ -128,12 +129,13 @@ func decodeInHost(data []byte, v any) outcome {
 		return declined
 	}
 	root := (*description)(pointer.element)
-	for wanted := []hole(nil); ; {
+	var few [6]hole // spare most conversions an allocation
+	for wanted, room := []hole(nil), few[:]; ; room = nil {
 		// The host's writes pass no barrier. The collector will find the spares anyway, but it would miss a pointer that is overwritten.
 		if writeBarrier.enabled && !root.valueAt(at).IsZero() {
 			return declined
 		}
-		holes, ok := askToDecode(data, root, at)
+		holes, ok := askToDecode(data, root, at, room)
 		if !ok {
 			return declined
 		}
@@ -158,15 +160,19 @@ func decodeInHost(data []byte, v any) outcome {
 	}
 }
 
-func askToDecode(data []byte, root *description, at address) (holes []hole, ok bool) {
+func askToDecode(data []byte, root *description, at address, room []hole) (holes []hole, ok bool) {
 	length := hostDecode(address(unsafe.SliceData(data)), uint32(len(data)), address(textShape), address(root), at)
-	if length > 0 {
-		pin()
-		holes = make([]hole, uintptr(length)/unsafe.Sizeof(hole{}))
-		hostTake(address(&holes[0]))
-		unpin()
+	if length <= 0 {
+		return nil, length == 0
 	}
-	return holes, length >= 0
+	count := int(uintptr(length) / unsafe.Sizeof(hole{}))
+	if count > len(room) {
+		pin()
+		defer unpin()
+		room = make([]hole, count)
+	}
+	hostTake(address(&room[0]))
+	return room[:count], true
 }
 
 // replenish allocates spares: more each time, so that a long scan rarely decodes a value twice.

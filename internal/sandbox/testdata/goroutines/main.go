@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -21,7 +22,8 @@ var _ = guest.Define("goroutines", guest.Strict).
 	Write("describe", guest.NoPlayers, together(describe)).
 	Write("get", guest.NoPlayers, together(get)).
 	Write("mixed", guest.NoPlayers, together(get, encode, decode)).
-	Read("overtake", guest.NoPlayers, overtake)
+	Write("overtake", guest.NoPlayers, together(overtake)).
+	Write("crowd", guest.NoPlayers, crowd)
 
 const workers, rounds = 4, 30
 
@@ -103,16 +105,37 @@ func hostEncode(shape, at unsafe.Pointer, flags uint32) int32
 //go:wasmimport tagalong_v1 take
 func hostTake(to unsafe.Pointer)
 
-// overtake does what two goroutines did in a module of an earlier release.
-func overtake(*guest.Call) ([]byte, error) {
-	boolShape, values, text := [8]uint64{1 | 1<<32}, []bool{false, true}, make([]byte, 16)
-	for i := range values {
-		hostEncode(unsafe.Pointer(&boolShape), unsafe.Pointer(&values[i]), 0)
+// overtake converts as a module of an earlier release did, when the collector ran before its take.
+func overtake(*guest.Call, int, int) (got, want string) {
+	boolShape, value, text := [8]uint64{1 | 1<<32}, true, make([]byte, 16)
+	hostEncode(unsafe.Pointer(&boolShape), unsafe.Pointer(&value), 0)
+	runtime.GC()
+	hostTake(unsafe.Pointer(&text[0]))
+	return string(text[:4]), "true"
+}
+
+//go:wasmimport tagalong_v1 get_value
+func hostGet(key string) int32
+
+// crowd has as many goroutines as its argument says ask for 512 KiB, before any takes its answer.
+func crowd(c *guest.Call) ([]byte, error) {
+	count, err := strconv.Atoi(string(c.Argument()))
+	room := make([]byte, 512<<10)
+	c.Put("large", room)
+	var asked, done sync.WaitGroup
+	asked.Add(count)
+	done.Add(count)
+	for range count {
+		go func() {
+			defer done.Done()
+			hostGet("large")
+			asked.Done()
+			asked.Wait()
+			hostTake(unsafe.Pointer(&room[0]))
+		}()
 	}
-	for range values {
-		hostTake(unsafe.Pointer(&text[0]))
-	}
-	return text, nil
+	done.Wait()
+	return nil, err
 }
 
 func main() {}

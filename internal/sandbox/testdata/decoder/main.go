@@ -1,0 +1,39 @@
+// A guest that converts as many small values as its argument says.
+package main
+
+import (
+	"encoding/json"
+	"strconv"
+
+	"tagalong/guest"
+)
+
+type item struct {
+	Name  string
+	Tags  []string
+	Stats map[string]int
+	Part  *item
+}
+
+var _ = guest.Define("decoder", guest.Strict).
+	Read("pointers", guest.NoPlayers, convert[*item](`{}`, false)).
+	Read("lists", guest.NoPlayers, convert[[]string](`["rare","frost","old","blue","small","bound"]`, false)).
+	Read("numbers", guest.NoPlayers, convert[int](`7`, true)).
+	Read("items", guest.NoPlayers, convert[item](text, true))
+
+const text = `{"Name":"lantern","Tags":["rare","frost"],"Stats":{"luck":2},"Part":{"Name":"wick"}}`
+
+func convert[T any](text string, back bool) guest.Handler {
+	return func(c *guest.Call) (result []byte, err error) {
+		count, err := strconv.Atoi(string(c.Argument()))
+		for data := []byte(text); count > 0 && err == nil; count-- {
+			var value T
+			if err = json.Unmarshal(data, &value); err == nil && back {
+				result, err = json.Marshal(&value)
+			}
+		}
+		return result, err
+	}
+}
+
+func main() {}
