@@ -47,10 +47,16 @@ func (s *Server) logKept(g *group, w *state.Write, failure *state.Failure) {
 	}
 }
 
+func (g *group) draftRetry(w *state.Write) *state.Draft {
+	d := g.Draft()
+	d.DropUndone(w)
+	return d
+}
+
 // retryKept runs a kept write's call afresh, under the present code and its own request ID. The owner must be free to write.
 func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 	w := &k.Write
-	switch d := g.Draft(); {
+	switch d := g.draftRetry(w); {
 	case d.Repeats(w):
 		s.endRetry(g, c, k, d, nil)
 		return
@@ -72,7 +78,7 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 			if s.answerIfSwamped(c, &outcome) {
 				return
 			}
-			d, now := g.Draft(), s.Health.Time().UnixMilli()
+			d, now := g.draftRetry(w), s.Health.Time().UnixMilli()
 			if d.Merge(s.asRun(g, w, job, &outcome), now); outcome.Observed != 0 {
 				d.Reach(outcome.Observed, now)
 			}
@@ -84,7 +90,7 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 
 // retryEffects is retryKept for a write of the first three releases, which stored no call.
 func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
-	w, d := &k.Write, g.Draft()
+	w, d := &k.Write, g.draftRetry(&k.Write)
 	switch {
 	case !s.Invoker.MigratedSince(g.Group, w):
 		d.Merge(w, s.Health.Time().UnixMilli())
@@ -112,7 +118,7 @@ func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
 		case t.err != nil:
 			s.endRetry(g, c, k, nil, t.err)
 		default:
-			d := g.Draft()
+			d := g.draftRetry(w)
 			t.merge(d)
 			s.endRetry(g, c, k, d, nil)
 		}

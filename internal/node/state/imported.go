@@ -1,6 +1,10 @@
 package state
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"tagalong/internal/node/mutant"
+)
 
 // A plain import raises no barrier, so it keeps the records of the requests that it undoes: they stop late copies of those calls.
 // From version.Third the group stores where its last import lies among its versions. That tells those records from the rest, and fences off a late import.
@@ -23,8 +27,10 @@ func (a *Archive) Overtaken(keys Keys) bool {
 
 // undoneBy reports whether an import, as LastImport gives it, has taken back a request's effects. Only nodes repeat the IDs that they mint.
 func (r *Record) undoneBy(lastImport uint64, id RequestID) bool {
-	return r.Version != 0 && r.Version < lastImport && !id.Minted()
+	return r.before(lastImport) && !id.Minted()
 }
+
+func (r *Record) before(lastImport uint64) bool { return r.Version != 0 && r.Version < lastImport }
 
 // undoneRecord is undoneBy for any stored key. No archive has such a record, which would pass for one that stands.
 func undoneRecord(lastImport uint64, key, value []byte) bool {
@@ -33,4 +39,12 @@ func undoneRecord(lastImport uint64, key, value []byte) bool {
 	}
 	record, _ := decodeRecord(value)
 	return record.undoneBy(lastImport, RequestID(key))
+}
+
+// DropUndone lets a kept write run, if an import has both brought it back and undone its earlier run.
+func (d *Draft) DropUndone(w *Write) {
+	if id, record := d.recordOf(w); record != nil && record.before(LastImport(d)) && !mutant.On("a retry believes an undone record") {
+		d.Header.Requests.Count--
+		d.delete(string(id))
+	}
 }

@@ -222,6 +222,18 @@ var _ = copiesStories.tell(
 		g.mustHaveCounts(`{"bank":4,"later":7,"safe":1}`)
 	}, nil},
 
+	story{"an import undoes a kept write's retry", causal, func(s *stage) {
+		g, id := s.refuseASpend()
+		g.fillBank()
+		archive := g.export()
+		g.retry(id)
+		archive.Exact = false
+		s.mustWork(g.restore(archive))
+		g.awaitKept(1, "now refused")
+		g.retry(id)
+		g.mustHaveCounts(`{"bank":4,"later":7,"safe":1}`)
+	}, []string{"a retry believes an undone record"}},
+
 	story{"a box returns after a second has taken its name", causal, func(s *stage) {
 		g, back := s.cutOffPurse()
 		g.writeLocally("add", `{"key":"n","n":10}`, "sent again")
