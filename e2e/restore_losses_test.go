@@ -103,7 +103,9 @@ func TestARestoreGivesEachVersionItsNumber(t *testing.T) {
 		return slices.IndexFunc(all.Functions, func(d client.Deployment) bool { return d.Name == name })
 	}
 	picky := all.Functions[first("wallet")+1].Code
-	all.Functions[first("wallet")].Code, all.Functions[first("kv")].Code = picky, picky
+	for _, name := range []string{"wallet", "inventory", "score", "presence", "kv", "trade"} {
+		all.Functions[first(name)].Code = picky
+	}
 	upgraded := inFrontOf(t, c.Node("r1").URL, func(w http.ResponseWriter, r *http.Request) bool {
 		return r.URL.Path == "/v1/functions" && json.NewEncoder(w).Encode(all) == nil
 	})
@@ -152,6 +154,7 @@ func TestImportsAndPatchesUndoNothingUnseen(t *testing.T) {
 		story{"a late import is refused", lateImportIsRefused},
 		story{"an undone request isn't answered as saved", undoneRequestIsRefused},
 		story{"a patch takes no keys of an undone migration", patchTakesNoUndoneForm},
+		story{"an import gets a hook that has been dropped", importGetsDroppedHook},
 	)
 }
 
@@ -202,4 +205,32 @@ func patchTakesNoUndoneForm(t *testing.T, c *localtest.Cluster) {
 	c.Must("rollback", "wallet")
 	version := c.MustCall("e1", "wallet/ann", "credit", "0").Number("Tagalong-Version")
 	wantFailure(t, c.Run("patch", "wallet/ann", migrated, "--if-version", fmt.Sprint(version)), "has a migration")
+}
+
+func importGetsDroppedHook(t *testing.T, c *localtest.Cluster) {
+	file := filepath.Join(t.TempDir(), "export")
+	deploy := func(key, hook string) {
+		c.Must("deploy", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, read, write } from "tagalong";
+			define("bag", { consistency: "strict", `+hook+` methods: {
+				add: write("any", (call) => call.add("`+key+`", 100)),
+				show: read("any", (call) => call.count("`+key+`")),
+			} });`)), "--name", "bag")
+	}
+	hook := func(check string) string {
+		return `migrate: (call) => { ` + check + ` call.add("new", call.count("old")); call.delete("old"); },`
+	}
+	deploy("old", "")
+	c.MustCall("e1", "bag/ann", "add", "")
+	c.Must("export", "bag/ann", file)
+	c.MustCall("e1", "bag/ann", "add", "")
+	c.Must("export", "bag/ann", file+"2")
+	deploy("new", hook(`if (call.count("old") > 100) throw new Error("too rich");`))
+	deploy("new", "")
+	c.Must("import", "bag/ann", file)
+	wantWallet(t, c, "bag/ann", "100")
+
+	c.Must("import", "bag/ann", file+"2")
+	wantFailure(t, c.Run("call", "bag/ann", "show"), "too rich")
+	deploy("new", hook(""))
+	wantWallet(t, c, "bag/ann", "200")
 }

@@ -42,6 +42,8 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	}
 	if c.Restores {
 		d.Raise(state.Barrier{Version: c.Began, Imported: part.Next == ""})
+	} else if part.Next == "" && !part.HandedOver {
+		s.oweDroppedHook(g, d)
 	}
 	var result []byte
 	if d.Header.Importing {
@@ -54,6 +56,13 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))
 	}
 	s.install(g)
+}
+
+// oweDroppedHook gives imported keys the last migration that they have missed. They had no chance of it while it was deployed.
+func (s *Server) oweDroppedHook(g *group, d *state.Draft) {
+	if hook := s.Invoker.Skipped(g.Group, &d.Header); hook != nil && d.Header.FunctionVersion != 0 && s.Catalog.Version() >= version.Third {
+		d.Postpone(state.Postponement{Version: hook.Version})
+	}
 }
 
 // awaitImport keeps a call until the group's import is installed, which this node may have inherited.

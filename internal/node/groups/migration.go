@@ -184,7 +184,7 @@ func (s *Server) noteFailedMigration(g *group, job *invoke.Job, err *call.Error)
 		return
 	}
 	s.Log.Warn("a migration has failed", "group", string(g.Group), "cause", err.Detail)
-	if g.Header.Level == call.Causal && !mutant.On("failed migration goes unlisted") {
+	if (g.Header.Level == call.Causal || g.Header.Postponed) && !mutant.On("failed migration goes unlisted") {
 		d := g.Draft()
 		s.Failures.Report(g.Group, function.MigrateMethod, "the migration", d.FailMigration(failures.Cause(err), job.Version, job.Deployed, s.Health.Time().UnixMilli()))
 		s.write(g, d, nil)

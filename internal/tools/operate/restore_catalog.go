@@ -41,7 +41,7 @@ func (r *restore) planDeploys(ctx context.Context, overwrite bool) (deploys []de
 			}
 		}
 		// A new cluster has its release's samples. Only the number of a version that has been replaced still matters.
-		if len(have) > 0 && len(want) > 1 && have[0].Code.Module == samples.Hash() {
+		if len(have) > 0 && len(want) > 1 && have[0].Code.Module == samples.Hash() && r.backup.beganWithSample(f.Name) {
 			r.standIns[f.Name], want[0].Code = have[0].Code, have[0].Code
 		}
 		missing, err := missingVersions(have, want, r.backup.postponed[f.Name])
@@ -51,6 +51,15 @@ func (r *restore) planDeploys(ctx context.Context, overwrite bool) (deploys []de
 		deploys = append(deploys, missing...)
 	}
 	return deploys, nil
+}
+
+// beganWithSample reports whether a function's first version is of some release's samples: its module is the first of each of their names.
+func (c *contents) beganWithSample(name string) bool {
+	own := versionsOf(c.Functions, name)
+	return len(own) > 0 && !slices.ContainsFunc(samples.Names(), func(sample string) bool {
+		versions := versionsOf(c.Functions, sample)
+		return len(versions) == 0 || versions[0].Code.Module != own[0].Code.Module
+	})
 }
 
 // checkVersion refuses a cluster whose upgrade is unfinished, if it would turn down some of the backup.
