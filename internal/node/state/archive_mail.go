@@ -50,6 +50,9 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	if a.Exact {
 		return
 	}
+	if a.Source == group && header.Config.Generation() > 0 { // it may be an earlier generation's, and so the group's own
+		a.Born = header.Born
+	}
 	if a.Source == group && a.Born == header.Born {
 		a.Keys = slices.DeleteFunc(a.Keys, isReceipt)
 		return

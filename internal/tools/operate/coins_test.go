@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,9 +20,18 @@ import (
 	"tagalong/internal/wire"
 )
 
+var coinSeeds = flag.Uint64("coins", 300, "how many seeds pass coins through a backup and a restore")
+
 const coins, purses = 24, 8
 
-// A market has groups that pass numbered coins to each other. Batches break off, messages fail, answers get lost, and groups are born and deleted.
+// Every other purse has this life span, in milliseconds.
+const purseLasts = 150_000
+
+func mortal(g call.Group) bool {
+	return slices.Contains([]call.Group{numbered(1), numbered(3), numbered(5), numbered(7)}, g)
+}
+
+// A market has groups that pass numbered coins to each other. Batches break off, messages fail, answers get lost, and groups are born, end, and are deleted or imported.
 type market struct {
 	*testing.T
 	*rand.Rand
@@ -28,11 +40,24 @@ type market struct {
 	groups  map[call.Group]*state.Draft
 	held    map[call.Group]bool
 	forgone map[string]bool // coins that were deleted with their group
+	exports map[call.Group][]byte
+	*reached
+}
+
+// reached counts what the seeds have come to.
+type reached struct{ ends, imports, revivals, refusals, doubts int }
+
+func newMarket(t *testing.T, seed uint64, all *reached) *market {
+	return &market{
+		T: t, Rand: rand.New(rand.NewPCG(seed, 5)), now: 1 << 40, reached: all,
+		groups: map[call.Group]*state.Draft{}, held: map[call.Group]bool{}, forgone: map[string]bool{}, exports: map[call.Group][]byte{},
+	}
 }
 
 func (m *market) group(g call.Group) *state.Draft {
 	if m.groups[g] == nil {
 		m.groups[g] = state.NewDraft(state.Header{Level: call.Strict, Born: m.Uint64()}, noKeys{})
+		m.groups[g].SetLife(state.Life{Began: m.now})
 	}
 	return m.groups[g]
 }
@@ -41,6 +66,7 @@ func (m *market) archive(g call.Group) *archives.Archive {
 	d := m.groups[g]
 	archive := state.NewArchive(&d.Header)
 	if !d.Header.Deleted {
+		archive.Source, archive.Born = state.GroupOf(g), d.Header.Born
 		return archive.Part(d, "")
 	}
 	if remains, err := archives.Parse(state.Remains(&d.Header, d)); err == nil {
@@ -62,19 +88,70 @@ func (m *market) step() {
 	if m.now += m.Int64N(2); d == nil || d.Header.Deleted {
 		return
 	}
+	life, _ := state.LifeOf(d)
 	switch own, n := coinsOf(m.archive(from)), m.IntN(40); {
+	case mortal(from) && m.now > life.Began+purseLasts && !m.held[from] && !state.HasWork(&d.Header, d, m.now):
+		m.ends++
+		m.delete(from)
 	case n < 10:
 		for _, coin := range own[:m.IntN(len(own)+1)] {
 			reply := []string{"", "returned"}[m.IntN(2)]
 			d.Apply([]function.Effect{{Op: function.Delete, Key: coin}, {Op: function.Send, To: to, Method: "take", Value: []byte(coin), Key: reply}}, m.now)
 		}
 	case n == 10 && !state.HasMessages(d):
-		for _, coin := range own {
-			m.forgone[coin] = true
-		}
-		d.Header.Deleted = true
+		m.delete(from)
+	case n == 11, n == 12:
+		m.exports[from] = m.archive(from).Bytes()
+	case n == 13, n == 14:
+		m.importAgain(from)
 	default:
 		m.postAll(from)
+	}
+}
+
+func (m *market) delete(g call.Group) {
+	m.forgo(m.archive(g))
+	m.groups[g].Header.Deleted = true
+}
+
+func (m *market) revive(g call.Group) {
+	next := m.groups[g].Header.Config.Generation() + 1
+	delete(m.groups, g)
+	m.group(g).Header.Config = next.FirstConfig(nil)
+	m.revivals++
+}
+
+// forgo gives up the coins that a group holds, or has yet to send.
+func (m *market) forgo(archive *archives.Archive) {
+	for _, coin := range coinsOf(archive) {
+		m.forgone[coin] = true
+	}
+	for _, ch := range archive.Keys {
+		if message := new(state.OutboxMessage); strings.Contains("fo", ch.Key[:1]) && wire.Decode(ch.Value, message) == nil { // failed, or in the outbox
+			m.forgone[string(message.Argument)] = true
+		}
+	}
+}
+
+// importAgain is a plain import of a group's last export, if that has the same coins: only its messages could then double one.
+func (m *market) importAgain(g call.Group) {
+	if archive, err := archives.Parse(m.exports[g]); err == nil && slices.Equal(coinsOf(archive), coinsOf(m.archive(g))) {
+		m.imports++
+		m.put(g, archive)
+	}
+}
+
+func (m *market) put(g call.Group, archive *archives.Archive) {
+	d := m.group(g)
+	archive.SortOutMail(state.GroupOf(g), &d.Header, d)
+	if err := d.Import(archive, 1, m.now); err != nil || d.Header.Importing {
+		m.Fatalf("the import of %v isn't done: %v", g, err)
+	}
+}
+
+func (m *market) trade() {
+	for range m.IntN(200) {
+		m.step()
 	}
 }
 
@@ -171,8 +248,8 @@ func (m *market) living() (groups []call.Group) {
 	return groups
 }
 
-// restore reports whether the plan lets it begin.
-func (m *market) restore(file []byte) bool {
+// restore reports whether the plan lets it begin. Forgone are the coins that had been given up when the backup ended.
+func (m *market) restore(file []byte, forgone map[string]bool, revives bool) bool {
 	states := map[call.Group][]byte{}
 	backup, err := readArchive(bytes.NewReader(file), func(_ *contents, _ int, g call.Group, state []byte) error {
 		states[g] = state
@@ -181,12 +258,24 @@ func (m *market) restore(file []byte) bool {
 	if err != nil {
 		m.Fatal(err)
 	}
+	ended := map[call.Group]bool{}
+	for g, d := range m.groups {
+		if saved, err := archives.Parse(states[g]); !d.Header.Deleted || err != nil {
+			continue
+		} else if ended[g] = mortal(g) || len(saved.Owes(m.archive(g))) > 0; ended[g] && !revives {
+			return false
+		}
+	}
+	m.forgone = forgone
 	gone := map[call.Group]archives.Receipts{}
 	for g, d := range m.groups {
-		if saved, err := archives.Parse(states[g]); d.Header.Deleted && err == nil && len(saved.Owes(m.archive(g))) > 0 {
-			return false
+		if ended[g] {
+			m.revive(g)
 		} else if d.Header.Deleted && backup.deleted[g] == nil {
 			gone[g] = m.archive(g).Receipts()
+			if saved, err := archives.Parse(states[g]); err == nil {
+				m.forgo(saved)
+			}
 		}
 	}
 	for n := range purses {
@@ -198,9 +287,8 @@ func (m *market) restore(file []byte) bool {
 		archive.Exact = true
 		archive.Doubt(g, gone, m.now)
 		if d := m.group(g); !d.Header.Deleted {
-			if err := d.Import(archive, 1, m.now); err != nil || d.Header.Importing {
-				m.Fatalf("the import of %v isn't done: %v", g, err)
-			}
+			m.put(g, archive)
+			d.Raise(state.Barrier{Imported: true})
 			d.Header.Deleted = backup.deleted[g] != nil
 		}
 	}
@@ -246,30 +334,45 @@ func (m *market) audit() (unsure int) {
 }
 
 func TestEachCoinOutlastsABackupAndARestore(t *testing.T) {
-	var refused, unsure int
-	for seed := range uint64(300) {
+	var all reached
+	for seed := range *coinSeeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			m := &market{T: t, Rand: rand.New(rand.NewPCG(seed, 5)), now: 1 << 40, groups: map[call.Group]*state.Draft{}, held: map[call.Group]bool{}, forgone: map[string]bool{}}
+			m := newMarket(t, seed, &all)
 			for n := range coins {
 				m.take(m.group(numbered(n%3)), strconv.Itoa(n))
 			}
-			for range m.IntN(200) {
-				m.step()
-			}
+			m.trade()
 			file := m.backUp()
-			for range m.IntN(200) {
-				m.step()
-			}
-			if seed%3 == 0 { // a new cluster
+			forgone := maps.Clone(m.forgone)
+			if m.trade(); seed%3 == 0 { // a new cluster
 				clear(m.groups)
+				clear(m.exports) // an import sends the messages of another cluster's file, as it adds the keys
 			}
-			if m.now += 1000; !m.restore(file) {
-				refused++
+			for range 1 + seed%2 {
+				if m.now += 1000; !m.restore(file, maps.Clone(forgone), seed%5 > 0) {
+					m.refusals++
+				}
+				if m.IntN(2) == 0 {
+					m.trade()
+				}
 			}
-			unsure += m.audit()
+			m.doubts += m.audit()
 		})
 	}
-	if refused == 0 || unsure == 0 {
-		t.Errorf("%d restores were refused, and %d coins were in doubt", refused, unsure)
+	if min(all.ends, all.imports, all.revivals, all.refusals, all.doubts) == 0 {
+		t.Errorf("the seeds reach too little: %+v", all)
+	}
+}
+
+func TestARevivedGroupSendsNoMessageOfItsOwnExportAgain(t *testing.T) {
+	m, g := newMarket(t, 0, new(reached)), numbered(1)
+	m.calm = true
+	m.group(g).Send(state.OutboxMessage{To: state.GroupOf(numbered(0)), Method: "take", Argument: []byte("0")}, m.now)
+	export := m.archive(g)
+	m.postAll(g)
+	m.revive(g)
+	m.group(g).Raise(state.Barrier{Imported: true})
+	if m.put(g, export); state.NextReceiver(m.group(g), "") != "" || !state.HasMessages(m.group(g)) {
+		t.Error("the message isn't kept as one that may have run")
 	}
 }
