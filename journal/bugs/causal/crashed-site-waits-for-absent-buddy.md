@@ -10,6 +10,10 @@
 
 **What remains has no fix,** but since a write [runs at the owner](../../decisions/bounded-and-causal/causal-writes-at-the-owner.md) only a far site has buddies. After a boot of the machine, nothing tells its disk from an old copy that lacks a saved write, which only the absent buddy holds. It is the same case as [a voter's](../membership/machine-crash-beside-outage-stops-births.md).
 
+Take two runs in which the site and its buddy are cut off, and the buddy stays out. In one the site's machine only crashes. In the other the site saves a write with that buddy, and then boots from a copy of its disk from just before.
+Every node in reach, the site too, sees the same in both. So a backup that calls itself whole in the first, or a delete or migration that goes ahead, loses a saved write in the second.
+Waiting for more buddies would slow every early answer, and the same two runs would exist with that many out. `--trust-disk` rules the second run out.
+
 **Test.** The simulator's stories "a site is killed twice while its buddy is out", "a site goes back to before a write that only its absent buddy holds" and "a site's machine goes back with its memory, to before such a write". `TestAFarSitesPowerCutBesideAnAbsentBuddyHoldsNothingUp` is expected to fail.
 
 **What we got wrong.** The count of a disk's breaks looked like a name for its lineage. But a copy from before one break reaches the same count by the next.

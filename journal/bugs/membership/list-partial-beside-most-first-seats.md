@@ -1,6 +1,6 @@
 # A list is partial while most of some first seats are out
 
-**Found by** an independent tester (a model), working on backups. It is open, and what remains of [two dead edges](../backups/backup-partial-with-two-edges-out.md).
+**Found by** an independent tester (a model), working on backups. It has no fix, and is what remains of [two dead edges](../backups/backup-partial-with-two-edges-out.md).
 
 **How it shows.** Names are minted for five nodes, and three of them stay silent for 40 s; or for three, in a metro with too few edges for five, and two of those do. Lists and backups of that function are partial, though no name was used.
 
@@ -12,7 +12,9 @@
 Take two runs in which those seats are cut off, and then die. In one they serve a first call in between, by 1. Every other node sees the same in both.
 So a list that calls itself whole in the run with no call does so in the other too, and lacks an acknowledged write.
 
-**What is not.** That 1 must be kept. The guarantees don't demand it, so this is a choice, and each way to 2 has a price.
+More seats don't escape that. A list that is whole beside any 2% of a city's edges needs every first call to be known beyond any 24 of them, which in practice means at a regional.
+
+**So every fix refuses calls** in the very fault that the platform is built for: edges that are cut off, while their players still reach them. We keep 1. These are the ways to 2:
 
 | way | price |
 | --- | --- |
