@@ -300,6 +300,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An import dropped a message that had never run](bugs/backups/import-drops-unsent-message.md)
 - [A request that an import had undone was answered as saved](bugs/backups/import-keeps-undone-request-ids.md)
 - [An import made a causal group of a function that had become strict](bugs/backups/import-makes-causal-group-of-strict-function.md)
+- [A player who was restored from before a dropped hook had no gems](bugs/backups/import-skips-dropped-migration.md)
 - [An import under another name swallowed a message](bugs/backups/import-swallows-waiting-message.md)
 - [An import under another name sent the group's own messages to the old name](bugs/backups/import-under-new-name-misdirects-response.md)
 - [A restore that was interrupted and run again at once made later restores hang](bugs/backups/interrupted-restore-blocks-all-restores.md)
@@ -349,10 +350,13 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore brought back a withdrawn login key](bugs/backups/restore-revives-withdrawn-login-key.md)
 - [A restore skipped a postponed migration](bugs/backups/restore-skips-postponed-migration.md)
 - [One edge that was out stopped a restore at a lowered bound](bugs/backups/restore-stops-at-lowered-bound.md)
+- [A restore put a sample in the place of a game's own first version](bugs/backups/restore-swaps-first-version-for-sample.md)
 - [After a restore, a causal group that had only been read was migrated](bugs/backups/restored-empty-causal-group-migrates.md)
 - [A restored message made its deleted receiver anew](bugs/backups/restored-sendor-revives-erased-group.md)
 - [After a restore, a message that had run came back too](bugs/backups/restored-sendor-runs-and-comes-back.md)
+- [A retry dropped a kept write that an import had brought back](bugs/backups/retry-after-import-drops-kept-write.md)
 - [A message that came back made a restore empty its sender](bugs/backups/returned-message-empties-unlinked-group.md)
+- [An import into a revived group sent an old message again](bugs/backups/revived-group-sends-exported-message-again.md)
 - [A running backup cut a restore's holds short](bugs/backups/running-backup-spoils-restore.md)
 - [A second restore emptied a group that the first had kept](bugs/backups/second-restore-empties-partly-kept-function.md)
 - [A second restore left the first one's code running](bugs/backups/second-restore-keeps-first-ones-code.md)

@@ -110,7 +110,7 @@ func (m *market) step() {
 }
 
 func (m *market) delete(g call.Group) {
-	m.forgo(m.archive(g))
+	m.forgo(m.archive(g), m.groups[g])
 	m.groups[g].Header.Deleted = true
 }
 
@@ -121,14 +121,17 @@ func (m *market) revive(g call.Group) {
 	m.revivals++
 }
 
-// forgo gives up the coins that a group holds, or has yet to send.
-func (m *market) forgo(archive *archives.Archive) {
-	for _, coin := range coinsOf(archive) {
-		m.forgone[coin] = true
-	}
+// forgo gives up the coins that an archive holds or has yet to send, if they were then deleted with its group.
+func (m *market) forgo(archive *archives.Archive, deleted *state.Draft) {
+	saved := coinsOf(archive)
 	for _, ch := range archive.Keys {
 		if message := new(state.OutboxMessage); strings.Contains("fo", ch.Key[:1]) && wire.Decode(ch.Value, message) == nil { // failed, or in the outbox
-			m.forgone[string(message.Argument)] = true
+			saved = append(saved, string(message.Argument))
+		}
+	}
+	for _, coin := range saved {
+		if _, had := (state.Values{Keys: deleted}).Get(coin); had {
+			m.forgone[coin] = true
 		}
 	}
 }
@@ -274,7 +277,7 @@ func (m *market) restore(file []byte, forgone map[string]bool, revives bool) boo
 		} else if d.Header.Deleted && backup.deleted[g] == nil {
 			gone[g] = m.archive(g).Receipts()
 			if saved, err := archives.Parse(states[g]); err == nil {
-				m.forgo(saved)
+				m.forgo(saved, d)
 			}
 		}
 	}
