@@ -293,6 +293,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A first-release backup was migrated twice](bugs/backups/first-backup-migrates-twice.md)
 - [A large group of a first-release backup was refused](bugs/backups/first-backup-of-large-group-is-refused.md)
 - [An export of the first release made a causal group of a strict function](bugs/backups/first-release-import-makes-causal-group.md)
+- [In a new cluster, a forgotten receiver gave back a message that may have run](bugs/backups/forgotten-receiver-returns-message-after-restore.md)
 - [Groups ended amid a restore into a new cluster](bugs/backups/groups-end-amid-fresh-restore.md)
 - [Deleting a group with very many peers stalled backups](bugs/backups/huge-counts-block-delete-and-backups.md)
 - [A refused import advised the flag that it had been given](bugs/backups/import-advises-a-flag-that-was-given.md)

@@ -97,7 +97,7 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
 	n.anyLane().Router.Remains(state.GroupOf(group), func(archive []byte, err *call.Error) {
 		if birth, shaped := minted.Parse(state.GroupOf(group)); shaped && err != nil && err.Code == call.RequestExpired {
-			archive, err = (&state.Archive{Level: birth.Level}).Bytes(), nil
+			archive, err = state.DroppedRemains(birth.Level).Bytes(), nil
 		}
 		done(archive, err)
 	})

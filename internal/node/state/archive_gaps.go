@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"tagalong/internal/call"
 	"tagalong/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func (a *Archive) Forgotten() Forgotten {
 	if i := slices.IndexFunc(a.Keys, func(ch Change) bool { return ch.Key == ledgerKey }); i >= 0 {
 		wire.MustDecode(a.Keys[i].Value, &l)
 	}
-	return Forgotten{Senders: l.Horizon > 0, Receivers: l.floor() > 0}
+	return Forgotten{Senders: l.Horizon > 0 && l.Horizon != countsDropped, Receivers: l.floor() > 0}
 }
 
 // MarkForgotten has the group say from now on that its counts may lack peers. No attempt has a number below 1, so that costs one bounce at most.
@@ -31,6 +32,14 @@ func (a *Archive) MarkForgotten() {
 	}
 	l.Horizon, l.ArchiveFloor = max(l.Horizon, 1), max(l.ArchiveFloor, 1)
 	a.Keys[i].Value = wire.Encode(&l)
+}
+
+// countsDropped is the Horizon of a deleted group whose counts the directory has dropped, without asking its senders. Those link no groups.
+const countsDropped = 2
+
+// DroppedRemains stand in for such a group's, in a backup.
+func DroppedRemains(level call.Level) *Archive {
+	return &Archive{Level: level, Keys: []Change{{Key: ledgerKey, Value: wire.Encode(&ledger{Horizon: countsDropped})}}}
 }
 
 // importedEpoch is more than changes of owner can reach. Since the second release an import takes its epoch from the date.

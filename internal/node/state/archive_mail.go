@@ -260,7 +260,7 @@ func (a *Archive) Info() ArchiveInfo {
 func (a *Archive) Took(from Group, batch []Attempt) (took int, known bool) {
 	var last receipt
 	if !load(archived(a.Keys), inboxKeys+string(from), &last) {
-		return 0, true
+		return 0, ledgerOf(archived(a.Keys)).Horizon != countsDropped
 	}
 	speaksOf := func(a Attempt) bool { return !last.Foreign || a.OutboxMessage.Imported }
 	switch at := slices.IndexFunc(batch, func(a Attempt) bool { return last.Number == a.Number && speaksOf(a) }); {
