@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"time"
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/copies"
@@ -23,6 +24,8 @@ type Config struct {
 	// AcceptsJumps has the cluster's time follow any jump of the regionals' clocks. It spares a cluster on one machine the operator's command
 	// after its virtual machine was frozen. Anywhere else one bad time server would end keys: see journal/decisions/bounded-and-causal/cluster-time.md.
 	AcceptsJumps bool
+	// TimeByUptime, if not nil, gives the cluster's time as the machine has counted it on from an earlier run, or zero.
+	TimeByUptime func() time.Time
 }
 
 // Everything that a node keeps in memory has a share of its budget.

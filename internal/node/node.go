@@ -73,6 +73,9 @@ func New(config Config, e env.Env) (*Node, error) {
 		n.condemn(reason)
 	}
 	m.Health.Regional, m.Health.Cold, n.startedAt = config.Self.Kind == member.Regional, !m.Fresh, m.Now()
+	if config.TimeByUptime != nil {
+		m.Health.JudgeClock(config.TimeByUptime())
+	}
 	var err error
 	if n.catalog, err = catalog.Open(m, n.send, config.Self, config.Seeds); err != nil {
 		return nil, err

@@ -79,7 +79,7 @@ func (p *process) newLife() (_ *life, err error) {
 	shares := shareOut(p.cfg.Self)
 	waits := newWaits()
 	l.loop.OnTurn, l.loop.Handles = waits.turned, l.failsOnRecord
-	l.uptime = l.newUptimeClock()
+	l.uptime.open(p.folder.boot())
 	apiConfig := api.Config{
 		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
 		SpoolDir: p.folder.dir, LoginKeys: p.folder.loginKeys(), TimeByUptime: l.uptime.now,
@@ -180,7 +180,7 @@ func (l *life) isEmpty() (bool, error) {
 }
 
 func (l *life) nodeConfig(seeds []member.Profile) node.Config {
-	return node.Config{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement), AcceptsJumps: l.cfg.AcceptsJumps}
+	return node.Config{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement), AcceptsJumps: l.cfg.AcceptsJumps, TimeByUptime: l.uptime.now}
 }
 
 func (l *life) env() env.Env {
@@ -282,6 +282,7 @@ func (l *life) end(cause error) error {
 	}
 	err := l.besideStore(func() error {
 		l.loop.Wait()
+		l.uptime.close()
 		if l.runner != nil {
 			l.runner.Close()
 		}

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -20,4 +22,25 @@ func TestANodeThatRestartsInACutTakesPlayersTokens(t *testing.T) {
 	eventually(t, accepted)
 	c.leaveBehind(c.e1, func(*client.Admin) error { return nil })
 	eventually(t, accepted)
+}
+
+func TestTheUptimeCarriesTheTimeOnlyWithinABoot(t *testing.T) {
+	file := privateFile(filepath.Join(t.TempDir(), "boot.json"))
+	opened := func() *uptimeClock {
+		c := new(uptimeClock)
+		c.open(file)
+		return c
+	}
+	first, then := opened(), time.Now().Add(48*time.Hour)
+	first.follow(func() time.Time { return then })
+	first.close()
+	if got := opened().now(); got.Sub(then).Abs() > time.Hour {
+		t.Errorf("the next run has %v, want %v", got, then)
+	}
+	saved := must(file.Read())
+	for _, text := range [][]byte{bytes.Replace(saved, []byte(first.boot.ID), []byte("another"), 1), saved[:len(saved)-3], nil} {
+		if err := file.Write(text); err != nil || !opened().now().IsZero() {
+			t.Errorf("%q gives %v, %v", text, opened().now(), err)
+		}
+	}
 }

@@ -207,7 +207,7 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 		job.Seed = iv.Rand.Uint64()
 	}
 	job.values = state.Values{Keys: keys, Now: job.Now.UnixMilli()}
-	job.began = iv.Now()
+	job.began, job.generation = iv.Now(), iv.Health.Generation()
 	if job.native != nil {
 		iv.NativeRuns++
 		outcome := job.native(&job.Invocation)

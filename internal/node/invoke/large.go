@@ -22,5 +22,8 @@ func (iv *Invoker) hand(job *Job, outcome function.Outcome, done func(function.O
 		return
 	}
 	large := outcome // so that only this rare path puts one on the heap
-	iv.AddLongChore(job.Group.Function, func() { iv.Health.Excuse(work) }, func() { done(large) })
+	iv.AddLongChore(job.Group.Function, func() { iv.Health.Excuse(work) }, func() {
+		iv.gate(job, &large) // again, in case the time has jumped meanwhile
+		done(large)
+	})
 }

@@ -28,7 +28,8 @@ type timing struct {
 	mortal  bool          // its group has a life span, which has yet to be dated
 	yields  bool          // if it writes, it gives up its turn while it awaits witnesses
 
-	held *function.Outcome // of a run within the turn that awaits witnesses
+	generation uint64            // of the time, when Now was read
+	held       *function.Outcome // of a run within the turn that awaits witnesses
 }
 
 const callerIsAhead liveness.Doubt = "it is cut off, and the caller's time is over 10 s ahead of its own"
@@ -49,6 +50,9 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 		return true
 	}
 	doubt := cmp.Or(iv.Health.TimeDoubt(), job.Doubt)
+	if job.generation != iv.Health.Generation() && !mutant.On("a run outlasts an accepted jump") {
+		doubt = cmp.Or(doubt, liveness.Unchecked)
+	}
 	switch {
 	case doubt != "":
 		if !observed && !iv.Health.MayHavePassed(job.wake) {

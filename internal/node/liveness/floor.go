@@ -16,7 +16,7 @@ var floorKey = keyspace.Clock.Key("floor")
 type storedFloor struct {
 	generation uint64
 	time       int64         // Unix milliseconds
-	clockAhead time.Duration // only earlier releases wrote it
+	clockAhead time.Duration // of that time, or zero
 }
 
 func (f *storedFloor) Code(c *wire.Coder) {
@@ -41,6 +41,9 @@ func (d *Detector) floorIsOlder(age time.Duration) bool {
 func (d *Detector) storeFloor() {
 	if d.floorIsOlder(tolerance) && (d.Regional || !mutant.On("edges keep no floor")) {
 		d.stored = storedFloor{generation: d.generation, time: d.timeAt(d.date).UnixMilli()}
+		if ahead := d.wall() - d.date; d.Regional && ahead > spread {
+			d.stored.clockAhead = ahead
+		}
 		d.turns.Disk.Set(floorKey, wire.Encode(&d.stored))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -26,20 +27,21 @@ type telling struct {
 	time       int64 // if it isn't sure, its floor or zero
 	generation uint64
 	sure       bool
+	fast       bool // its clock is known to be ahead (version 7)
 }
 
 func (t *telling) Code(c *wire.Coder) {
 	wire.Int(c, &t.clock)
 	wire.Int(c, &t.time)
 	wire.Uint(c, &t.generation)
-	wire.Flags(c, &t.sure)
+	wire.Flags(c, &t.sure, &t.fast)
 }
 
 // reading is a telling as dates.
 type reading struct {
-	node           member.ID
-	clock, time    date
-	regional, sure bool
+	node                 member.ID
+	clock, time          date
+	regional, sure, fast bool
 }
 
 type polls struct {
@@ -67,12 +69,13 @@ func (d *Detector) ownReading() reading {
 	} else if d.carried != 0 {
 		r.clock = d.carried
 	}
+	r.fast = d.ceiling != 0 && r.clock > d.ceiling
 	return r
 }
 
 func (d *Detector) tellTime() telling {
 	r := d.ownReading()
-	t := telling{clock: d.timeAt(r.clock).UnixMilli(), generation: d.generation, sure: r.sure}
+	t := telling{clock: d.timeAt(r.clock).UnixMilli(), generation: d.generation, sure: r.sure, fast: r.fast && d.links.Version >= version.Third}
 	if r.time != 0 {
 		t.time = d.timeAt(r.time).UnixMilli()
 	}
@@ -84,7 +87,7 @@ func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 		const most = 1 << 43 // so that no difference of two overflows
 		return date(min(max(millis, 0), most))*time.Millisecond - (askedAt+d.turns.Now())/2
 	}
-	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from)}
+	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from), fast: t.fast}
 	if r.regional {
 		d.BeginGeneration(t.generation)
 		d.regionalClock = r.clock

@@ -15,9 +15,22 @@ const (
 	// firstClocks is how many regionals a new cluster needs to outvote a wrong clock. No group can be born before it has so many.
 	firstClocks = 3
 	// shortStop is the longest stop of every node that the clocks are believed on: ten minutes, and the age of a floor.
-	// Clocks that are ahead look just like a stop, so this is the most by which they can end something early.
+	// Clocks that go ahead in a boot look just like a stop, so this is the most by which they can end something early.
 	shortStop = 10*time.Minute + floorEvery + spread
 )
+
+// JudgeClock follows a start. A clock that is known to be ahead can't show how long the stop took, until it has been set back.
+// ByUptime is the cluster's time as the machine has counted it on from an earlier run, or zero after a boot.
+func (d *Detector) JudgeClock(byUptime time.Time) {
+	ahead := d.stored.clockAhead
+	switch {
+	case !d.Regional:
+	case !byUptime.IsZero() && d.dateOf(byUptime) >= d.floor-spread && !mutant.On("a clock may outrun the uptime in a restart"):
+		d.ceiling = d.dateOf(byUptime) + spread + tolerance
+	case ahead > spread && d.wall()-ahead >= d.floor-spread && !mutant.On("a clock that was ahead before a stop dates it"):
+		d.ceiling = d.wall() - ahead + spread
+	}
+}
 
 // resume finds the time for a node that lacks it: from the nodes that have kept it, or else from the regionals' clocks.
 func (d *Detector) resume(heard census) {
@@ -58,7 +71,7 @@ func (d *Detector) clockAfterStop(heard census, floor date) (_ date, ok bool) {
 	least := floor - spread - mutant.Zero("clocks that the time was following have no vote", service.ClockReach)
 	most := max(floor+shortStop, d.carried+service.ClockReach)
 	all := len(clocks) == heard.regionals
-	clocks = slices.DeleteFunc(clocks, func(clock date) bool { return clock < least || clock > most })
+	clocks = heard.only(func(r reading) bool { return least <= r.clock && r.clock <= most && !r.fast }).clocks()
 	if all { // then every regional comes to the same end
 		if within = service.ClockReach; 2*len(clocks) == heard.regionals {
 			needed = max(len(clocks), 2)
@@ -76,7 +89,7 @@ func (d *Detector) clockAfterStop(heard census, floor date) (_ date, ok bool) {
 }
 
 func (d *Detector) takeTime(time date) {
-	d.date, d.furthest, d.sure, d.doubt, d.carried = time, time, true, "", 0
+	d.date, d.furthest, d.sure, d.doubt, d.carried, d.ceiling = time, time, true, "", 0, 0
 }
 
 // keptTime is that of the nodes which are sure of it. One that is below the floor has been frozen, unless most regionals are.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/liveness"
@@ -14,6 +15,27 @@ const timesAgreeWithin = 2 * time.Second
 
 func (w *world) setClock(m *machine, skew time.Duration) {
 	m.skew, w.clocksWereWrong = skew, w.clocksWereWrong || skew != 0
+}
+
+// uptimeClock is the last time that a node was sure of since its machine booted, and when that was.
+type uptimeClock struct {
+	time time.Time
+	at   time.Duration
+}
+
+func (p *process) followTime() {
+	if p.now-p.uptime.at > time.Second && p.node.SureOfTime() {
+		p.uptime = uptimeClock{p.node.Time(), p.now}
+	}
+}
+
+// timeByUptime is for a node that starts. A machine that has lost its watermark has booted.
+func (m *machine) timeByUptime() func() time.Time {
+	if m.watermark == (env.Watermark{}) || m.uptime.at == 0 {
+		m.uptime = uptimeClock{}
+		return func() time.Time { return time.Time{} }
+	}
+	return func() time.Time { return m.uptime.time.Add(m.now - m.uptime.at) }
 }
 
 // timeAhead is how far a running node's time is beyond the true one.

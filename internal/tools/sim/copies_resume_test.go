@@ -239,12 +239,13 @@ var _ = copiesStories.tell(
 	}, []string{"the founder's clock sets the time"}},
 )
 
-// To nodes that have all restarted, clocks that are a little ahead look just like a short power cut.
+// Clocks that go a little ahead as their machines boot look just like a short power cut.
 func TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreMinutesAhead(t *testing.T) {
 	showsAt(t, strict, "wrong-clocks-end-keys", func(s *stage) error {
 		a := newAuction(s)
 		a.call(s.owner, "start", argument{Lat: (5 * time.Minute).Milliseconds()})
 		setClocks(s.machines, 9*time.Minute)
+		s.keepsMemory = false
 		s.cutPower(s.machines, time.Second)
 		s.pass(10 * time.Second)
 		s.jump(0)

@@ -23,6 +23,7 @@ type machine struct {
 	disk    *disk
 	rate    float64       // of its monotonic clock
 	skew    time.Duration // of its wall clock
+	uptime  uptimeClock
 
 	cantLoad    bool          // no module can be built, as on a full disk
 	diskLag     time.Duration // added to each sync
@@ -86,7 +87,7 @@ func (m *machine) boot(found bool) {
 	if _, next := m.releases(); m.disk.format() > m.Versions.Latest { // as a disk that is put back may have
 		m.Versions = next
 	}
-	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes, LeastIndexed: 1}
+	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes, LeastIndexed: 1, TimeByUptime: m.timeByUptime()}
 	runner := &runner{process: p, loaded: map[string]bool{}}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: runner, Host: p, Authority: p, Outbound: p.wayOut(),
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.trustsDisks, MostSteps: 1 << 19}
@@ -234,6 +235,7 @@ func (p *process) turn() {
 		dozes := p.node.Gap() > 0
 		p.node.SetPace(dozes, dozes)
 	}
+	p.followTime()
 	p.checkVoters(written)
 	mark := p.endTurn()
 	p.wakeUpAt(wakeAt)

@@ -27,4 +27,15 @@ var _ = timeStories.tell(
 		s.jump(time.Hour) // the root has not heard of the first
 		s.jump(0)
 	}, []string{"only the root can end the wait for an operator"}},
+
+	story{"a slow call outlasts a jump back", strict, func(s *stage) {
+		a := newAuction(s)
+		s.jump(3 * time.Hour)
+		a.beginSlowly(pick(s.rand, "now", "start"), "slow", twentySeconds)
+		s.jump(0)
+		s.pass(s.slowTime)
+		if _, err := a.try(s.owner, "now", argument{}, time.Time{}); err != nil {
+			s.failf("the group has stayed in the old time: %v", err)
+		}
+	}, []string{"a run outlasts an accepted jump"}},
 )

@@ -68,6 +68,17 @@ func (s *stage) leaveAhead(away ...*machine) (rejoin func()) {
 	return rejoin
 }
 
+// restartMinutesAhead stops every node, a while after the clocks have gone wrong.
+func (s *stage) restartMinutesAhead(after time.Duration) {
+	a := s.openAuction()
+	setClocks(pick(s.rand, s.machines, s.regionals("r1", "r2")), between(s.rand, 20*time.Second, 9*time.Minute))
+	s.pass(after)
+	s.cutPower(s.machines, time.Second)
+	a.awaitsOperator()
+	setClocks(s.machines, 0)
+	a.lastsItsTime()
+}
+
 var _ = timeStories.tell(
 	story{"an owner sets a key as it wakes from a freeze of all its clocks", strict, func(s *stage) {
 		a := newAuction(s)
@@ -212,6 +223,16 @@ var _ = timeStories.tell(
 		s.jump(0)
 		a.lastsItsTime()
 	}, []string{"a call runs by an unchecked clock", "clocks are believed after a stop of any length", "an operator's write needs no time"}},
+
+	story{"every process restarts into clocks that are minutes ahead", strict, func(s *stage) {
+		s.keepsMemory = true
+		s.restartMinutesAhead(0)
+	}, []string{"a clock may outrun the uptime in a restart"}},
+
+	story{"the power is cut while the clocks are minutes ahead", strict, func(s *stage) {
+		s.keepsMemory = false
+		s.restartMinutesAhead(6 * time.Second)
+	}, []string{"a clock that was ahead before a stop dates it"}},
 
 	story{"a bound is lowered while the cluster waits for its time", bounded, func(s *stage) {
 		s.mustWork(s.deployBound(20 * time.Second))
