@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 )
@@ -30,6 +31,11 @@ func (n *Node) lastingDoubt() string {
 		return string(doubt)
 	}
 	return ""
+}
+
+func (n *Node) isDraining(id member.ID) bool {
+	m := n.catalog.Member(id)
+	return m != nil && m.Standing == member.Draining
 }
 
 func (n *Node) onWitness() {

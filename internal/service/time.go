@@ -9,6 +9,9 @@ import (
 // ClockReach is how far the regionals' clocks may be from the cluster's time, and still be followed.
 const ClockReach = 10 * time.Second
 
+// FewestClocks is how many regionals it takes to outvote a wrong clock. No group can be born before a cluster has so many.
+const FewestClocks = 3
+
 // Times is what a node offers of the cluster's time.
 type Times interface {
 	// Time never jumps by itself, whatever the wall clocks do.

@@ -32,6 +32,8 @@ type Detector struct {
 	OnWitness func()
 	// AcceptsJumps has the clocks believed after a stop of any length.
 	AcceptsJumps bool
+	// Draining reports whether a node is being emptied, or has been.
+	Draining func(member.ID) bool
 	// Partner reports whether a peer is worth measuring though it is no neighbour.
 	Partner func(member.ID) bool
 	// Allowance is the time that the most urgent function's calls have. Zero stands for the usual.
@@ -57,7 +59,7 @@ type peer struct {
 
 // New starts to watch. The caller sets the Geography and the callbacks before the turn ends.
 func New(t *turn.Turns, links *frames.Links) *Detector {
-	d := &Detector{turns: t, links: links, self: links.Self, OnWitness: func() {}}
+	d := &Detector{turns: t, links: links, self: links.Self, OnWitness: func() {}, Draining: func(member.ID) bool { return false }}
 	d.ByCause = Tally{map[string]uint64{}, map[string]uint64{}}
 	d.peers.New = func(id member.ID) *peer { return &peer{id: id} }
 	d.startHealth()

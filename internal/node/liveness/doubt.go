@@ -14,9 +14,10 @@ type Doubt string
 
 // The doubts.
 const (
-	Unchecked     Doubt = "it has yet to check its time with other nodes"
-	Disputed      Doubt = "its time differs from that of other nodes"
-	NeedsOperator Doubt = "every node was stopped, and the regionals' clocks don't agree that the stop was short; if they are right, run `tagalong time accept`"
+	Unchecked      Doubt = "it has yet to check its time with other nodes"
+	Disputed       Doubt = "its time differs from that of other nodes"
+	ClocksDisagree Doubt = "a jump was accepted, but too few regionals answer with clocks that agree"
+	NeedsOperator  Doubt = "every node was stopped, and the regionals' clocks don't agree that the stop was short; if they are right, run `tagalong time accept`"
 )
 
 // driftsIn is how long the cluster's time takes, at the least, to leave a node that is out of touch by the tolerance.
@@ -80,14 +81,17 @@ func (d *Detector) judgeTime(heard census, disputed bool) {
 func (d *Detector) TimeByClocks() (likely, latest time.Time) {
 	now, own, clocks := d.Time(), d.ownReading().clock, d.polls.clocks
 	later := func(at date) time.Time {
-		if at-d.dateOf(now) > tolerance {
+		if at-d.dateOf(now) > tolerance && !mutant.On("tokens go by the cluster's time alone") {
 			return d.timeAt(at)
 		}
 		return now
 	}
-	switch {
-	case d.sure && d.TimeDoubt() == Unchecked:
-		return now, later(max(clocks, own))
+	peers := mutant.Zero("a node in doubt takes tokens that its peers' time has ended", d.polls.last.latest)
+	switch doubt := d.TimeDoubt(); {
+	case d.sure && doubt == Unchecked:
+		return now, later(max(clocks, own, peers))
+	case d.sure && doubt != "":
+		return now, later(max(clocks, peers))
 	case d.sure:
 		return now, later(clocks)
 	case clocks >= d.date-spread || d.carried != 0:

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -75,10 +76,18 @@ type liveness struct {
 	troubled, pulsing, checked bool // it is in the list of that name
 }
 
-type ping struct{ sent time.Duration }
+type ping struct {
+	sent time.Duration
+	// A peer that has long been silent is told the time, since it may have been frozen (version 7).
+	telling
+}
 
-func (*ping) Kind() wire.Kind      { return wire.Ping }
-func (p *ping) Code(c *wire.Coder) { wire.Int(c, &p.sent) }
+func (*ping) Kind() wire.Kind { return wire.Ping }
+func (p *ping) Code(c *wire.Coder) {
+	if wire.Int(c, &p.sent); wire.More(c, p.sure) {
+		p.telling.Code(c)
+	}
+}
 
 type pong struct {
 	sent time.Duration
@@ -98,7 +107,7 @@ func (d *Detector) startHealth() {
 	d.lastHeard, d.announced = d.turns.Now(), true
 	d.backAt = d.turns.Now() - settling
 	frames.Handle(d.links.Inbox, func(from frames.Sender, p *ping) {
-		if d.DiskStall() == 0 {
+		if d.overhearTime(from.ID, p.telling); d.DiskStall() == 0 {
 			d.links.Send(from.ID, &pong{p.sent, d.Cold, d.tellTime()})
 		}
 	})
@@ -259,7 +268,11 @@ func (d *Detector) Judge() time.Duration {
 
 func (d *Detector) ping(p *peer) {
 	p.pingedAt = d.turns.Now()
-	d.links.Send(p.id, &ping{p.pingedAt})
+	probe := &ping{sent: p.pingedAt}
+	if p.down && p.pingedAt-p.changedAt > tolerance && d.links.Version >= version.Third && !mutant.On("a probe of a silent peer tells no time") {
+		probe.telling = d.tellTime()
+	}
+	d.links.Send(p.id, probe)
 }
 
 func (d *Detector) heardFrom(p *peer) {

@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/service"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -82,11 +83,30 @@ func (d *Detector) tellTime() telling {
 	return t
 }
 
-func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
-	dateOf := func(millis int64) date {
-		const most = 1 << 43 // so that no difference of two overflows
-		return date(min(max(millis, 0), most))*time.Millisecond - (askedAt+d.turns.Now())/2
+func told(millis int64) time.Duration {
+	const most = 1 << 43 // so that no difference of two overflows
+	return time.Duration(min(max(millis, 0), most)) * time.Millisecond
+}
+
+// overhearTime takes a word that wasn't asked for. It may be old, so it counts only if it is ahead.
+func (d *Detector) overhearTime(from member.ID, t telling) {
+	if at := told(t.time) - d.turns.Now(); t.sure && d.sure && t.generation == d.generation && at-d.date > spread {
+		d.hearDissent(reading{time: at, regional: d.links.IsRegional(from)})
 	}
+}
+
+// hearDissent starts a poll. One edge can't put the node in doubt, but until then no caller's clock passes for a witness.
+func (d *Detector) hearDissent(r reading) {
+	if r.regional {
+		d.polls.last.latest = max(d.polls.last.latest, r.time)
+		d.checkTime()
+	} else if d.polls.urgent = true; r.time > d.date && d.sure {
+		d.witnesses.dissentAt = d.turns.Now()
+	}
+}
+
+func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
+	dateOf := func(millis int64) date { return told(millis) - (askedAt+d.turns.Now())/2 }
 	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from), fast: t.fast}
 	if r.regional {
 		d.BeginGeneration(t.generation)
@@ -108,10 +128,8 @@ func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 			p.readings = append(p.readings, r)
 		}
 	case !r.sure || d.sure && d.bearsOut(r):
-	case r.regional:
-		d.checkTime()
 	default:
-		p.urgent = true
+		d.hearDissent(r)
 	}
 	clocksMoved := r.regional && (r.clock-cmp.Or(p.clocks, d.date)).Abs() > tolerance
 	p.wanted = p.wanted || r.sure && d.differs(r.time) || clocksMoved || d.Regional && (d.differs(own.clock) || r.regional && d.differs(r.clock))
@@ -162,14 +180,22 @@ func (d *Detector) whomToAsk() []member.ID {
 	return asked
 }
 
-func (d *Detector) endPoll() {
-	p, now := &d.polls, d.turns.Now()
-	heard := census{readings: append(p.readings, d.ownReading())}
+// votingRegionals counts those of a poll. One that is drained may be switched off, so it counts only if it answers, or is one of the last three.
+func (d *Detector) votingRegionals() int {
+	all, absent := 0, 0
 	for _, id := range d.Geography.Regionals() {
-		if id == d.self || slices.Contains(p.asked, id) {
-			heard.regionals++
+		if id == d.self || slices.Contains(d.polls.asked, id) {
+			if all++; id != d.self && !d.polls.hasHeard(id) && d.Draining(id) && !mutant.On("a drained regional's clock is missed") {
+				absent++
+			}
 		}
 	}
+	return max(all-absent, min(all, service.FewestClocks))
+}
+
+func (d *Detector) endPoll() {
+	p, now := &d.polls, d.turns.Now()
+	heard := census{readings: append(p.readings, d.ownReading()), regionals: d.votingRegionals()}
 	waited := now-d.doubtedAt >= timeAwaited
 	heard.complete = waited || len(p.readings) == len(p.asked) || mutant.On("a node resumes before its neighbours can answer")
 	if d.sure {

@@ -12,8 +12,6 @@ import (
 const (
 	// spread is how far apart two nodes may be that have the same time.
 	spread = 2 * tolerance
-	// firstClocks is how many regionals a new cluster needs to outvote a wrong clock. No group can be born before it has so many.
-	firstClocks = 3
 	// shortStop is the longest stop of every node that the clocks are believed on: ten minutes, and the age of a floor.
 	// Clocks that go ahead in a boot look just like a stop, so this is the most by which they can end something early.
 	shortStop = 10*time.Minute + floorEvery + spread
@@ -42,11 +40,16 @@ func (d *Detector) resume(heard census) {
 	floor = mutant.Zero("the time has no floor", max(floor, d.floor))
 	d.doubt = Unchecked
 	complete := heard.complete || floor == 0 && len(heard.clocks()) == heard.regionals
-	founded := heard.regionals >= firstClocks || d.stored.time != 0 || mutant.On("the founder's clock sets the time")
+	founded := heard.regionals >= service.FewestClocks || d.stored.time != 0 || mutant.On("the founder's clock sets the time")
+	if complete && floor != 0 && mutant.On("a node that hears too few regionals goes on from its floor") && !heard.hasMostClocks() {
+		d.takeTime(floor)
+	}
 	if !complete || !founded || !heard.hasMostClocks() {
 		return
 	}
-	if clock, ok := d.clockAfterStop(heard, floor); !ok {
+	if clock, ok := d.clockAfterStop(heard, floor); !ok && floor == 0 {
+		d.doubt = ClocksDisagree
+	} else if !ok {
 		d.doubt = NeedsOperator
 	} else if d.Regional && (floor != 0 || !d.leavesChoice(heard)) {
 		d.takeTime(max(clock, floor))
@@ -64,8 +67,12 @@ func (d *Detector) leavesChoice(heard census) bool {
 // clockAfterStop gives the latest time that most regionals' clocks have reached, and whether that can be believed.
 func (d *Detector) clockAfterStop(heard census, floor date) (_ date, ok bool) {
 	clocks, needed, within := heard.clocks(), heard.regionals/2+1, spread
-	if floor == 0 || d.AcceptsJumps || mutant.On("clocks are believed after a stop of any length") { // with no floor the cluster is new, or an operator has spoken
+	if floor == 0 && (d.generation == 0 || mutant.On("a jump is accepted by clocks that disagree")) || // the cluster is new
+		d.AcceptsJumps || mutant.On("clocks are believed after a stop of any length") {
 		return clocks[len(clocks)-needed], true
+	}
+	if floor == 0 { // an operator has seen most clocks agree, but those need not be the ones that were heard
+		return latestAgreed(clocks, needed, service.ClockReach+spread)
 	}
 	// The time may have been on its way back to right clocks.
 	least := floor - spread - mutant.Zero("clocks that the time was following have no vote", service.ClockReach)
@@ -80,6 +87,11 @@ func (d *Detector) clockAfterStop(heard census, floor date) (_ date, ok bool) {
 	if mutant.On("one regional sets the time") {
 		needed = 1
 	}
+	return latestAgreed(clocks, needed, within)
+}
+
+// latestAgreed is the latest date that enough of some sorted clocks have reached, and are close to.
+func latestAgreed(clocks []date, needed int, within time.Duration) (_ date, ok bool) {
 	for first := len(clocks) - needed; first >= 0; first-- {
 		if clocks[first+needed-1]-clocks[first] <= within || mutant.On("clocks that disagree set the time") {
 			return clocks[first], true

@@ -20,6 +20,7 @@ type witnesses struct {
 	askedAt          time.Duration
 	edges, regionals panel
 	polledAt         time.Duration // of the last poll that bore the time out
+	dissentAt        time.Duration // when an edge last told a later time
 }
 
 type panel struct {
@@ -87,13 +88,13 @@ func (v *View) LacksWitnesses(since time.Duration) bool {
 }
 
 // CompareClock is positive if a caller's time, in Unix milliseconds, is well beyond what this node's was when the call arrived.
-// It is negative if the caller's lags or is zero, and so can't show a freeze.
+// It is negative if the caller's lags, may lag or is zero, and so can't show a freeze.
 func (v *View) CompareClock(sent int64, arrived time.Duration) int {
 	here := v.timeWhen(arrived)
 	switch {
 	case sent > here+spread.Milliseconds():
 		return 1
-	case sent < here-tolerance.Milliseconds():
+	case sent < here-tolerance.Milliseconds() || v.detector.witnesses.dissentAt > v.detector.polls.last.beganAt:
 		return -1
 	}
 	return 0

@@ -58,13 +58,15 @@ func (c Clocks) Command() string {
 func clocksOf(status client.ClusterStatus) Clocks {
 	c := Clocks{Time: status.Time, Nodes: []NodeClock{}}
 	var heard []int64
-	regionals := 0
+	regionals, drainedAndOff := 0, 0
 	for _, n := range status.Nodes {
 		if n.Standing == member.Removed {
 			continue
 		}
 		if n.Kind == member.Regional {
-			regionals++
+			if regionals++; n.Status == nil && n.Standing == member.Draining {
+				drainedAndOff++
+			}
 		}
 		if n.Status == nil {
 			continue
@@ -73,6 +75,7 @@ func clocksOf(status client.ClusterStatus) Clocks {
 			heard = append(heard, n.Status.ClockAheadMs)
 		}
 	}
+	regionals = max(regionals-drainedAndOff, min(regionals, service.FewestClocks)) // as the nodes count
 	slices.Sort(heard)
 	for last := len(heard) - 1; last >= regionals/2 && c.AheadMs == nil; last-- {
 		if first := last - regionals/2; inReach(heard[last] - heard[first]) {

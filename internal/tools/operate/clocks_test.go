@@ -48,3 +48,19 @@ func TestStatusTellsAJumpOfMostClocksFromAWrongOne(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainedRegionalsThatAreOffHaveNoClocksToMiss(t *testing.T) {
+	for answering, agreed := range []bool{false, false, true, true} {
+		var status client.ClusterStatus
+		for i := range 6 {
+			var n client.NodeStatus
+			if n.Kind, n.Standing = member.Regional, member.Draining; i < answering {
+				n.Standing, n.Status = member.Active, new(service.Status)
+			}
+			status.Nodes = append(status.Nodes, n)
+		}
+		if got := clocksOf(status).AheadMs != nil; got != agreed {
+			t.Errorf("%d regionals are most: %v", answering, got)
+		}
+	}
+}

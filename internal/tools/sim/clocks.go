@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tagalong/internal/env"
@@ -15,6 +16,16 @@ const timesAgreeWithin = 2 * time.Second
 
 func (w *world) setClock(m *machine, skew time.Duration) {
 	m.skew, w.clocksWereWrong = skew, w.clocksWereWrong || skew != 0
+}
+
+func setClocks(machines []*machine, skew time.Duration) {
+	for _, m := range machines {
+		m.skew = skew
+	}
+}
+
+func (w *world) allOf(kind member.Kind) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.Kind != kind })
 }
 
 // uptimeClock is the last time that a node was sure of since its machine booted, and when that was.

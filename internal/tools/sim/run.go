@@ -50,6 +50,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(rng)
 	switch {
+	case seed >= ClocksFrom:
+		p = planWrongClocks(rng)
 	case seed >= LevelsFrom:
 		p = p.withOtherLevels(rng)
 	case seed >= TradeFrom:
@@ -66,7 +68,10 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	w.onGoroutines, w.watchesLanes = goroutines, seed%watchedEvery == 0 && !goroutines
 	w.tracef("world", "plan: %+v", w.plan)
 	failure := w.try(func() {
-		w.found()
+		if w.found(); seed >= ClocksFrom {
+			w.upsetClocks()
+			return
+		}
 		for _, kind := range w.kinds {
 			release := 0
 			if seed%3 == 0 {

@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node"
 )
 
@@ -27,6 +29,41 @@ var _ = timeStories.tell(
 		s.jump(time.Hour) // the root has not heard of the first
 		s.jump(0)
 	}, []string{"only the root can end the wait for an operator"}},
+
+	story{"a jump is accepted while one regional's clock is slow, and another regional stalls", strict, func(s *stage) {
+		a := newAuction(s)
+		s.keepsItsTime(a, func() {
+			setClocks(s.machines, time.Minute)
+			s.b.skew = -time.Hour
+			resume := s.byName["r2"].pause()
+			s.await(progressWithin, func() string {
+				if err := s.command(s.byName["r1"], (*node.Node).AcceptClocks); err != nil {
+					return err.Error()
+				}
+				return ""
+			})
+			s.pass(6 * time.Second)
+			resume()
+			s.pass(3 * time.Second)
+		})
+		s.demandTime(s.machines, time.Minute)
+		s.jump(0)
+	}, []string{"a jump is accepted by clocks that disagree"}},
+
+	story{"every node restarts while one regional of four is drained and off, and another is dead", strict, func(s *stage) {
+		s.keepsMemory = true
+		s.withFourRegionals()
+		drained := s.byName["r4"]
+		s.demand("draining", func(at *node.Node, done func(*call.Error)) { at.SetStanding(drained.Name, member.Draining, done) })
+		s.pass(10 * time.Second)
+		for _, m := range s.machines {
+			if m.crashKeeping(len(m.disk.turnEnds)); m != drained && m != s.b {
+				m.start()
+			}
+		}
+		s.awaitClocks(s.machines, 5*time.Second)
+		s.nemesis.drained = drained // so that it is reinstated
+	}, []string{"a drained regional's clock is missed"}},
 
 	story{"a slow call outlasts a jump back", strict, func(s *stage) {
 		a := newAuction(s)

@@ -96,12 +96,6 @@ func (a auction) changeOwner() {
 	pick(a.rand, func() { a.demand("move", moving(a.name, a.a)) }, a.owner.crash)()
 }
 
-func setClocks(machines []*machine, skew time.Duration) {
-	for _, m := range machines {
-		m.skew = skew
-	}
-}
-
 // jump sets every clock, and has the operator accept that.
 func (s *stage) jump(skew time.Duration) {
 	setClocks(s.machines, skew)

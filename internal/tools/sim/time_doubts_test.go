@@ -68,6 +68,13 @@ func (s *stage) leaveAhead(away ...*machine) (rejoin func()) {
 	return rejoin
 }
 
+// loseProbes keeps from machines that are about to be frozen the probes that would tell them the time as they wake.
+func (s *stage) loseProbes(span time.Duration, frozen ...*machine) {
+	for _, m := range frozen {
+		s.after(span+50*ms, s.drop(anyone, m, wire.Ping))
+	}
+}
+
 // restartMinutesAhead stops every node, a while after the clocks have gone wrong.
 func (s *stage) restartMinutesAhead(after time.Duration) {
 	a := s.openAuction()
@@ -82,6 +89,7 @@ func (s *stage) restartMinutesAhead(after time.Duration) {
 var _ = timeStories.tell(
 	story{"an owner sets a key as it wakes from a freeze of all its clocks", strict, func(s *stage) {
 		a := newAuction(s)
+		s.loseProbes(25*time.Second, s.owner)
 		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, false)
 		s.after(s.upTo(100*ms), s.drop(anyone, s.owner, wire.Pong))
 		a.startsForGood(s.owner, pick(s.rand, time.Time{}, untold, epoch))
@@ -89,6 +97,7 @@ var _ = timeStories.tell(
 
 	story{"an owner begins a slow write as it wakes from a freeze of all its clocks", strict, func(s *stage) {
 		a := newAuction(s)
+		s.loseProbes(25*time.Second, s.owner)
 		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, false)
 		a.beginSlowly("start", "slow", twentySeconds)
 		if s.pass(s.slowTime + 2*time.Second); !a.call(s.a, "look", argument{}).Open {
@@ -102,9 +111,39 @@ var _ = timeStories.tell(
 		if s.chance(0.5) {
 			frozen, sent = append(frozen, pick(s.rand, s.allOf(member.Regional)...)), time.Time{}
 		}
+		s.loseProbes(30*time.Second, frozen...)
 		s.freezeTogether(frozen)
 		a.startsForGood(s.owner, sent)
 	}, []string{"witnesses of one kind will do", "two witnesses outweigh a caller that is ahead"}},
+
+	story{"an owner wakes from a freeze, is probed, and sets a key for a caller that lags by as much", strict, func(s *stage) {
+		a := newAuction(s)
+		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, false)
+		s.pass(ms) // in which it reads what has come, but can have no answer
+		if _, err := a.try(s.owner, "start", twentySeconds, s.callerAhead(s.owner.skew)); err == nil {
+			s.pass(5 * time.Second)
+			a.mustNotEnd(s.a)
+		}
+		s.owner.skew = 0
+	}, []string{"a probe of a silent peer tells no time"}},
+
+	story{"a resting node wakes from a freeze of all its clocks, and checks tokens", strict, func(s *stage) {
+		s.pass(10 * time.Second)
+		m := pick(s.rand, s.machines...)
+		s.freeze(m, func() { s.pass(frozenFor) }, false)
+		if s.pass(250 * ms); m.tokensAreLate() > time.Second {
+			s.failf("a token would outlive its end by %v", m.tokensAreLate())
+		}
+		m.skew = 0
+	}, nil},
+
+	story{"every regional is frozen with its date, and checks tokens", strict, func(s *stage) {
+		s.freezeTogether(s.allOf(member.Regional))
+		if s.pass(3 * time.Second); s.b.tokensAreLate() > 2*time.Second {
+			s.failf("a token would outlive its end by %v", s.b.tokensAreLate())
+		}
+		setClocks(s.machines, 0)
+	}, []string{"a node in doubt takes tokens that its peers' time has ended"}},
 
 	story{"a life span begins as its owner wakes from a freeze", strict, func(s *stage) {
 		s.deployBrief("kv", call.Strict, 20*time.Second)
@@ -112,6 +151,7 @@ var _ = timeStories.tell(
 		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g, call.Strict, done) })
 		s.demand("move", moving(g, s.owner))
 		s.pass(5 * time.Second)
+		s.loseProbes(25*time.Second, s.owner)
 		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, s.chance(0.3))
 		s.expect(s.owner.Name, firstAdd(g), `{"count":1}`)
 		s.pass(10 * time.Second)
@@ -201,7 +241,7 @@ var _ = timeStories.tell(
 			s.pass(100 * ms)
 		}
 		s.jump(0)
-	}, nil},
+	}, []string{"tokens go by the cluster's time alone"}},
 
 	story{"the power is cut, and the regionals' clocks then disagree", strict, func(s *stage) {
 		a := s.openAuction()
@@ -263,7 +303,7 @@ var _ = timeStories.tell(
 		}
 		a.startsForGood(s.owner, time.Time{})
 		s.demandTime(s.machines, 0)
-	}, nil},
+	}, []string{"a node that hears too few regionals goes on from its floor"}},
 
 	story{"a frozen copy is read by a caller whose clock lags", bounded, func(s *stage) {
 		if s.readsStaleAfterFreeze(frozenFor + 2*time.Second) {
@@ -301,7 +341,7 @@ func TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo(t *testing.T) {
 }
 
 func (m *machine) tokensAreLate() time.Duration {
-	return epoch.Add(m.now).Sub(ask(m.process, func(n *node.Node) time.Time { _, latest := n.TimeByClocks(); return latest }))
+	return epoch.Add(m.now).Sub(m.timeOfTokens())
 }
 
 const frozenFor = 15 * time.Second

@@ -57,10 +57,6 @@ func (s *stage) regionals(names ...string) (machines []*machine) {
 	return machines
 }
 
-func (s *stage) allOf(kind member.Kind) []*machine {
-	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.Kind != kind })
-}
-
 // withFourRegionals adds one, and splits them in two.
 func (s *stage) withFourRegionals() (half, others []*machine) {
 	s.addMachine(smallCity(city.Near, 1, 4, 0, 1).Nodes[3]).start()
