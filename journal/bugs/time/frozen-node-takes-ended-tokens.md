@@ -1,11 +1,19 @@
 # A node whose date was frozen too takes ended tokens as it wakes
 
-**Found by** an independent tester (a model), by reading. The simulator shows the node's time; no real process was tried.
+**Narrowed, with no fix for the rest.** Found by an independent tester (a model), by reading. The simulator shows the node's time; no real process was tried.
 
-**How it shows.** A node misses some time on all its clocks. Until a peer answers one of its probes, it takes tokens that ended during the freeze. If it is cut off, that lasts until the cut ends or its own time reaches their ends.
+**How it shows.** A node misses some time on all its clocks, and takes tokens that ended during the freeze.
 
-**Cause.** The check of a token asks for no witness, and the caller's time is no evidence against the caller.
+**What was mended.**
 
-**Why it is open.** It would take a round trip before every player's call, and a cut-off site could then serve no player. No fix has been tried.
+- A node in doubt went by its own time, though it had heard a later one. Regionals that had all been frozen did so for as long as their dates stayed wrong. Such a token now gets 503.
+- A resting node went on until its own next probe was answered. Its peers now [tell it the time](lagging-caller-hides-a-freeze.md) as it wakes.
+
+The stories "every regional is frozen with its date, and checks tokens" and "a resting node wakes from a freeze of all its clocks, and checks tokens" failed before that.
+
+**Why the rest has no fix.** Take two runs in which a node is cut off. In one it is then frozen until a token has ended, and in the other it isn't. Its clocks and all that it has received are the same in both, so it answers that token alike. In the second it must serve it, or no cut-off site could serve any player.
+The caller's time is no evidence against the caller.
+
+The seeds with wrong clocks showed one more case. If most regionals and most edges are frozen together, theirs is the cluster's time, and tokens go by it until most regionals' dates are set. To go by the others would let a minority of wrong clocks refuse every player.
 
 **Test.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail.

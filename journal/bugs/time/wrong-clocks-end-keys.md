@@ -1,6 +1,6 @@
 # Wrong clocks on most regionals removed keys for good
 
-**Fixed, unless every node restarts into clocks that are under ten minutes ahead** ([the third fix](#the-third-fix)). Found by the project's own earlier work, which [stated it](../../decisions/bounded-and-causal/wrong-clocks.md).
+**Fixed, unless the clocks go ahead, by under ten minutes, just as every machine boots** ([the fourth fix](#the-fourth-fix)). Found by the project's own earlier work, which [stated it](../../decisions/bounded-and-causal/wrong-clocks.md).
 
 **How it showed.** Two of three regionals go three hours ahead. Every node follows their median. It removes the keys that would end in those hours, lets writes find them absent, and rings timers.
 
@@ -40,5 +40,20 @@ The same holds if the regionals that restart can hear no regional, and no two ed
 The cluster needn't choose between those two runs: it can refuse what needs the time until an operator has. By [the rule for dates](../../decisions/time/a-time-that-others-bear-out.md) it now does, if the clocks say that the stop took over ten minutes. Cut-off nodes no longer guess.
 The story "every node restarts into clocks that are hours ahead" and `TestWrongClocks` hold that. The cost is a command after each long stop of every node.
 
-**What is left.** Most regionals' clocks agree, and are ahead of the cluster's time by less than ten minutes. To doubt those too would need an operator after every restart of all.
+## The fourth fix
+
+Clocks that were under ten minutes ahead were still believed. But a regional often knows better (`JudgeClock`):
+
+| when | the evidence |
+| --- | --- |
+| Only its process has restarted | The machine's uptime has counted the cluster's time on |
+| Its clock was over 2 s ahead before the stop | It has stored that with its floor |
+
+Such a clock has no vote until it is set back, and the regional tells the others so (version 7). If too few are left, the cluster waits for right clocks or an operator.
+The stories "every process restarts into clocks that are minutes ahead" and "the power is cut while the clocks are minutes ahead" hold that, each with a mutant.
+
+**What has no fix.** Every machine boots, and most regionals' clocks, which were right 5 s before the stop, come back nine minutes ahead. Or the power is out for nine minutes. Disks, clocks and uptimes are the same in both runs.
+To end a key of five minutes loses it in the first, and to show it is a wrong answer in the second. So only a refusal is safe, and it would follow every power cut of all nodes.
+We tried that, with 3 s in place of the ten minutes. After a cut of 30 s, with every clock right, calls that needed the time were refused until an operator came.
+
 `TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreMinutesAhead` is expected to fail.

@@ -44,7 +44,7 @@ A client's write that awaits witnesses [gives up its group's turn](../../bugs/ti
 - If all regionals were frozen and the edges weren't, such calls are refused until the regionals' dates are set, an operator accepts the clocks, or the edges have slowed to them.
 - A forwarded write carries its time, in five more bytes, and a header with a time has up to two more.
 
-None of this has been timed.
+In the simulator's near city, a strict write takes 6.5 ms if it needs no witnesses, and 16.8 ms if it does. The rest has not been timed.
 
 ## What stays an assumption
 
@@ -52,4 +52,4 @@ None of this has been timed.
 
 ## Tests
 
-Each rule has a mutant and a story, but for the tokens', which are in `api/time_test.go`. `TestNothingEndsEarlyAmidWrongClocks` draws freezes, steps, cuts and boots with wrong clocks, and judges keys and `Now` by the world's true time.
+Each rule has a mutant and a story, but for the tokens', which are in `api/time_test.go`. `TestSeedsWithWrongClocks` draws clusters, freezes, steps, cuts and boots with wrong clocks. It judges keys and timers at every level, life spans, `Now` and tokens by the world's true time. Its draws leave out the assumptions above.
