@@ -825,7 +825,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Security
 
 - [Bad tokens made every node fetch the login keys once a second](bugs/security/bad-tokens-flood-login-service.md)
-- [A node whose machine boots in a cut serves no player (open)](bugs/security/booted-cut-off-node-refuses-players.md)
+- [A node whose machine boots in a cut serves no player (no fix)](bugs/security/booted-cut-off-node-refuses-players.md)
 - [A causal write's randomness can be searched for](bugs/security/causal-write-has-weak-randomness.md)
 - [A crowd of players can fill a node's room for calls (open)](bugs/security/crowd-of-players-fills-room-for-calls.md)
 - [A node that is cut off takes calls under an ended token, for up to a day (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)
@@ -921,6 +921,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A cut-off site refused a caller whose clock was fast](bugs/time/cut-off-site-refuses-fast-caller.md)
 - [A step of the date made a killed process count as a crashed machine](bugs/time/date-step-drops-watermark.md)
 - [A dead regional blocked `time accept` after a long power cut](bugs/time/dead-regional-blocks-time-accept.md)
+- [Drained regionals that were off kept a restarted cluster without its time](bugs/time/drained-regionals-stop-the-time.md)
 - [Edges that were back before the regionals lost the keys that they set](bugs/time/early-edges-lose-keys-after-power-cut.md)
 - [An edge that came back ahead ended keys, and a group's time then fell](bugs/time/edge-ahead-after-cut-ends-keys.md)
 - [Keys that had ended still filled their group](bugs/time/ended-keys-hold-up-timers-and-room.md)
@@ -940,6 +941,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [In a flood of reads with large results some time out](bugs/time/large-reads-time-out.md)
 - [A late delete of a key with a lifetime was lost](bugs/time/late-delete-of-expiring-key-is-lost.md)
 - [A node that booted alone with a wrong clock refused good tokens](bugs/time/lone-node-refuses-good-tokens.md)
+- [A call that outlasted a jump back stopped its group](bugs/time/long-call-keeps-group-in-old-time.md)
 - [After a long cut, a node's time stayed seconds ahead of the others'](bugs/time/node-stays-ahead-after-a-cut.md)
 - [A restart beside an absent regional put a node's time an hour ahead](bugs/time/old-clock-correction-expires-keys.md)
 - [After a restart of every node, one clock ended keys everywhere](bugs/time/one-clock-ends-keys-after-restart.md)
@@ -947,6 +949,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A strict read went back in time under a reused request ID](bugs/time/read-with-reused-id-sees-expired-key.md)
 - [A timer whose method a deploy had renamed never began the migration that mends it](bugs/time/renamed-timer-method-never-migrates.md)
 - [A bounded read with no time from its caller could be too old](bugs/time/stopped-clock-serves-stale-read.md)
+- [`time accept` could take the time of one slow clock](bugs/time/time-accept-takes-outvoted-clock.md)
 - [After a long pause, a node ran calls by a time that had drifted](bugs/time/time-drifts-in-a-long-pause.md)
 - [A strict group's time went back after the cluster's clock had gone ahead](bugs/time/time-goes-back-after-jump-ahead.md)
 - [A timer or a retry slept after a clock that was ahead](bugs/time/timer-sleeps-after-wrong-clock.md)

@@ -54,7 +54,7 @@ func makePrivate(dir string) {
 
 func isForeign(e os.DirEntry) bool {
 	name, _, _ := strings.Cut(e.Name(), ".aside-")
-	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "salvage.json", "login-keys.json", "boot.json", "store", "cache"}, name)
+	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "salvage.json", "login-keys.json", "boot", "store", "cache"}, name)
 }
 
 func (f *folder) unlock() {
@@ -62,12 +62,12 @@ func (f *folder) unlock() {
 	_ = f.lock.Close()
 }
 
+func (f *folder) boot() string        { return filepath.Join(f.dir, "boot") }
 func (f *folder) credentials() string { return filepath.Join(f.dir, "credentials.json") }
 func (f *folder) displaced() string   { return filepath.Join(f.dir, "DISPLACED") }
 func (f *folder) salvage() string     { return filepath.Join(f.dir, "salvage.json") }
 func (f *folder) store() string       { return filepath.Join(f.dir, "store") }
 
-func (f *folder) boot() privateFile      { return privateFile(filepath.Join(f.dir, "boot.json")) }
 func (f *folder) loginKeys() privateFile { return privateFile(filepath.Join(f.dir, "login-keys.json")) }
 
 // A privateFile is the path of a file that another package reads and writes whole.

@@ -1,9 +1,11 @@
 package server
 
 import (
-	"encoding/json"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"os"
-	"strings"
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,41 +14,52 @@ import (
 
 // An uptimeClock carries the cluster's time from one run to the next, until the machine boots. Turns own it.
 type uptimeClock struct {
-	boot     bootRecord
-	file     privateFile
+	path     string
+	bootID   []byte    // the kernel's
+	booted   time.Time // by the cluster's time, or zero
 	lookedAt time.Time
 	saving   sync.Mutex
 }
 
-type bootRecord struct {
-	ID   string    `json:"boot_id"`
-	Time time.Time `json:"booted"` // the cluster's, or zero
+// record has a hash that fits neither another boot nor a damaged time.
+func (c *uptimeClock) record(booted time.Time) []byte {
+	millis := binary.BigEndian.AppendUint64(nil, uint64(booted.UnixMilli()))
+	sum := sha256.Sum256(slices.Concat(millis, c.bootID))
+	return append(millis, sum[:]...)
 }
 
-func (c *uptimeClock) open(file privateFile) {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	c.file, c.boot.ID = file, strings.TrimSpace(string(id))
-	var saved bootRecord
-	if text, _ := file.Read(); json.Unmarshal(text, &saved) == nil && saved.ID == c.boot.ID && saved.ID != "" {
-		c.boot = saved
+func (c *uptimeClock) open(path string) {
+	c.path = path
+	c.bootID, _ = os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if saved, _ := os.ReadFile(path); len(saved) >= 8 && len(c.bootID) > 0 {
+		if booted := time.UnixMilli(int64(binary.BigEndian.Uint64(saved))); bytes.HasPrefix(saved, c.record(booted)) {
+			c.booted = booted
+		}
 	}
 }
 
-// follow saves the record only when the time has left the uptime.
+// follow saves a record only when the time has left the uptime.
 func (c *uptimeClock) follow(clusterTime func() time.Time) {
 	if time.Since(c.lookedAt) < time.Second {
 		return
 	}
 	c.lookedAt = time.Now()
-	if booted := bootTime(clusterTime()); booted.Sub(c.boot.Time).Abs() > time.Second/2 && c.saving.TryLock() {
-		c.boot.Time = booted
-		text, _ := json.Marshal(c.boot)
-		go func() {
-			defer c.saving.Unlock()
-			if c.file.Write(text) != nil {
-				_ = os.Remove(string(c.file)) // an old one would mislead
-			}
-		}()
+	if booted := bootTime(clusterTime()); booted.Sub(c.booted).Abs() > time.Second/2 && c.saving.TryLock() {
+		c.booted = booted
+		go c.save(c.record(booted))
+	}
+}
+
+// save needs no sync, since the record is of no use after a boot.
+func (c *uptimeClock) save(record []byte) {
+	defer c.saving.Unlock()
+	file, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = file.Write(record)
+		_ = file.Close()
+	}
+	if err != nil {
+		_ = os.Remove(c.path) // an old one would mislead
 	}
 }
 
@@ -55,9 +68,9 @@ func (c *uptimeClock) close() { c.saving.Lock() }
 
 // now is zero if no run since the boot has had the cluster's time.
 func (c *uptimeClock) now() time.Time {
-	if c.boot.Time.IsZero() {
+	if c.booted.IsZero() {
 		return time.Time{}
 	}
 	date := time.Now().Round(0)
-	return c.boot.Time.Add(date.Sub(bootTime(date)))
+	return c.booted.Add(date.Sub(bootTime(date)))
 }

@@ -1,8 +1,9 @@
 package server
 
 import (
-	"bytes"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func TestANodeThatRestartsInACutTakesPlayersTokens(t *testing.T) {
 }
 
 func TestTheUptimeCarriesTheTimeOnlyWithinABoot(t *testing.T) {
-	file := privateFile(filepath.Join(t.TempDir(), "boot.json"))
+	file := filepath.Join(t.TempDir(), "boot")
 	opened := func() *uptimeClock {
 		c := new(uptimeClock)
 		c.open(file)
@@ -37,9 +38,11 @@ func TestTheUptimeCarriesTheTimeOnlyWithinABoot(t *testing.T) {
 	if got := opened().now(); got.Sub(then).Abs() > time.Hour {
 		t.Errorf("the next run has %v, want %v", got, then)
 	}
-	saved := must(file.Read())
-	for _, text := range [][]byte{bytes.Replace(saved, []byte(first.boot.ID), []byte("another"), 1), saved[:len(saved)-3], nil} {
-		if err := file.Write(text); err != nil || !opened().now().IsZero() {
+	saved, ofAnotherBoot := must(os.ReadFile(file)), (&uptimeClock{bootID: []byte("another")}).record(then)
+	flipped := slices.Clone(saved)
+	flipped[5] ^= 1
+	for _, text := range [][]byte{ofAnotherBoot, flipped, saved[:len(saved)-1], saved[:7], nil} {
+		if err := os.WriteFile(file, text, 0o600); err != nil || !opened().now().IsZero() {
 			t.Errorf("%q gives %v, %v", text, opened().now(), err)
 		}
 	}

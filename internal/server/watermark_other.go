@@ -22,7 +22,7 @@ func (*life) followDate(func() time.Time, time.Duration) {}
 
 type uptimeClock struct{}
 
-func (*uptimeClock) open(privateFile)        {}
+func (*uptimeClock) open(string)             {}
 func (*uptimeClock) close()                  {}
 func (*uptimeClock) follow(func() time.Time) {}
 func (*uptimeClock) now() time.Time          { return time.Time{} }
