@@ -82,17 +82,21 @@ func cutOff(c *city, clients int) (g group, phones []*phone) {
 	for _, p := range phones {
 		p.call(g, "put", putting("start"))
 	}
-	// A read through e1 runs there once it has a site, or owns the group.
-	atSite := client.NewAdmin(c.Node("e1").URL, client.Config{Token: c.Token})
-	await(c, "e1 has a site", func() bool {
+	c.awaitSite("e1", g, phones...)
+	c.Fault("partition", "e1")
+	return g, phones
+}
+
+// A read through an edge runs there once it has a site, or owns the group.
+func (c *city) awaitSite(edge string, g group, phones ...*phone) {
+	atSite := client.NewAdmin(c.Node(edge).URL, client.Config{Token: c.Token})
+	await(c, edge+" has a site", func() bool {
 		for _, p := range phones {
 			p.call(g, "get", key)
 		}
 		read, err := atSite.Call(c.Context(), client.Request{Function: g[0], Group: g[1], Method: "get", Argument: []byte(key)})
-		return err == nil && read.Node == "e1"
+		return err == nil && (read.Node == edge || read.Level != client.Causal)
 	})
-	c.Fault("partition", "e1")
-	return g, phones
 }
 
 // writeLocally makes a write that must be answered as local. A site may take half of a call's time to find that it is cut off.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -23,7 +24,8 @@ type journey struct {
 	group   group
 	radio   *radio
 	phone   *phone
-	entries []string
+	entries []string // from its cell's on
+	key     string
 	writes  []*journeyWrite // of this leg, in the order started
 }
 
@@ -44,7 +46,7 @@ func TestSeededJourneys(t *testing.T) {
 func seededJourney(c *city, seed uint64) {
 	level := []client.Level{client.Strict, client.Causal}[seed%2]
 	j := &journey{city: c, Rand: rand.New(rand.NewPCG(seed, 0)), group: c.kv(level), radio: newRadio(c), entries: []string{"e1", "e2", "e3"}}
-	j.phone = c.attach(j.radio, j.entries...)
+	j.phone = c.attach(j.radio, j.entries[0])
 	j.phone.call(j.group, "put", putting("start"))
 	const legs = 5
 	for leg := range legs {
@@ -62,44 +64,62 @@ func seededJourney(c *city, seed uint64) {
 }
 
 func (j *journey) travel(leg int) {
-	putting := func(v any) string { return fmt.Sprintf(`{"key":"%d","value":"%v"}`, leg, v) }
-	events := []func(){j.cutOffTheEntry, j.changeCell, j.moveTheGroup, j.loseAnswers, j.deploy, j.restartTheApp}
-	j.writes = nil
-	for step, event := range j.Perm(len(events))[:4] {
-		for i := range 1 + j.IntN(3) {
-			argument := putting(10*step + i)
-			if j.IntN(4) == 0 {
-				argument = "refused"
-			}
-			j.writes = append(j.writes, &journeyWrite{argument, j.phone.startWith(j.group, "put", argument, j.patience(), "")})
+	j.key, j.writes = strconv.Itoa(leg), nil
+	j.awaitSite(j.entries[0], j.group, j.phone)
+	if j.IntN(4) > 0 {
+		j.Fault("partition", j.entries[0])
+		time.Sleep(1500 * time.Millisecond) // after which a site usually knows
+	}
+	events := []func(){j.changeCell, j.crossADeadSpot, j.crossADeadSpot, j.moveTheGroup, j.deploy, j.restartTheApp}
+	for _, event := range j.Perm(len(events))[:3] {
+		for range max(j.IntN(5)-2, 0) {
+			j.write(j.patience())
 		}
 		time.Sleep(j.patience() / 2)
 		events[event]()
 	}
+	j.setEntries(j.phone, j.radio, j.entries...)
 	j.phone.call(j.group, "get", key) // the player is alone, so some entry has all that it has seen
-	last := j.phone.start(j.group, "put", putting("last"))
-	time.Sleep(j.patience() / 2)
+	last := j.phone.start(j.group, "put", j.putting("last"))
+	time.Sleep(300 * time.Millisecond)
 	j.Fault("heal")
 	last.must()
+	j.setEntries(j.phone, j.radio, j.entries[0])
+}
+
+func (j *journey) putting(v any) string { return fmt.Sprintf(`{"key":%q,"value":"%v"}`, j.key, v) }
+
+func (j *journey) write(patience time.Duration) *command {
+	w := &journeyWrite{argument: j.putting(len(j.writes))}
+	if j.IntN(5) == 0 {
+		w.argument = "refused"
+	}
+	w.call, j.writes = j.phone.startWith(j.group, "put", w.argument, patience, ""), append(j.writes, w)
+	return w.call
 }
 
 func (j *journey) patience() time.Duration {
-	return []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second}[j.IntN(3)]
+	return []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, time.Second}[j.IntN(3)]
 }
-
-func (j *journey) cutOffTheEntry() { j.Fault("partition", j.entries[0]) }
 
 func (j *journey) changeCell() {
 	j.entries = slices.Concat(j.entries[1:], j.entries[:1])
-	j.setEntries(j.phone, j.radio, j.entries...)
+	j.setEntries(j.phone, j.radio, j.entries[0])
+}
+
+// crossADeadSpot has a write arrive, and its answer lost.
+func (j *journey) crossADeadSpot() {
+	j.radio.deaf.Store(true)
+	j.write(300 * time.Millisecond).wait()
+	j.radio.address.Add(1)
+	j.radio.deaf.Store(false)
+	j.changeCell()
 }
 
 func (j *journey) moveTheGroup() {
 	to := j.entries[j.IntN(3)]
 	go func() { _ = j.admin.Move(j.Context(), j.group[0], j.group[1], to) }() // that node may be cut off
 }
-
-func (j *journey) loseAnswers() { j.radio.address.Add(1) }
 
 func (j *journey) deploy() {
 	if _, err := j.admin.Rollback(j.Context(), "kv", 1); err != nil { // which makes a new version
@@ -111,7 +131,7 @@ func (j *journey) deploy() {
 func (j *journey) restartTheApp() {
 	unsaved, next := j.phone.send("close").must(), j.adapter.start(j, j.Token)
 	next.connect(j.Node("r1").URL).must()
-	j.setEntries(next, j.radio, j.entries...)
+	j.setEntries(next, j.radio, j.entries[0])
 	if len(unsaved) == 0 {
 		next.addSession(j.group, j.phone.session(j.group))
 	}
