@@ -19,6 +19,8 @@ type boxes struct {
 	*testing.T
 	secrets, data string
 	port          int
+	programs      [3]string
+	moreFlags     []string
 	running       [3]*localtest.Process
 	tokens        struct{ admin, join string }
 }
@@ -27,13 +29,13 @@ func (b *boxes) address(offset int) string { return fmt.Sprint("127.0.0.1:", b.p
 func (b *boxes) folder(i int) string       { return filepath.Join(b.data, fmt.Sprint("r", i)) }
 
 func (b *boxes) flags(i int) []string {
-	return []string{"--name", fmt.Sprint("r", i), "--kind", "regional", "--metro", "m", "--lat", "52", "--lon", "13", "--data", b.folder(i), "--samples", "--trust-disk",
-		"--peer-listen", b.address(2 * i), "--client-listen", b.address(2*i + 1), "--seed", b.address(0) + "," + b.address(2)}
+	return append([]string{"--name", fmt.Sprint("r", i), "--kind", "regional", "--metro", "m", "--lat", "52", "--lon", "13", "--data", b.folder(i), "--samples", "--trust-disk",
+		"--peer-listen", b.address(2 * i), "--client-listen", b.address(2*i + 1), "--seed", b.address(0) + "," + b.address(2)}, b.moreFlags...)
 }
 
 func (b *boxes) start(some ...int) {
 	for _, i := range some {
-		cmd := exec.Command(localtest.Binary(b), append([]string{"node"}, b.flags(i)...)...)
+		cmd := exec.Command(b.programs[i], append([]string{"node"}, b.flags(i)...)...)
 		cmd.Env = append(os.Environ(), "TAGALONG_JOIN_TOKEN="+b.tokens.join)
 		b.running[i] = localtest.StartCommand(b, cmd)
 	}
@@ -47,8 +49,10 @@ func (b *boxes) cutPower(some ...int) {
 	}
 }
 
-func (b *boxes) run(args ...string) localtest.Result {
-	return localtest.Run(b, slices.Concat(args, []string{"--url", "http://" + b.address(1), "--token", b.tokens.admin})...)
+func (b *boxes) run(args ...string) localtest.Result { return b.runAt(0, args...) }
+
+func (b *boxes) runAt(i int, args ...string) localtest.Result {
+	return localtest.Run(b, slices.Concat(args, []string{"--url", "http://" + b.address(2*i+1), "--token", b.tokens.admin})...)
 }
 
 func (b *boxes) await(text string, args ...string) {
@@ -66,18 +70,23 @@ func (b *boxes) add(group string, want int) {
 	b.await(fmt.Sprintf(`{"count":%d}`, want), "call", group, "add", addOne, "--id", fmt.Sprint("add-", want))
 }
 
-func TestTrustedDisksOutlastAPowerCutThatKillsABox(t *testing.T) {
-	t.Parallel()
-	b := &boxes{T: t, secrets: newSecrets(t), data: t.TempDir(), port: reservePorts(t, 6)}
+func foundBoxes(t *testing.T, program string, moreFlags ...string) *boxes {
+	b := &boxes{T: t, secrets: newSecrets(t), data: t.TempDir(), port: reservePorts(t, 6), programs: [3]string{program, program, program}, moreFlags: moreFlags}
 	secrets, err := local.ReadSecrets(b.secrets)
 	if err != nil {
 		t.Fatal(err)
 	}
 	b.tokens.admin, b.tokens.join = secrets.AdminToken, secrets.RegionalJoinToken
-	if r := localtest.Run(t, append([]string{"found", b.secrets}, b.flags(0)...)...); r.Code != 0 {
+	if r := localtest.StartCommand(t, exec.Command(program, append([]string{"found", b.secrets}, b.flags(0)...)...)).Wait(); r.Code != 0 {
 		t.Fatal(r)
 	}
 	b.start(0, 1, 2)
+	return b
+}
+
+func TestTrustedDisksOutlastAPowerCutThatKillsABox(t *testing.T) {
+	t.Parallel()
+	b := foundBoxes(t, localtest.Binary(t))
 	b.add("kv/old", 1)
 	b.await("Nothing is wrong", "status", "--wait", "10s")
 
