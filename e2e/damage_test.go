@@ -21,7 +21,7 @@ var everyHarm = flag.Bool("every-harm", false, "do every harm to each kind of fi
 // kindsOfFile are all that a node's folder holds, with their numbers left out.
 var kindsOfFile = []string{
 	"store/MANIFEST-", "store/.sst", "store/LOG-", "store/.log", "store/FORMAT", "store/OPTIONS-",
-	"store/marker.manifest..MANIFEST-", "store/marker.format-version..", "credentials.json", "lock", "boot",
+	"store/marker.manifest..MANIFEST-", "store/marker.format-version..", "credentials.json", "lock", "boot", "store/.parity",
 }
 
 func TestDamageToANodesFolderIsNeverServed(t *testing.T) {
@@ -103,7 +103,7 @@ var digits = regexp.MustCompile(`\d+`)
 func filesOfKind(t *testing.T, dir, kind string) (paths []string) {
 	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		found := digits.ReplaceAllString(path, "")
-		passing := strings.HasPrefix(path, "store.aside") || strings.HasPrefix(path, "store/LAYER") || strings.HasSuffix(path, ".dbtmp")
+		passing := strings.HasPrefix(path, "store.aside") || strings.HasPrefix(path, "store/LAYER") || path == "store/PARITY" || strings.HasSuffix(path, ".dbtmp")
 		switch {
 		case err != nil || entry.IsDir() || passing:
 		case found == kind:

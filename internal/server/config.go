@@ -59,7 +59,8 @@ type Config struct {
 	// CacheDir keeps compiled functions. The nodes of one machine may share it. It defaults to a folder in DataDir.
 	CacheDir string
 
-	governor *governor // of the whole process
+	governor *governor        // of the whole process
+	date     func() time.Time // the machine's, by which its boot is dated
 
 	// AcceptsJumps is for a local cluster: see node.Config.
 	AcceptsJumps bool
@@ -86,6 +87,9 @@ func (c *Config) complete() error {
 	c.CacheDir = cmp.Or(c.CacheDir, filepath.Join(c.DataDir, "cache"))
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.governor = cmp.Or(c.governor, newGovernor(c.Self, cgroup.Own()))
+	if c.date == nil {
+		c.date = time.Now
+	}
 	if c.DeploySamples && c.Self.Kind == member.Edge {
 		c.DeploySamples = false
 		c.Log.Warn("an edge can't deploy the samples: ask a regional to")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tagalong/internal/node/core"
@@ -19,12 +20,18 @@ import (
 
 // plant puts a record in a stopped box's store. With no value, it takes it out.
 func (b *box) plant(key, value []byte) {
+	b.editStore(func(s *store.Store) {
+		if s.Set(key, value); value == nil {
+			s.Delete(key)
+		}
+	})
+}
+
+func (b *box) editStore(edit func(*store.Store)) {
 	s := must(store.Open(store.Options{
 		Dir: filepath.Join(b.cfg.DataDir, "store"), MemoryBytes: 4 << 20, Post: func(func()) {}, Fail: func(err error) { panic(err) }, Log: slog.Default(),
 	}))
-	if s.Set(key, value); value == nil {
-		s.Delete(key)
-	}
+	edit(s)
 	if err := s.Close(); err != nil {
 		b.t.Fatal(err)
 	}
@@ -66,25 +73,50 @@ func TestEveryHarmToTheCredentialsIsNoticed(t *testing.T) {
 	}
 }
 
-func TestABadBlockCostsNoStore(t *testing.T) {
+const ballastBytes = 2 << 20
+
+// addBallast gives a group keys that are too large for the log, and too random to compress.
+func addBallast(s *store.Store, slot uint64) {
+	ballast := make([]byte, ballastBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(ballast)
+	for value := range slices.Chunk(ballast, 4096) {
+		s.Set(keyspace.Data.Numbered(slot, "a"+hex.EncodeToString(value[:8])), value)
+	}
+	s.EndTurn()
+}
+
+func (b *box) tables() []string {
+	return must(filepath.Glob(filepath.Join(b.cfg.DataDir, "store", "*.sst")))
+}
+
+func TestABadBlockAmongTheRecordsCostsNoStore(t *testing.T) {
 	c := newCluster(t)
 	c.add(c.e1, "team", 1)
 	c.e1.stop()
-	// Keys of the group's, too large for the log and too random to compress.
-	dir, ballast := filepath.Join(c.e1.cfg.DataDir, "store"), make([]byte, 2<<20)
-	s := must(store.Open(store.Options{Dir: dir, MemoryBytes: 4 << 20, Post: func(func()) {}, Fail: func(err error) { panic(err) }, Log: slog.Default()}))
-	var voter core.Voter
-	record, _ := s.Get(keyspace.Voter.Key("score/team"))
-	wire.MustDecode(record, &voter)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(ballast)
-	for value := range slices.Chunk(ballast, 4096) {
-		s.Set(keyspace.Data.Numbered(uint64(voter.Slot), "a"+hex.EncodeToString(value[:8])), value)
+	c.e1.editStore(func(s *store.Store) { addBallast(s, 1<<40) }) // which drives all that the node has into tables
+	for _, table := range c.e1.tables() {
+		must(0, damage.Flip(100).ToFile(table))
 	}
-	s.EndTurn()
-	must(0, s.Close())
-	tables := must(filepath.Glob(filepath.Join(dir, "*.sst")))
-	largest := slices.MaxFunc(tables, func(a, b string) int { return int(must(os.Stat(a)).Size() - must(os.Stat(b)).Size()) })
-	must(0, damage.Flip(len(ballast)/2).ToFile(largest))
+	c.e1.start().awaitReady()
+	c.add(c.e1, "team", 2)
+	c.e1.wantFirstStore()
+	if log := c.e1.log.String(); !strings.Contains(log, "rebuilt bad blocks") || strings.Contains(log, "copied again") {
+		t.Error("the blocks were not rebuilt")
+	}
+}
+
+func TestBadBlocksInAReplicaThatParityCannotRebuildCostNoStore(t *testing.T) {
+	c := newCluster(t)
+	c.add(c.e1, "team", 1)
+	c.e1.stop()
+	c.e1.editStore(func(s *store.Store) {
+		var voter core.Voter
+		record, _ := s.Get(keyspace.Voter.Key("score/team"))
+		wire.MustDecode(record, &voter)
+		addBallast(s, uint64(voter.Slot))
+	})
+	largest := slices.MaxFunc(c.e1.tables(), func(a, b string) int { return int(must(os.Stat(a)).Size() - must(os.Stat(b)).Size()) })
+	must(0, damage.Zero(ballastBytes/2, ballastBytes/2+100_000).ToFile(largest))
 
 	c.e1.start().awaitLog("cut bad blocks out of the store")
 	c.e1.awaitLog("will be copied again\"")

@@ -214,7 +214,7 @@ func (l *life) start(seeds []member.Profile) error {
 		go l.becomeReady()
 		go l.keepHandingIn()
 		go l.watchCertificate()
-		go l.followDate(time.Now, followDateEvery)
+		go l.followDate()
 		for _, seed := range l.cfg.Seeds {
 			if seed.Name == "" && seed.Address != l.cfg.Self.Address {
 				go l.seekSeed(seed.Address)

@@ -4,9 +4,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"tagalong/internal/server/store"
 )
+
+// rebuildStore reports whether a life has ended on bad blocks, of which some have now been put right. If there are others, the next life will meet them.
+func (p *process) rebuildStore(ctx context.Context, cause error) bool {
+	if !errors.Is(cause, store.ErrDamaged) && !errors.Is(cause, syscall.EIO) {
+		return false
+	}
+	blocks, err := store.Rebuild(store.Options{Dir: p.folder.store()})
+	if err != nil {
+		p.cfg.Log.Warn("can't rebuild the store's bad blocks", "cause", err)
+	}
+	if blocks == 0 {
+		return false
+	}
+	p.cfg.Log.Error("rebuilt bad blocks of the store from their parity. Check the disk", "blocks", blocks, "cause", cause)
+	p.damage = ""
+	p.shedBurden(ctx)
+	return true
+}
 
 // mendStore is for a store that has failed while it was open. It gives nil if the node can go on with it, and ErrDamaged if not.
 // The failed store still has its files open, so a new image of the process does the work if there can be one.

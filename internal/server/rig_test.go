@@ -75,6 +75,8 @@ type box struct {
 	ready chan struct{}
 	ended chan error
 	stop  func()
+
+	process *process // of its last start
 }
 
 type logBuffer struct {
@@ -118,13 +120,14 @@ func (b *box) start() *box {
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, ended := make(chan struct{}), make(chan error, 1)
 	b.ready, b.ended = ready, ended
-	cfg := b.cfg
+	cfg, p := b.cfg, new(process)
+	b.process = p
 	cfg.OnReady = func(member.Profile) { close(ready) }
 	go func() {
 		defer close(ended)
 		err := cfg.complete()
-		if err == nil {
-			err = run(ctx, cfg)
+		if p.cfg = cfg; err == nil {
+			err = p.run(ctx)
 		}
 		ended <- err
 	}()

@@ -45,10 +45,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	warnAboveLimits(cfg.governor.limits, cfg.Self, cfg.Log)
 	defer cfg.governor.keepToBudget(cfg.Self.Cores)()
-	return untilStopped(ctx, func() error { return run(ctx, cfg) })
+	return untilStopped(ctx, func() error { return (&process{cfg: cfg}).run(ctx) })
 }
-
-func run(ctx context.Context, cfg Config) error { return (&process{cfg: cfg}).run(ctx) }
 
 func (p *process) run(ctx context.Context) error {
 	p.inherit()
@@ -122,7 +120,9 @@ func (p *process) live(ctx context.Context) error {
 	for {
 		var err error
 		if p.damage == "" {
-			err = p.liveOnce(ctx)
+			if err = p.liveOnce(ctx); p.rebuildStore(ctx, err) {
+				continue
+			}
 		}
 		if p.damage != "" {
 			if err = p.mendStore(ctx); err == nil {

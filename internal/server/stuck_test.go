@@ -84,7 +84,7 @@ func TestAStuckNodeCanBeStopped(t *testing.T) {
 		go func() {
 			ended <- untilStopped(ctx, func() error {
 				defer close(released)
-				return run(ctx, b.cfg)
+				return (&process{cfg: b.cfg}).run(ctx)
 			})
 		}()
 	})

@@ -26,6 +26,7 @@ const (
 	// A machine that is put back with its memory seems to have booted later, once its clock is set.
 	bootDrift       = 2 * time.Second
 	followDateEvery = 2 * time.Second
+	looksAtADate    = 3
 )
 
 // memo is a kind of file in shared memory. After the node's bytes it has the time of the machine's boot, and then
@@ -53,7 +54,7 @@ func (l *life) PromiseLog() *env.PromiseLog {
 }
 
 func (l *life) remember(m memo, without string) unsafe.Pointer {
-	memory, dropped, err := m.open(sharedMemory, l.folder.dir, l.cfg.Self.Name, bootTime(time.Now()))
+	memory, dropped, err := m.open(sharedMemory, l.folder.dir, l.cfg.Self.Name, bootTime(l.cfg.date()))
 	if err != nil {
 		l.cfg.Log.Info(without, "cause", err)
 		return nil
@@ -78,19 +79,18 @@ func (l *life) dateBoot(now time.Time) {
 
 // followDate takes on a step of the date once the node has run on among its peers for a while.
 // If its machine was put back, those in reach have exposed it by then, or never will.
-func (l *life) followDate(now func() time.Time, every time.Duration) {
-	const looksNeeded = 3
-	dated := bootTime(time.Now())
-	for looks := 0; sleep(l.ctx, every); {
-		booted, heard := bootTime(now()), false
+func (l *life) followDate() {
+	dated := bootTime(l.cfg.date())
+	for looks := 0; sleep(l.ctx, followDateEvery); {
+		booted, heard := bootTime(l.cfg.date()), false
 		if booted.Sub(dated) > bootDrift/2 {
 			heard, _ = api.Look(l.ctx, l.api, func(n service.Node) bool { return !n.Status().Isolated })
 		}
 		if looks++; !heard {
 			looks = 0
-		} else if looks == looksNeeded {
+		} else if looks == looksAtADate {
 			dated, looks = booted, 0
-			l.loop.Do(func() { l.dateBoot(now()) })
+			l.loop.Do(func() { l.dateBoot(l.cfg.date()) })
 		}
 	}
 }

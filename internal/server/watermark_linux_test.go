@@ -1,17 +1,12 @@
 package server
 
 import (
-	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"tagalong/internal/api"
-	"tagalong/internal/service"
 )
 
 // memoRig is a /dev/shm of its own.
@@ -80,32 +75,6 @@ func TestAMemoOutlastsAStepOfTheDateThatIsNoSignOfARestore(t *testing.T) {
 			t.Error("it outlasts a minute that the machine has missed")
 		}
 	})
-}
-
-func TestAMemoOutlastsAStepOfTheDateThatItsNodeHasRunPast(t *testing.T) {
-	c := newCluster(t)
-	edge := c.joiner("e2")
-	must(0, edge.cfg.complete())
-	p, ended := &process{cfg: edge.cfg}, make(chan error)
-	ctx, stop := context.WithCancel(t.Context())
-	go func() { ended <- p.run(ctx) }()
-	c.add(edge, "team", 1)
-
-	l, stepped := p.current.Load(), func() time.Time { return time.Now().Add(time.Minute) }
-	go l.followDate(stepped, time.Millisecond)
-	eventually(t, func() error {
-		if late, _ := api.Look(ctx, l.api, func(service.Node) time.Duration { return bootTime(stepped()).Sub(bootOf(l.memos[0])) }); late > bootDrift {
-			return errors.New("the node doesn't take the step on")
-		}
-		return nil
-	})
-	stop()
-	must(0, <-ended)
-	memory, dropped, err := watermarks.open(sharedMemory, edge.cfg.DataDir, "e2", bootTime(stepped()))
-	if err != nil || dropped {
-		t.Fatalf("the watermark is dropped: %v, %v", dropped, err)
-	}
-	must(0, unix.Munmap(memory))
 }
 
 func TestAMemoOutlastsTheStartOfANodeThatCannotSeeItsFolder(t *testing.T) {

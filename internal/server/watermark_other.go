@@ -16,9 +16,7 @@ func (l *life) PromiseLog() *env.PromiseLog { return nil }
 
 func (l *life) dateBoot(time.Time) {}
 
-const followDateEvery = 0
-
-func (*life) followDate(func() time.Time, time.Duration) {}
+func (*life) followDate() {}
 
 type uptimeClock struct{}
 

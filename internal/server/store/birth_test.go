@@ -47,7 +47,7 @@ func TestAStoreThatDropsItsLastRecordHasAnotherBirth(t *testing.T) {
 		s.Set([]byte("k"), []byte(last))
 		s.sync()
 		s.closeIter()
-		if err := errors.Join(s.log.close(), s.db.Close()); err != nil { // as a crash does, with no closing record
+		if err := errors.Join(s.log.close(), s.close()); err != nil { // as a crash does, with no closing record
 			t.Fatal(err)
 		}
 		flipIn(t, dir, "LOG-?", last, at)

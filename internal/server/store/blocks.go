@@ -19,7 +19,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Open has a table's large blocks checked before Pebble sees them.
 func (f *files) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(name, opts...)
-	if err != nil || filepath.Ext(name) != ".sst" {
+	if err != nil || filepath.Ext(name) != tableExt {
 		return file, err
 	}
 	return tableFile{file, name, f.check}, nil

@@ -53,6 +53,7 @@ type engine struct {
 
 	ending    ending
 	reclaimer reclaimer
+	parity    *parityKeeper
 }
 
 // openEngine also gives the format that it found, or zero for a new store.
@@ -76,7 +77,9 @@ func openEngine(opts Options, limits limits) (e *engine, version int, err error)
 	options := e.pebbleOptions()
 	options.EnsureDefaults()
 	e.options, options.ErrorIfNotExists = options, version > 0
+	e.parity = e.keepParity(options.EventListener)
 	if e.db, err = pebble.Open(opts.Dir, options); err == nil {
+		e.parity.start()
 		return e, version, nil
 	}
 	// Opening to read writes nothing, so a full disk can't be why that fails too.
@@ -84,6 +87,11 @@ func openEngine(opts Options, limits limits) (e *engine, version int, err error)
 		return nil, 0, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return nil, 0, fmt.Errorf("open the store in %s: %w", opts.Dir, err)
+}
+
+func (e *engine) close() error {
+	defer e.parity.stop()
+	return e.db.Close()
 }
 
 func tryOpen(dir string, options *pebble.Options) error {

@@ -35,7 +35,7 @@ func formatText(version int) string {
 
 // readFormat gives the format of the store in dir, or zero if there is none.
 func readFormat(files vfs.FS, dir string) (version int, err error) {
-	file, err := files.Open(files.PathJoin(dir, formatFile))
+	text, err := readFile(files, files.PathJoin(dir, formatFile), 100)
 	if errors.Is(err, fs.ErrNotExist) {
 		if names, _ := files.List(dir); len(names) > 0 && !slices.Contains(names, unfinishedFile) {
 			return 0, fmt.Errorf("%w: %s has no %s file", ErrDamaged, dir, formatFile)
@@ -43,10 +43,6 @@ func readFormat(files vfs.FS, dir string) (version int, err error) {
 		return 0, nil
 	}
 	if err != nil {
-		return 0, err
-	}
-	text, err := io.ReadAll(io.LimitReader(file, 100))
-	if err := errors.Join(err, file.Close()); err != nil {
 		return 0, err
 	}
 	if _, err := fmt.Sscanf(string(text), formatLine, &version); err != nil || version < 1 || string(text) != formatText(version) {
@@ -81,19 +77,32 @@ func beginStore(files vfs.FS, dir string) error {
 }
 
 func writeFormat(files vfs.FS, dir string) error {
-	draft := files.PathJoin(dir, unfinishedFile)
+	if err := replaceFile(files, files.PathJoin(dir, unfinishedFile), files.PathJoin(dir, formatFile), []byte(formatText(formatVersion))); err != nil {
+		return err
+	}
+	return syncDir(files, dir)
+}
+
+func readFile(files vfs.FS, path string, limit int64) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, limit))
+	return content, errors.Join(err, file.Close())
+}
+
+// replaceFile goes by way of a draft, so that a crash leaves the file whole or as it was.
+func replaceFile(files vfs.FS, draft, path string, content []byte) error {
 	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = io.WriteString(file, formatText(formatVersion))
+	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := files.Rename(draft, files.PathJoin(dir, formatFile)); err != nil {
-		return err
-	}
-	return syncDir(files, dir)
+	return files.Rename(draft, path)
 }
 
 func syncDir(files vfs.FS, dir string) error {

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// A bad block needn't cost the whole store. Each slot has a checksum outside it, which a run checks before the slot's first use.
+// Damage that parity can't rebuild needn't cost the whole store. Each slot has a checksum outside it, which a run checks before the slot's first use.
 // So keys of slots may be cut out, and the node then gets just those replicas again. Nothing would show the loss of any other key.
 
 // Mend cuts the unreadable parts out of a closed store's tables. It changes nothing, and gives ErrDamaged, unless there are some and all lie within slots.
@@ -81,7 +81,7 @@ func (e *engine) cutOutDamage() error {
 func (e *engine) unreadable(table pebble.SSTableInfo) (pebble.KeyRange, error) {
 	first, last := table.Smallest.UserKey, table.Largest.UserKey
 	span := spanThrough(first, last)
-	file, err := e.files.Open(e.files.PathJoin(e.dir, table.BackingSSTNum.String()+".sst"))
+	file, err := e.files.Open(e.files.PathJoin(e.dir, table.BackingSSTNum.String()+tableExt))
 	if err != nil {
 		return span, err
 	}

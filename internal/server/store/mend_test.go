@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"tagalong/internal/env"
-	"tagalong/internal/knownbug"
 )
 
 func keyInSlot(slot int) string {
@@ -99,11 +98,4 @@ func TestABadBlockOutsideTheSlotsIsNotCutOut(t *testing.T) {
 	if _, err := open(dir, nil); !errors.Is(err, ErrDamaged) {
 		t.Fatal(err)
 	}
-}
-
-func TestABadBlockAmongTheRecordsCostsNoStore(t *testing.T) {
-	t.Parallel()
-	dir, held := storeToMend(t)
-	flipIn(t, dir, "*.sst", held["g"+keyInSlot(100)][:32], 0)
-	knownbug.Shows(t, "bad-block-in-records-costs-disk", func() error { return mend(dir) })
 }

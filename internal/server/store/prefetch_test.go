@@ -38,6 +38,7 @@ func TestAPrefetchSparesATurnTheWaitForASlowDevice(t *testing.T) {
 		r.check(r.db.Set(key(i), value, nil))
 	}
 	r.check(r.db.Flush())
+	r.awaitParity()
 	r.reads = readsPerIter + 1
 	if r.refresh(); r.Slow() {
 		t.Fatal("a store that has read nothing is slow")

@@ -33,7 +33,7 @@ func TestATrustedStoreShowsAnyDamageToTheEndOfItsLog(t *testing.T) {
 		s.endRetirement(true)
 		s.reclaimer.stop()
 		s.closeIter()
-		err := errors.Join(s.log.close(), s.db.Close())
+		err := errors.Join(s.log.close(), s.close())
 		content, unread := os.ReadFile(file.path)
 		copy(content[offset:], bytes.Repeat([]byte(rubbish), blockBytes))
 		if err := errors.Join(err, unread, os.WriteFile(file.path, content, 0o600)); err != nil {

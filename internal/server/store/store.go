@@ -71,7 +71,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, err
 	}
 	if s.log, err = openLog(e.files, opts.Dir, version >= firstLoggedFormat, opts.Watch, func() { s.post(s.reap) }); err != nil {
-		return nil, errors.Join(err, e.db.Close())
+		return nil, errors.Join(err, e.close())
 	}
 	if err = e.recover(s.log, version); err == nil && version < formatVersion {
 		err = writeFormat(e.files, opts.Dir)
@@ -80,7 +80,7 @@ func Open(opts Options) (*Store, error) {
 		err = e.blankLog(s.log)
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.log.close(), e.db.Close())
+		return nil, errors.Join(err, s.log.close(), e.close())
 	}
 	s.view, s.next = e.newView(newLayer().live()), newLayer()
 	s.ceilings, s.seeks, s.prefetches.places = ceilings{}, new(seeks), make(chan struct{}, prefetchers)
@@ -267,7 +267,7 @@ func (s *Store) Close() error {
 		open.(*snapshot).Close()
 	}
 	s.closeIter()
-	return errors.Join(s.log.close(), s.db.Close())
+	return errors.Join(s.log.close(), s.close())
 }
 
 // Snapshot freezes the store as it is, in mid-turn.

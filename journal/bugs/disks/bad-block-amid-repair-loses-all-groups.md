@@ -10,8 +10,8 @@
 
 **The same mistake elsewhere.** Two replicas of five that lack the same keys took that for a fault in the header, and stayed out of service. A sound replica now overrules that.
 
-**Tests.** `TestBadBlocksCostOnlyTheSlotsAroundThem` and `TestABadBlockCostsNoStore`. The story "a regional loses keys of every replica just as another's disk is replaced" fails under the mutant "a damaged value condemns its disk". Stories that awaited a condemned disk now await a mended replica, and forbid that.
+**Tests.** `TestBadBlocksCostOnlyTheSlotsAroundThem` and `TestBadBlocksInAReplicaThatParityCannotRebuildCostNoStore`. The story "a regional loses keys of every replica just as another's disk is replaced" fails under the mutant "a damaged value condemns its disk". Stories that awaited a condemned disk now await a mended replica, and forbid that.
 
 **Cost.** The node is out while it reads all its tables once. A failing drive stays in service until an operator heeds the log.
 
-**What is left.** [A bad block among the node's own records](bad-block-in-records-costs-disk.md).
+**Since then,** a single bad block is [rebuilt from parity](bad-block-in-records-costs-disk.md), wherever it lies.

@@ -10,6 +10,6 @@
 
 **What stays.** A step while the node is stopped, or in the 6 s before, still drops the watermark. That is just how a machine looks that was saved with its node stopped, and put back. The tester's script moves the clock between two runs, so it demands that such a machine vote, and we don't follow it.
 
-**Test.** `TestAMemoOutlastsAStepOfTheDateThatItsNodeHasRunPast`, on a running node with a date of its own. No machine's real date was stepped.
+**Tests.** `TestAKillAfterAStepOfTheDateStopsNoGroup` has the outage, a step of 3 s under the running node, the kill, and a call that needs its vote. `TestAStepOfTheDateThatNoPeerHasWitnessedDropsTheWatermark` has a step while the node is cut off, and one while it is stopped. The node takes its date from its config: no machine's real date was stepped.
 
 **Cost.** A wake-up every 2 s.
