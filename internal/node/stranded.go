@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
 )
@@ -16,20 +17,26 @@ import (
 
 // holding is what a node's voter of a group has stored. Its config has no number if there is none.
 type holding struct {
-	Voter    state.VoterID
-	Position state.Position
-	Config   state.Config
+	Voter     state.VoterID
+	Position  state.Position
+	Config    state.Config
+	Revocable bool
 }
 
 func (h *holding) Code(c *wire.Coder) {
 	h.Voter.Code(c)
 	h.Position.Code(c)
 	h.Config.Code(c)
+	if wire.More(c, h.Revocable) {
+		wire.Flags(c, &h.Revocable)
+	}
 }
 
 func (n *Node) answerHolding(group state.Group) []byte {
 	var h holding
-	n.laneOf(group).Table.Peek(group, func(voter *core.Voter) { h = holding{voter.ID, voter.Header.Position, voter.Header.Config} })
+	n.laneOf(group).Table.Peek(group, func(voter *core.Voter) {
+		h = holding{voter.ID, voter.Header.Position, voter.Header.Config, voter.Header.Revocable}
+	})
 	return wire.Encode(&h)
 }
 
@@ -49,11 +56,13 @@ func (p places) Stranded(group state.Group, done func(stranded bool)) {
 	})
 }
 
-// mayWin reports whether a voter could be elected: no voter promises to one that is behind it.
+// mayWin reports whether a voter could be elected, if only to take a move back: no voter promises to one that is behind it.
 func (n *Node) mayWin(candidate holding, held []holding) bool {
-	return candidate.Config.Quorum(func(voter state.VoterID) bool {
+	promises := func(voter state.VoterID) bool {
 		return !n.anyLane().Table.Retired(voter) && !slices.ContainsFunc(held, func(h holding) bool { return h.Voter == voter && candidate.Position.Less(h.Position) })
-	})
+	}
+	revokes := candidate.Revocable && slices.Contains(candidate.Config.Voters, candidate.Voter)
+	return candidate.Config.Quorum(promises) || revokes && paxos.Revokers(&state.Header{Position: candidate.Position, Config: candidate.Config}).Quorum(promises)
 }
 
 // askHoldings asks the surviving voters of a config, and of each config that an answer shows.

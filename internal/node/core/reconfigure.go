@@ -129,6 +129,7 @@ func (t *Table) onEnlisted(from frames.Sender, e *enlisted) {
 		return
 	}
 	t.Guard.Witness(from)
+	t.Guard.VouchedBy(from.ID) // so that its word is here in time for the joint config
 	c.voters[i], c.progressAt = e.Voter, t.Now()
 	if l.link(e.Voter) == noLink {
 		r.addLink(e.Voter, e.Base)
@@ -187,10 +188,17 @@ func (r *Replica) advanceChange() {
 	case !r.caughtUp(c.voters[0]) || !(&state.Config{Voters: c.voters}).Quorum(r.caughtUp) || (c.besideOutage || c.grows) && !config.Quorum(r.caughtUp):
 	case c.besideOutage && r.strands(c.voters):
 		r.endChange(l)
+	case !r.mayLeadTo(c.voters):
 	default:
 		countReason(&r.table.Moved.Voters, c.reason)
 		r.setConfig(config.Voters, c.voters)
 	}
+}
+
+// mayLeadTo reports whether the owner could vote in a joint config. If not, it could neither send that nor any later write.
+func (r *Replica) mayLeadTo(next []state.VoterID) bool {
+	joint := state.Config{Number: r.Header.Config.Number + 1, Voters: r.Header.Config.Voters, Next: next}
+	return r.vouched() && r.vouchedFor(&joint, r.Header.Born) || mutant.On("an owner writes a config that silences it")
 }
 
 func (t *Table) absent(voter state.VoterID) bool {

@@ -13,6 +13,7 @@ import (
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -38,8 +39,9 @@ type surveys struct {
 
 type survey struct {
 	answered []member.ID
-	voters   []state.VoterID // that the polls name
-	needed   []member.ID     // those of them that must answer for themselves
+	voters   []state.VoterID      // that the polls name
+	needed   []member.ID          // those of them that must answer for themselves
+	learners map[member.ID]uint64 // see polled.LearnerUnder
 	askAt    time.Duration
 	gap      bool // a voter's node has no replica, or no disk: the group may have left it
 }
@@ -59,12 +61,17 @@ func (p *poll) Code(c *wire.Coder) {
 type polled struct {
 	report
 	Unheard []member.ID // the voters that may know its disk to be old
+	// LearnerUnder is, of a learner, the last config that it has held or was enlisted under. To a later one it is just a voter that lags.
+	LearnerUnder uint64
 }
 
 func (*polled) Kind() wire.Kind { return wire.Polled }
 func (p *polled) Code(c *wire.Coder) {
 	p.report.Code(c)
 	wire.Each(c, &p.Unheard, wire.Fixed32)
+	if wire.More(c, p.LearnerUnder != 0) {
+		wire.Uint(c, &p.LearnerUnder)
+	}
 }
 
 func (r *Replica) confirmed() bool { return r.Confirmed == r.table.Guard.UncleanStarts() }
@@ -130,13 +137,16 @@ func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config
 	}
 	s := t.surveys.of[group]
 	if s == nil {
-		s = &survey{voters: wanted}
+		s = &survey{voters: wanted, learners: map[member.ID]uint64{}}
 		t.surveys.of[group] = s
 	}
 	// An owner that has neither vouched nor been excused may still count an old vote, and so commit what no answer has shown.
 	due, lost := t.Now() >= s.askAt && t.vouchedBy(config), false
 	var silent []member.ID
 	for _, voter := range wanted {
+		if under, learner := s.learners[voter.Node]; learner && under >= config.Number && !mutant.On("a voter that has left passes for one that lags") {
+			s.gap = true
+		}
 		switch {
 		case t.Retired(voter):
 			lost = true
@@ -169,6 +179,8 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 		learner := h.Exists() && !h.Config.Has(voter.ID) && !unlisted && !mutant.On("learner's position is a floor")
 		if reply.Promised = voter.Promised; !learner {
 			reply.Verdict, reply.Position = holds, h.Position
+		} else if t.Links.Version() >= version.Third && !mutant.On("a learner that lags is a gap") {
+			reply.LearnerUnder = max(h.Config.Number, voter.MintedUnder)
 		}
 	}
 	if r := t.Resident(p.Group); r != nil {
@@ -198,7 +210,10 @@ func (t *Table) onPolled(from frames.Sender, a *polled) {
 	if s == nil || a.Ballot.Run != t.Run || slices.Contains(s.answered, from.ID) {
 		return
 	}
-	s.answered, s.gap = append(s.answered, from.ID), s.gap || a.Verdict != holds
+	s.answered, s.gap = append(s.answered, from.ID), s.gap || a.Verdict != holds && a.LearnerUnder == 0
+	if a.LearnerUnder != 0 {
+		s.learners[from.ID] = a.LearnerUnder
+	}
 	s.needed = append(s.needed, a.Unheard...)
 	behind := t.Resident(a.Group) != nil
 	t.Peek(a.Group, func(voter *Voter) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"testing"
 	"time"
 
 	"tagalong/internal/wire"
@@ -28,26 +27,6 @@ func (s *stage) amidMove(m *machine) bool {
 	return voter != nil && voter.Header.Config.Joint()
 }
 
-func TestAMoveAmidTwoBootsNeedsNoDirectory(t *testing.T) {
-	t.Parallel()
-	mustShow(t, "move-after-boots-needs-directory", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
-		s.keepsMemory, s.blind = false, false
-		s.settleOn(s.b, s.a, s.c)
-		s.do(s.b, s.put())
-		s.pass(3 * time.Second)
-		s.drop(anyone, anyone, wire.Consultation, wire.Consulted)
-		lift := s.once(s.sever(&cut{blocks: func(from, _ *machine) bool { return (from == s.a || from == s.c) && s.amidMove(from) }}))
-		s.voter(s.g, s.b, s.owner, s.d, s.a, s.c)
-		s.within(3*time.Second, func() bool { return s.amidMove(s.a) && s.amidMove(s.c) })
-		for _, m := range []*machine{s.a, s.c} {
-			s.drop(m, anyone, wire.Call)
-			s.restart(m)
-		}
-		lift()
-		s.mustWriteAt(s.b, failOverWithin)
-	}})
-}
-
 // endMoveAtTwoVoters moves the group to c, d and b, and lets only the first two hear that the move has ended.
 func (s *stage) endMoveAtTwoVoters() (lift func()) {
 	ended := func(m *machine) bool {
@@ -69,6 +48,42 @@ var _ = disksStories.tell(
 		s.moveToFiveAfterTwoBoots()
 		s.mustWriteAt(s.b, failOverWithin)
 	}, []string{"booted voters first hear of a move to five"}},
+
+	story{"two voters boot amid a move to five, without the directory", strict, func(s *stage) {
+		s.keepsMemory, s.blind = false, false
+		s.settleOn(s.b, s.a, s.c)
+		s.do(s.b, s.put())
+		s.pass(3 * time.Second)
+		s.drop(anyone, anyone, wire.Consultation, wire.Consulted)
+		lift := s.once(s.sever(&cut{blocks: func(from, _ *machine) bool { return (from == s.a || from == s.c) && s.amidMove(from) }}))
+		s.voter(s.g, s.b, s.owner, s.d, s.a, s.c)
+		s.within(3*time.Second, func() bool { return s.amidMove(s.a) && s.amidMove(s.c) })
+		for _, m := range []*machine{s.a, s.c} {
+			s.drop(m, anyone, wire.Call)
+			s.restart(m)
+		}
+		lift()
+		s.mustWriteAt(s.b, failOverWithin)
+	}, []string{"a learner that lags is a gap"}},
+
+	story{"an owner that lacks a dropped voter's word is told to move its group", strict, func(s *stage) {
+		s.keepsMemory = false
+		s.drop(anyone, anyone, wire.Consultation, wire.Consulted)
+		s.drop(s.owner, anyone, wire.Call) // or it would tell a shard directly
+		s.voter(s.g, s.owner, s.a, s.byName["r2"])
+		s.pass(time.Second)
+		s.b.crash()
+		s.restart(s.owner)
+		s.pass(5 * time.Second)
+		s.owner.campaign(s.g)
+		s.pass(time.Second)
+		s.voter(s.g, s.d, s.a, s.byName["r2"])
+		s.pass(time.Second)
+		s.mustWriteAt(s.a, failOverWithin)
+		if s.pass(time.Second); s.amidMove(s.owner) {
+			s.failf("the owner is left with a joint config that nobody else has")
+		}
+	}, []string{"an owner writes a config that silences it"}},
 
 	story{"a dropped voter stands, while the only voters that know of the move's end have booted", strict, func(s *stage) {
 		s.keepsMemory = false

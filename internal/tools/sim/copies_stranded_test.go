@@ -60,11 +60,10 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 	}
 }
 
-// loseNextVoters gives up two of a move's three next voters, once its joint config has reached the owner and each follower that isn't deaf.
-// The deaf are then cut off, or they would take over at once. The cluster has a version at which no move is revocable.
-func (s *stage) loseNextVoters(deaf ...*machine) {
+// settleAt founds a cluster of some version, with a group on nodes that the root can spare.
+func (s *stage) settleAt(v version.Cluster) {
 	for _, m := range s.machines {
-		m.Versions.Latest = version.Second
+		m.Versions.Latest = v
 	}
 	s.found()
 	s.g = s.addGroup("kv", call.Strict)
@@ -72,6 +71,12 @@ func (s *stage) loseNextVoters(deaf ...*machine) {
 	s.mustWriteAt(s.owner, progressWithin)
 	s.settleOn(s.owner, s.a, s.b)
 	s.pass(2 * time.Second)
+}
+
+// loseNextVoters gives up two of a move's three next voters, once its joint config has reached the owner and each follower that isn't deaf.
+// The deaf are then cut off, or they would take over at once. The cluster has a version at which no move is revocable.
+func (s *stage) loseNextVoters(deaf ...*machine) {
+	s.settleAt(version.Second)
 	next := []*machine{s.c, s.d}
 	acks := s.hold(anyone, s.owner, wire.Ack)
 	s.voter(s.g, s.owner, s.c, s.d)
@@ -107,7 +112,7 @@ func (s *stage) mustGiveUp(drained *machine) {
 		}
 		status := m.status()
 		if status.UnderStrength > 0 {
-			s.failf("%s goes on repairing", m.Name)
+			s.failf("%s goes on repairing: %+v", m.Name, status)
 		}
 		named = named || slices.Contains(status.SomeStranded, s.g.String())
 	}

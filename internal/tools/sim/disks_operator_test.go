@@ -1,28 +1,66 @@
 package sim
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node"
+	"tagalong/internal/tools/operate"
 )
 
-// The operator gives no override, but does all else that the commands allow, through any regional.
+// The operator gives no override, but does all else that the commands allow or advise, through any entry.
 
-// unhealthy is what a plain status would object to.
-func (s *stage) unhealthy() string {
-	for _, m := range s.machines {
-		if m.process != nil && m.status().Unchecked {
-			return m.Name + " is unchecked"
+// statusAt has the report of each node that answers an entry.
+func (s *stage) statusAt(entry *machine) (status schema.ClusterStatus) {
+	for _, m := range ask(entry.process, (*node.Node).Members) {
+		status.Nodes = append(status.Nodes, schema.NodeStatus{Member: m})
+	}
+	left := len(status.Nodes)
+	for i, n := range status.Nodes {
+		entry.operate(func(at *node.Node, done func(*call.Error)) {
+			at.Query(n.Name, nil, func(_ []byte, err *call.Error) { done(err) })
+		}, func(err *call.Error) {
+			if left--; err != nil {
+				status.Nodes[i].Error = err.Detail
+			}
+		})
+	}
+	if !s.within(progressWithin, func() bool { return left == 0 }) {
+		s.failf("status at %s never ends", entry.Name)
+	}
+	for i, n := range status.Nodes {
+		if m := s.byName[n.Name]; n.Error == "" && m.process != nil {
+			status.Nodes[i].Status = new(m.status())
 		}
 	}
-	return s.weakness()
+	return status
 }
 
-func (s *stage) awaitHealthy() {
-	for range 3 {
-		s.await(repairWithin, s.unhealthy)
-		s.pass(200 * ms)
+func (s *stage) anyEntry() *machine {
+	return pick(s.rand, slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.process == nil || m.status().Isolated })...)
+}
+
+func plainStatus(status schema.ClusterStatus) operate.Health { return operate.Diagnose(status, nil) }
+
+// passesGate is `status --wait`.
+func (s *stage) passesGate(limit time.Duration, diagnose func(schema.ClusterStatus) operate.Health) (last operate.Health, passed bool) {
+	calm := 0
+	for end := s.now + limit; calm < 3 && s.now < end; s.pass(200 * ms) {
+		if last, calm = diagnose(s.statusAt(s.anyEntry())), calm+1; !last.Healthy {
+			calm = 0
+		}
+	}
+	return last, calm == 3
+}
+
+func (s *stage) awaitGate(limit time.Duration, diagnose func(schema.ClusterStatus) operate.Health) {
+	if last, passed := s.passesGate(limit, diagnose); !passed {
+		s.failf("stuck: after %v, status says %v", limit, last.Problems)
 	}
 }
 
@@ -47,6 +85,17 @@ func (s *stage) giveUpTheSilent() {
 	s.setStanding(member.Active, silent...)
 }
 
+// giveUpAmidAMove does so while the group is on its way to any three nodes.
+func (s *stage) giveUpAmidAMove() {
+	var next []*machine
+	for _, i := range s.rand.Perm(len(s.machines))[:3] {
+		next = append(next, s.machines[i])
+	}
+	s.voter(s.g, next...)
+	s.pass(s.upTo(1500 * ms))
+	s.giveUpTheSilent()
+}
+
 // replaceDiskBesideRot replaces a disk, while another has lost a group's values unnoticed.
 func (s *stage) replaceDiskBesideRot() {
 	s.pass(2 * time.Second)
@@ -62,20 +111,54 @@ func (s *stage) replaceDiskBesideRot() {
 	s.heal()
 }
 
-// rollBesideAnEdge restarts each node while an edge is out, and waits at the gate after each.
-func (s *stage) rollBesideAnEdge() {
-	out := pick(s.rand, s.allOf(member.Edge)...)
+// cutOffAnEdge gives that edge, and all other nodes.
+func (s *stage) cutOffAnEdge() (out *machine, others []*machine) {
+	out = pick(s.rand, s.allOf(member.Edge)...)
 	s.isolate(out)
-	for _, m := range slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == out }) {
-		s.restartCleanly(m)
-		s.await(repairWithin, func() string {
-			if status := m.status(); !status.Ready || status.UnderStrength > 0 || len(status.StoppedBy) > 0 {
-				return "the rollout stops at " + m.Name
+	return out, slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == out })
+}
+
+// replaceBoxBesideAnEdge drains and removes an edge while another is out, and starts a new box under its name.
+func (s *stage) replaceBoxBesideAnEdge() {
+	_, others := s.cutOffAnEdge()
+	m := pick(s.rand, slices.DeleteFunc(others, func(m *machine) bool { return m.Kind != member.Edge })...)
+	if !s.drain(m, repairWithin) {
+		s.failf("stuck: the drain of %s doesn't end: %+v", m.Name, m.status())
+	}
+	m.oldDisk = true
+	s.setStanding(member.RemovedDrained, m)
+	m.replaceDisk(newDisk())
+	s.setStanding(member.Active, m)
+	s.heal()
+}
+
+var advisedRemoval = regexp.MustCompile(`this frees them: tagalong remove --dead (\w+)`)
+
+// rollBesideAnEdge restarts or boots each node while an edge is out, and waits at the gate after each. If that stays shut, it takes the advice.
+func (s *stage) rollBesideAnEdge() {
+	out, others := s.cutOffAnEdge()
+	for _, m := range others {
+		pick(s.rand, func(m *machine) { s.restartCleanly(m) }, s.bootCleanly, s.bootCleanly, s.restartOrCutPower)(m)
+		gate := func(status schema.ClusterStatus) operate.Health {
+			health, _ := operate.DiagnoseRestart(status, nil, m.Domain, out.Name)
+			return health
+		}
+		if last, passed := s.passesGate(progressWithin, gate); !passed {
+			if advice := advisedRemoval.FindStringSubmatch(fmt.Sprint(last.Problems)); advice != nil {
+				s.byName[advice[1]].oldDisk = true
+				s.removeDead(pick(s.rand, s.allOf(member.Regional)...), s.byName[advice[1]])
 			}
-			return ""
-		})
+			s.awaitGate(repairWithin, gate)
+		}
 	}
 	s.heal()
+	s.setStanding(member.Active, out)
+}
+
+func (s *stage) restartOrCutPower(m *machine) {
+	s.keepsMemory = s.chance(0.5)
+	s.restart(m)
+	s.keepsMemory = true
 }
 
 var _ = disksStories.tell(story{"an operator does whatever the commands allow", strict, func(s *stage) {
@@ -87,7 +170,7 @@ var _ = disksStories.tell(story{"an operator does whatever the commands allow", 
 	for range 4 {
 		s.g = pick(s.rand, s.groups...)
 		s.mustWriteAt(pick(s.rand, s.machines...), progressWithin)
-		s.awaitHealthy()
-		pick(s.rand, s.giveUpTheSilent, s.giveUpTheSilent, s.replaceDiskBesideRot, s.rollBesideAnEdge)()
+		s.awaitGate(repairWithin, plainStatus)
+		pick(s.rand, s.giveUpTheSilent, s.giveUpAmidAMove, s.replaceDiskBesideRot, s.replaceBoxBesideAnEdge, s.rollBesideAnEdge)()
 	}
 }, nil})

@@ -1,6 +1,6 @@
-# A move just after two boots needs the directory
+# A move just after two boots needed the directory
 
-**Found by** an independent tester (a model), in the simulator. `TestRegionalsRestartWhileOthersAreGone` failed in 4 of 150 takes, as it did in the third release. Two had this cause, and a third seems to. The fourth had [another](stale-candidate-blocks-booted-voters.md). It is fixed in part.
+**Found by** an independent tester (a model), in the simulator. `TestRegionalsRestartWhileOthersAreGone` failed in 4 of 150 takes, as it did in the third release. Two had this cause, and a third seems to. The fourth had [another](stale-candidate-blocks-booted-voters.md).
 
 **How it shows.** Two of three voters boot, the directory is stopped, and a move to five seats begins. The group stops with every voter up. Without the move, or with the directory, it goes on.
 
@@ -17,6 +17,6 @@ It also doesn't help voters that stay. The patch has a story for those, with a b
 
 **Fix.** Before a move to five, the owner has most old voters acknowledge an update under the old config, which confirms them. That costs two small messages, beside the learners' copies.
 
-**Open.** Boots amid the move. A seat that waits for the directory should stand aside, as one that waits for an absent voter does. That wasn't tried.
+**Fix for boots amid the move.** A learner now answers a survey with the last config that it has held or was enlisted under. To any later config it is a voter that lags, and no gap. A voter that has left and is a learner again has a number as high as the config that it left, so it still is one. That takes a last field of cluster version 7.
 
-**Test.** The story "a group moves to five voters after two boots, without the directory", with its mutant. `TestAMoveAmidTwoBootsNeedsNoDirectory` is expected to fail.
+**Tests.** The stories "a group moves to five voters after two boots, without the directory" and "two voters boot amid a move to five, without the directory", with their mutants.

@@ -10,7 +10,9 @@
 
 **Not chosen.** The tester's rule, that no survivor holds the final config. The two dead edges may have committed it, and writes, unseen by any survivor.
 
-**Tests.** `TestNoCommittedWriteIsLostWhenMovesAreTakenBack` adds changes of voters to the protocol's model. In 10,000 seeds, 86,467 moves ended and candidates took 28,888 back, with no write lost. Without the owner's promise the model loses one. `moves_revoked_test.go` has five stories, and a mutant for each rule. The tests of a group that is lost amid a move now run at cluster version 6, where that still happens.
+**Tests.** `TestNoCommittedWriteIsLostWhenMovesAreTakenBack` adds changes of voters to the protocol's model. In 10,000 seeds, 86,467 moves ended and candidates took 28,888 back, with no write lost. Without the owner's promise the model loses one. `moves_revoked_test.go` has the stories, and a mutant for each rule. The tests of a group that is lost amid a move run at cluster version 6, and [at 7](revocable-move-taken-for-lost.md).
+
+The tester's script can't run to its end. It has first moved another group to those two edges, and `remove --dead` now refuses to give that up unasked. The story "most of a move's next voters are destroyed, and removed with no override" has its steps without that group, and also demands an answer before the removal.
 
 **Cost.** A flag of cluster version 7. A false verdict on most of the next voters undoes a move.
 

@@ -27,10 +27,11 @@ type search struct {
 	recheckAt    time.Duration
 	pause        time.Duration
 	rootGrown    bool
-	found        int64          // by the last pass
-	mine         int64          // of those, the ones that this node must see to
-	remnants     strandedGroups // of which it has voters, and which count as neither
-	stalled      bool           // the last pass found no fewer than the one before
+	found        int64                // by the last pass
+	mine         int64                // of those, the ones that this node must see to
+	remnants     strandedGroups       // of which it has voters, and which count as neither
+	isRemnant    map[state.Group]bool // by the last pass
+	stalled      bool                 // the last pass found no fewer than the one before
 }
 
 // Repair starts a search for groups that are under strength.
@@ -121,13 +122,14 @@ func (rp *Repairer) tickRepair() {
 	suspect := rp.mayNeedRepair()
 	var found, mine int64
 	var remnants strandedGroups
+	isRemnant := map[state.Group]bool{}
 	rp.sweeper.Begin(&sweep.Pass{
 		AtOnce: repairsAtOnce, Sieve: func() func(*core.Voter) bool { return suspect },
 		Pick: func(name state.Group, voter *core.Voter) bool {
 			if h := &voter.Header; !rp.misplaced(name, &h.Config, voter.Promised.Owner) && !movedUnlisted(h) {
 				return false
 			}
-			if found++; rp.Router.Stranded(&voter.Header.Config) {
+			if found++; rp.seemsStranded(name, voter) {
 				return true
 			} else if rp.responsible(voter) {
 				mine++
@@ -138,10 +140,10 @@ func (rp *Repairer) tickRepair() {
 			return rp.stalled
 		},
 		Start: func(g *core.Replica, done func()) {
-			name, counted := g.Group, !rp.Router.Stranded(&g.Header.Config) && rp.responsible(&g.Voter)
+			name, counted := g.Group, !rp.seemsStranded(g.Group, &g.Voter) && rp.responsible(&g.Voter)
 			rp.repair(g, func(stranded bool) {
 				if stranded {
-					found--
+					found, isRemnant[name] = found-1, true
 					if remnants.add(name); counted {
 						mine = max(mine-1, 0)
 					}
@@ -150,13 +152,18 @@ func (rp *Repairer) tickRepair() {
 			})
 		},
 		End: func() {
-			rp.stalled = rp.found > 0 && found >= rp.found
+			rp.stalled, rp.isRemnant = rp.found > 0 && found >= rp.found, isRemnant
 			if rp.passing, rp.found, rp.mine, rp.remnants = false, found, mine, remnants; rp.stalled {
 				rp.pause = min(2*rp.pause, maxRepairPause)
 			}
 			rp.due, rp.passAt = rp.due || found > 0, rp.Now()+rp.pause
 		},
 	})
+}
+
+// seemsStranded goes by the last pass too, since a voter that has missed its group's last config takes several to find that out.
+func (rp *Repairer) seemsStranded(name state.Group, voter *core.Voter) bool {
+	return rp.isRemnant[name] || rp.Router.Stranded(&voter.Header.Config)
 }
 
 // repair wakes a group. Other nodes are asked whether it is stranded, since this voter may be out of date either way.
@@ -168,7 +175,7 @@ func (rp *Repairer) repair(g *core.Replica, done func(stranded bool)) {
 		}
 		rp.Router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, then)
 	}
-	if !rp.Router.Stranded(&g.Header.Config) {
+	if !rp.seemsStranded(name, &g.Voter) {
 		touch(func(a *route.Answer) {
 			if a.Err != nil && rp.stalled {
 				rp.AskStranded(name, done)
