@@ -892,6 +892,8 @@ components:
             revision: {type: integer, format: int64, description: Rises with each change of standing.}
             handed_over: {type: integer, format: int64, description: The last incarnation that was removed after a whole drain.}
             vacated: {type: integer, format: int64, description: The last incarnation that was removed after the root had recorded the end of its drain.}
+            vacated_before: {type: integer, format: int64, description: Bit n says the same of the incarnation that is n before that.}
+            closed: {type: integer, format: int64, description: Those of these incarnations that can hide no group with a minted name.}
             standing: {$ref: "#/components/schemas/Standing"}
     ClusterVersion:
       type: object

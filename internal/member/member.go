@@ -67,6 +67,9 @@ type Member struct {
 	HandedOver uint32 `json:"handed_over,omitempty"`
 	// Vacated is the last that was removed after the root had recorded the end of its drain.
 	Vacated uint32 `json:"vacated,omitempty"`
+	// Bit n of these is about the incarnation that is n before Vacated: whether it was removed so too, and whether it was also closed to minted names.
+	VacatedBefore uint32 `json:"vacated_before,omitempty"`
+	Closed        uint32 `json:"closed,omitempty"`
 }
 
 // Kilometres is the great-circle distance between two points.

@@ -65,13 +65,18 @@ func (n *Node) enterAll(function string, members []member.Member, done func(hidi
 		for _, place := range places {
 			asked := slices.DeleteFunc(n.survivors(place.Voters), func(voter state.VoterID) bool { return slices.Contains(disksOf(silent), voter) })
 			n.canvass(function, place.Voters, asked, func(answered func(state.VoterID) bool) {
-				if first := (state.Config{Voters: place.Voters}); !first.Quorum(answered) {
+				if first := (state.Config{Voters: place.Voters}); !first.Quorum(func(voter state.VoterID) bool { return answered(voter) || n.closedForGood(voter) }) {
 					unheard = append(unheard, place)
 				}
 				each(nil)
 			})
 		}
 	})
+}
+
+// closedForGood is false of a disk whose drain may yet be undone.
+func (n *Node) closedForGood(voter state.VoterID) bool {
+	return n.anyLane().Table.Retired(voter) && n.catalog.Closed(voter) && !mutant.On("a drained disk counts as silent")
 }
 
 // canvass calls the roll of some disks.

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/lane"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func (n *Node) tickVacancy(now time.Duration) {
 			case n.census().Voters > 0:
 				finish("it has been made a voter")
 			case len(places) > 0 || self.Kind == member.Regional:
-				n.catalog.NoteDrained(self, func(err *call.Error) {
+				n.catalog.NoteDrained(self, n.mayClose(places), func(err *call.Error) {
 					if err != nil {
 						finish(err.Detail)
 					} else {
@@ -92,6 +93,12 @@ func (n *Node) tickVacancy(now time.Duration) {
 			}
 		})
 	})
+}
+
+// mayClose reports whether this node's empty disk shows that it has never voted in an unlisted group of some birthplaces.
+func (n *Node) mayClose(places []catalog.Birthplace) bool {
+	doubted := slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return !n.anyLane().Table.MayVoteAmong(p.Voters) })
+	return n.catalog.Version() >= version.Third && (!doubted || mutant.On("an old disk is closed by its drain"))
 }
 
 // askRegionals gives those that haven't said that the node is free to go. Each shard has other voters that speak for one that is out.

@@ -217,9 +217,7 @@ func (r root) setStanding(req standingRequest) function.Outcome {
 	case req.Judged != 0 && r.membersChangedSince(req.Judged) && !mutant.On("two removals are judged apart"):
 		return refuse(call.Conflict, overtakenRemoval)
 	case req.Standing == member.Removed:
-		if r.drainIsOver(m) {
-			m.Vacated = m.Incarnation
-		}
+		r.noteVacated(&m)
 		m.Incarnation, m.DiskID = m.Incarnation+1, 0
 	}
 	m.Standing, m.Revision = req.Standing, m.Revision+1

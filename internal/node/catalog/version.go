@@ -70,9 +70,13 @@ func (k *Catalog) versionUnrecorded() bool {
 	return k.self.Kind == member.Regional && k.Version() > max(k.rootVersion, version.First)
 }
 
-func (r root) raiseVersion(req raiseRequest) function.Outcome {
+func (r root) version() version.Cluster {
 	stored, _ := r.Get(entryKeys + versionEntry)
-	if versionIn(decodeEntry(stored)) >= req.To {
+	return versionIn(decodeEntry(stored))
+}
+
+func (r root) raiseVersion(req raiseRequest) function.Outcome {
+	if r.version() >= req.To {
 		return function.Outcome{}
 	}
 	var behind []string

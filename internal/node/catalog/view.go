@@ -38,6 +38,7 @@ type contents interface {
 	KeepsCounts() bool
 	MayBearUnlisted(state.Group) bool
 	MintedBeforeThisRun(state.Group) bool
+	MayBeClosed() bool
 	Horizon() minted.Horizon
 	Spent(state.Group) bool
 }

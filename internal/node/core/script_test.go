@@ -17,6 +17,7 @@ func (deaf) RoleChanged(*Replica)                 {}
 func (deaf) Reconfigured(*Replica)                {}
 func (deaf) Stored(*Replica)                      {}
 func (deaf) MayBearUnlisted(state.Group) bool     { return true }
+func (deaf) MustList(state.Group) bool            { return false }
 func (deaf) MintedBeforeThisRun(state.Group) bool { return false }
 
 // voting gives the voter at "a" of a new group, whose first node leads it.

@@ -47,6 +47,8 @@ type Listener interface {
 	Doubt(r *Replica)
 	// MintedBeforeThisRun is true of a minted name that the disk could have forgotten.
 	MintedBeforeThisRun(group state.Group) bool
+	// MustList is true of a minted name in whose group this node may vote only once the directory has it.
+	MustList(group state.Group) bool
 	// MayBearUnlisted is true of a minted name only until this node could have said that it is unused.
 	MayBearUnlisted(group state.Group) bool
 	// Vet asks the directory whether the voter's group has moved on.

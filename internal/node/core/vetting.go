@@ -12,7 +12,7 @@ import (
 // With a voter that missed the move, it could then go on under the old config. But no voter is given up before the directory holds a
 // later config. So a restarted voter that lacks a retired disk's word asks the directory, and takes no part in any config before the one there.
 //
-// So does a first voter that holds nothing, unless its name was minted during this run. Such a name can call it into being for ever.
+// So does a first voter that holds nothing, unless its name was minted during this run and its node isn't draining. Such a name can call it into being for ever.
 
 // vetting is the directory's answer. It lasts for the run, or a voter that is evicted between its messages would never vote.
 type vetting struct {
@@ -40,7 +40,7 @@ func (r *Replica) needsVetting(shown *state.Config) bool {
 
 func (r *Replica) mayBeReborn() bool {
 	return r.Header.Position.Seq == 0 && r.ID.Serial == state.BirthSerial &&
-		r.table.Listener.MintedBeforeThisRun(r.Group) && !mutant.On("old disk bears a minted name again")
+		(r.table.Listener.MintedBeforeThisRun(r.Group) || r.table.Listener.MustList(r.Group)) && !mutant.On("old disk bears a minted name again")
 }
 
 // lacksWitness is false of the root, which has no directory. A regional is drained only once no voter of the root names it.

@@ -4,6 +4,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -11,6 +12,27 @@ import (
 // MintedBeforeThisRun implements core.Listener.
 func (s *Server) MintedBeforeThisRun(name state.Group) bool {
 	return s.Catalog.MintedBeforeThisRun(name)
+}
+
+// MustList implements core.Listener.
+func (s *Server) MustList(name state.Group) bool {
+	if !s.Catalog.MayBeClosed() {
+		return false
+	}
+	_, shaped := minted.Parse(name)
+	return shaped
+}
+
+// lookUp gives a group's entry. If there is none and MustList, it asks for the birth, which a lapsed name is refused.
+func (s *Server) lookUp(name state.Group, done func(*directory.Entry, *call.Error)) {
+	s.Router.Consult(directory.Get, &directory.Request{Group: name}, 0, func(entry *directory.Entry, err *call.Error) {
+		if entry != nil || err != nil || !s.MustList(name) {
+			done(entry, err)
+			return
+		}
+		birth, _ := minted.Parse(name)
+		s.Router.Consult(directory.Birth, &directory.Request{Group: name, Entry: *directory.MintedEntry(name, birth), AtDefault: true}, 0, done)
+	})
 }
 
 // MayBearUnlisted implements core.Listener.
@@ -27,11 +49,11 @@ func (s *Server) Vet(r *core.Replica) {
 	g.auditing = true
 	g.Pins++
 	vetted := g.BeginVetting()
-	s.Router.Consult(directory.Get, &directory.Request{Group: g.Group}, 0, func(entry *directory.Entry, err *call.Error) {
+	s.lookUp(g.Group, func(entry *directory.Entry, err *call.Error) {
 		g.auditing = false
 		g.Pins--
 		switch {
-		case err != nil || g.Dropped():
+		case err != nil || g.Dropped() || entry == nil && s.MustList(g.Group):
 		case entry == nil:
 			vetted(state.Config{Number: 1})
 		case !g.Obey(entry.Config):

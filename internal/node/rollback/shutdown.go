@@ -99,7 +99,9 @@ func (g *Guard) openShutdownRecord(last *shutdownRecord, whole uint64) {
 			switch {
 			case !a.cleared:
 			case a.away && last.needs == 0:
-				p.excuse = Excuse{WasAway, a.excuseAge}
+				if p.excuse = (Excuse{WasAway, a.excuseAge}); whole != 0 && !mutant.On("a peer that was away never attests") {
+					p.presentAs, p.standsIn = presence{disk: p.storedCount.incarnation}, true
+				}
 			case last.trusted && mutant.On("trusted disk spares the hearing"):
 				p.excuse = Excuse{WasAway, a.excuseAge}
 			case whole != 0 && !mutant.On("watermark excuses nobody"):
@@ -173,8 +175,13 @@ func (g *Guard) Attests(voter state.VoterID, e Excuse) bool {
 		return true
 	}
 	disk := p.notedBy.disk
-	present := p.presentAs.disk == disk && !g.mayBeAccomplice(p) && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
+	present := p.presentAs.disk == disk && p.covers(e.Ground) && !g.mayBeAccomplice(p) && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
 	return p.noted && (disk == voter.Incarnation || voter.Incarnation == AnyDisk) && (present && p.credible(e.Ground) || mutant.On("new disk attests"))
+}
+
+// covers is false of a peer that was away, if one that was present is excused: a run from a copy of the record may have needed only those.
+func (p *peer) covers(weakest Ground) bool {
+	return !p.standsIn || weakest == WasAway || mutant.On("a peer that was away attests for one that was present")
 }
 
 // mayBeAccomplice is true of a peer that has restarted since the roll call, if this disk may be old itself: two volumes that were put back would attest to each other.
@@ -254,9 +261,13 @@ func (g *Guard) shutdownRecord(answer func(*peer) presence) *shutdownRecord {
 		if !a.cleared && g.Excuse(p.id).Ground != NoExcuse {
 			a.cleared, a.excuseAge = true, p.excuse.age+1
 		}
+		disk := a.disk
+		if a.away && p.noted {
+			disk = p.storedCount.incarnation // as which it may stand in
+		}
 		if !a.cleared || !p.met {
 			a.presence = presence{}
-		} else if a.disk != 0 && a.disk == p.presentAs.disk && (!g.mayBeAccomplice(p) || mutant.On("a second restart clears an old volume")) {
+		} else if disk != 0 && disk == p.presentAs.disk && p.covers(weakest) && (!g.mayBeAccomplice(p) || mutant.On("a second restart clears an old volume")) {
 			a.presentAge = p.presentAge + 1
 			if passedOn && !p.credible(weakest) && !mutant.On("second restart spares the hearing") {
 				a.run = 0

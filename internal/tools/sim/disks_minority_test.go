@@ -110,29 +110,25 @@ var _ = disksStories.tell(
 	}, []string{"forgotten birth voter passes for new"}},
 
 	story{"an owner's volume and a follower's go back to before a move, and the third holder has given up its voter", strict, func(s *stage) {
-		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
-		s.pass(2 * time.Second)
-		unaware := func(of ...wire.Kind) {
-			for _, m := range []*machine{s.c, s.b} {
-				s.drop(anyone, m, of...)
-				s.drop(m, anyone, wire.Consultation, wire.Call)
-			}
-		}
-		unaware(wire.Update, wire.Release)
-		next := []*machine{s.annex("far-"), s.byName["r1"], s.byName["r2"]}
-		s.ownerAndFollowerVolumesGoBack(func() {
-			s.putAtOwner()
-			s.moveOff(s.d, next...)
-		})
-		unaware(wire.Release, wire.Hint)
-		s.drop(anyone, s.a, wire.Release, wire.Consulted)
-		for _, m := range s.machines { // so that the owner's old disk isn't exposed, and vouches
-			if m != s.a {
-				s.drop(m, s.owner)
-			}
-		}
-		s.startAndPress(4 * time.Second)
+		s.goBackToBeforeAMove(func(next []*machine) { s.moveOff(s.d, next...) })
 	}, []string{"survey overlooks a voter that has left"}},
+
+	story{"an owner's volume and a follower's go back to before a move, and the third holder is a learner for the next", strict, func(s *stage) {
+		s.goBackToBeforeAMove(func(next []*machine) {
+			// It is never told that it has left, and so keeps its voter.
+			s.after(15*time.Second, s.sever(link(anyone, s.d, false, []wire.Kind{wire.Release, wire.Consulted, wire.Answer})))
+			s.moveOff(s.a, next...)
+			s.drop(s.d, next[0], wire.Ack)
+			s.await(progressWithin, func() string {
+				s.voter(s.g, next[0], next[1], s.d)
+				s.pass(500 * ms)
+				if voter := s.d.disk.voterOf(s.g.Group); voter == nil || voter.Header.Config.Has(voter.ID) || !voter.Header.Settled() {
+					return "the dropped voter is no learner"
+				}
+				return ""
+			})
+		})
+	}, []string{"a voter that has left passes for one that lags"}},
 
 	story{"five voters' machines crash, and one goes out once all looks well", strict, func(s *stage) {
 		s.settleOn(s.owner, s.a, s.d, s.c, s.b)
@@ -257,3 +253,29 @@ var _ = disksStories.tell(story{"a name is minted, the power is cut, and later o
 	s.restartCleanly(voters[1])
 	s.mustWriteAt(voters[0], failOverWithin)
 }, nil})
+
+// goBackToBeforeAMove leaves a write of five voters with d alone, whom a move has since dropped.
+func (s *stage) goBackToBeforeAMove(move func(next []*machine)) {
+	s.settleOn(s.owner, s.a, s.d, s.c, s.b)
+	s.pass(2 * time.Second)
+	unaware := func(of ...wire.Kind) {
+		for _, m := range []*machine{s.c, s.b} {
+			s.drop(anyone, m, of...)
+			s.drop(m, anyone, wire.Consultation, wire.Call)
+		}
+	}
+	unaware(wire.Update, wire.Release)
+	next := []*machine{s.annex("far-"), s.byName["r1"], s.byName["r2"]}
+	s.ownerAndFollowerVolumesGoBack(func() {
+		s.putAtOwner()
+		move(next)
+	})
+	unaware(wire.Release, wire.Hint)
+	s.drop(anyone, s.a, wire.Release, wire.Consulted)
+	for _, m := range s.machines { // so that the owner's old disk isn't exposed, and vouches
+		if m != s.a {
+			s.drop(m, s.owner)
+		}
+	}
+	s.startAndPress(4 * time.Second)
+}

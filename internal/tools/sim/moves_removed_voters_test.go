@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"errors"
 	"slices"
-	"testing"
 	"time"
 
 	"tagalong/internal/member"
@@ -79,49 +77,4 @@ var _ = movesStories.tell(
 			}
 		}
 	}, []string{"an undone drain counts at a removal"}},
-
-	story{"an edge that has missed two drains bears a name on the drained nodes, just before their removal", strict, func(s *stage) {
-		voters := s.spare(s.c)
-		s.pass(time.Second)
-		s.keepInTheDark(voters[0])
-		back := s.isolate(voters[0])
-		drained := s.edgesOf(voters[1:])[:2]
-		s.mustDrain(drained...)
-		s.isolate(append(drained, voters[0])...)
-		back()
-		s.mustWriteAt(voters[0], progressWithin)
-		s.removeTogether(drained...)
-		s.pass(time.Second)
-		s.mustNotListAsWhole(s.byName["r1"])
-		s.reinstate(drained...)
-	}, nil},
 )
-
-func TestAListIsWholeAfterTwoCleanRemovalsBesideAnOutage(t *testing.T) {
-	t.Parallel()
-	showsAt(t, strict, "clean-removes-spoil-lists-beside-one-outage", func(s *stage) error {
-		s.removeBesideOutage(2)
-		if _, err := s.list(s.b); err != nil {
-			return err
-		}
-		return nil
-	})
-}
-
-func TestABoxThatIsReplacedTwiceBesideAnOutageLeavesNoNodeUnderStrength(t *testing.T) {
-	t.Parallel()
-	showsAt(t, strict, "replaced-box-beside-outage-leaves-under-strength", func(s *stage) error {
-		left := s.removeBesideOutage(1)
-		box := s.replaceRemoved()
-		s.mint(box, "kv")
-		lift := s.drop(anyone, s.a, wire.Query) // so that the birthplace stays
-		s.mustDrain(box)
-		s.removeTogether(box)
-		lift()
-		s.replaceRemoved()
-		if slices.ContainsFunc(left, func(m *machine) bool { return m.status().UnderStrength > 0 }) {
-			return errors.New("a node stays under strength")
-		}
-		return nil
-	})
-}

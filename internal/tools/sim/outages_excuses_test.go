@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"testing"
 	"time"
 
 	"tagalong/internal/member"
@@ -115,6 +114,14 @@ var _ = outagesStories.tell(
 		s.voter(s.g, s.a, s.owner, s.byName["r1"])
 		s.pass(time.Second)
 		s.mustWriteAt(s.a, failOverWithin)
+	}, nil},
+
+	story{"one of three voters is dead, another has restarted, and the third would keep only those two", strict, func(s *stage) {
+		s.restartBesideOwnersOutage()
+		s.standAndRead(s.b)
+		s.voter(s.g, s.a, s.owner, s.byName["r1"])
+		s.pass(time.Second)
+		s.mustWriteAt(s.a, failOverWithin)
 	}, []string{"move keeps an excused voter"}},
 
 	story{"one of three voters is dead, and another is drained after its restart", strict, func(s *stage) {
@@ -130,19 +137,3 @@ var _ = outagesStories.tell(
 		})
 	}, nil},
 )
-
-// The second release's shutdown record says the same however soon the second stop follows.
-func TestTwoCleanStopsAMinuteApartBesideAnOutageStopNoGroup(t *testing.T) {
-	t.Parallel()
-	mustShow(t, "upgrade-beside-outage-stops-groups", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
-		s.keepsMemory = true
-		s.owner.crash()
-		s.pass(time.Second)
-		s.stopCleanly(s.a)
-		s.pass(time.Minute)
-		s.stopCleanly(s.b)
-		s.a.start()
-		s.b.start()
-		s.mustWriteAt(s.c, failOverWithin)
-	}})
-}

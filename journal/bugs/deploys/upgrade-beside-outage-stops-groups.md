@@ -1,18 +1,17 @@
-# Clean stops far apart, or by the second release, stop a group beside an outage
+# Clean stops far apart, or by the second release, stopped a group beside an outage
 
-**Found by** an independent tester (a model), working on upgrades. It is open.
+**Found by** an independent tester (a model), working on upgrades.
 
-**How it shows.** One edge is down. The other nodes run 4a0f031, are stopped with SIGTERM, and start this release. Each group with a voter on that edge gets `no_quorum` until it is back or removed: 12 of 60. After SIGKILL all 60 are served.
-This release does the same if a group's two other voters stop over 40 s apart, and neither starts in between.
+**How it showed.** One edge is down. The other nodes run 4a0f031, are stopped with SIGTERM, and start this release. Each group with a voter on that edge gets `no_quorum` until it is back or removed: 12 of 60. After SIGKILL all 60 are served.
+The fourth release does the same if a group's two other voters stop over 40 s apart, and neither starts in between.
 
-**Cause.** The voter that stops last has nobody at its roll call, so its farewell names no attester. [The fix for stops together](../disks/clean-stops-together-stop-group.md) counts a peer that has just left as present, but only in farewells that this release writes.
+**Cause.** The voter that stops last has nobody at its roll call, so its farewell names no attester. [The fix for stops together](../disks/clean-stops-together-stop-group.md) counts a peer that has just left as present, but only in farewells that the fourth release writes.
 
-**Tried, on paper.** A farewell must fix who attests, or two runs from it may each vote beside another peer.
+**Fix.** A shutdown record must fix who attests, or two runs from it may each vote beside another peer. But only one of those runs can have a whole watermark. That one may take a peer that was away as an attester, so long as it excuses none that was present. The other run has needed all who were present, and if those make no majority, every voter. So one good disk has seen both.
+The attester's disk is known from its stored count, so the record's format is as it was, and an earlier release's will do. That wasn't tried with the second release's program.
 
-- Reading the second release's farewell another way can't work: it has the same entry for the dead edge as for a peer that had just stopped, and names the disk of neither.
-- With a whole watermark, an absent peer might attest where no present ones make a majority, since a copy of that farewell can't vote there at all. But a group's voters change, and attesters are judged by disks that this farewell doesn't name. That has no proof, and a mistake would lose a write.
-- Without the 40 s, a node that was stopped for good would be awaited after each boot of its fellows.
+After a boot the group still waits, since [two old volumes mustn't attest to each other](../disks/old-volumes-outvote-absent-voter.md).
 
-**What avoids it.** The upgrade steps now say to end the nodes with SIGKILL if one is out. A node with [`--trust-disk`](../../decisions/outages/trusted-disks.md) leaves the same farewell at a clean stop as at a kill, and is spared.
+**Tests.** The stories of `outages_standin_test.go`. With the limit left out, as a mutant, two writes get one version.
 
-**Test.** `TestTwoCleanStopsAMinuteApartBesideAnOutageStopNoGroup`, expected to fail.
+**Cost.** None but the hearing, of 1 to 4 s.

@@ -7,7 +7,11 @@
 **Cause.** A drain waits while most of a set of first seats are retired or draining, until the root has dropped the set. That needs an answer from each seat that survives, and one is silent.
 
 **Why the wait stays.** The silent node has missed the drains, so it may still begin a group, and drained nodes follow it. Removing them could then take most of that group's disks.
-A fix needs the rules that [lists need after two removals](clean-removes-spoil-lists-beside-one-outage.md), and wasn't tried.
+
+**Tried.** Ending the wait once most of the set are [closed](clean-removes-spoil-lists-beside-one-outage.md), so that no unlisted group can commit there. That passed the test. But the silent node came back, began the group and entered it in the directory, just before the removals, and the name never answered again.
+The story "an edge that has missed all drains that could end comes back, and bears a name just before the removals" guards against that.
+
+**To try.** The directory would have to refuse that entry, and the silent node give up its voter, before the name is born elsewhere.
 
 **What ends it.** Bring the node back, or give it up with `remove --dead`.
 

@@ -1,6 +1,6 @@
 # A box that was replaced beside an outage left `status` under strength
 
-**Found by** an independent tester (a model), trying to break [the fix for clean removals](clean-remove-beside-outage-leaves-under-strength.md). It is fixed for one replacement.
+**Found by** an independent tester (a model), trying to break [the fix for clean removals](clean-remove-beside-outage-leaves-under-strength.md).
 
 **How it showed.** One of a minted name's edges is out. Another is drained and removed, and a new box takes its name. `status` then said that a group was under strength until the first was back or removed, and a rolling restart waited. No group was at risk.
 
@@ -10,6 +10,6 @@
 
 **Tests.** The story "one of an unused name's edges is out, and another is removed after a drain and replaced" has the check of the test that was expected to fail. The mutant "an undone drain counts at a removal" shows the write that a looser rule would lose.
 
-**Open.** Only a name's last such disk is noted. If it is replaced twice during one outage, the first may count as lost again, and `status` then waits as before. A list of such disks would mend that, and wasn't built. `TestABoxThatIsReplacedTwiceBesideAnOutageLeavesNoNodeUnderStrength` is expected to fail.
+**A second replacement.** At first only a name's last such disk was noted, so an earlier one counted as lost again. From cluster version 7 the member has a bit for each of its last 32 incarnations. The story "one of an unused name's edges is out, and another is replaced twice" fails without them.
 
-**Cost.** One more field in a member's record.
+**Cost.** Two more fields in a member's record.

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"time"
+
+	"tagalong/internal/env"
+)
+
+var _ = outagesStories.tell(
+	story{"one voter is out, and the others stop cleanly a minute apart, twice", strict, func(s *stage) {
+		s.keepsMemory = true
+		s.owner.crash()
+		for range 2 {
+			s.pass(time.Second)
+			s.stopCleanly(s.a)
+			s.pass(time.Minute)
+			s.stopCleanly(s.b)
+			s.a.start()
+			s.b.start()
+			s.mustWriteAt(s.c, failOverWithin)
+		}
+	}, []string{"a peer that was away never attests"}},
+
+	story{"a stopped disk runs on another machine beside the voter that was present, and then on its own beside the one that was away", strict, func(s *stage) {
+		s.remember()
+		s.blind = true
+		back := s.isolate(s.b)
+		s.pass(3 * time.Second)
+		stopped := s.stopCleanly(s.a)
+		whole := s.a.watermark
+		s.a.watermark = env.Watermark{}
+		for _, m := range s.machines { // so that only the owner can expose it
+			if m != s.owner && m != s.b {
+				s.drop(m, s.a)
+			}
+		}
+		s.a.start()
+		s.mustWriteAt(s.owner, failOverWithin)
+		s.isolate(s.owner)
+		s.a.replaceDisk(stopped)
+		s.a.watermark = whole
+		back()
+		s.a.start()
+		s.pass(6 * time.Second)
+		s.standAndRead(s.a)
+	}, []string{"a peer that was away attests for one that was present"}},
+)
