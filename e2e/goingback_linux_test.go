@@ -14,7 +14,7 @@ import (
 	"tagalong/internal/tools/localtest/damage"
 )
 
-// A folder gains some things whatever the cluster's version: parity files, tables with blocks cut out, a blank log, a note of a torn record,
+// A folder gains some things whatever the cluster's version: parity files, tables with blocks cut out, a blank log,
 // a longer shutdown record, and a list of its disks. The last release must bear them all, and this one what that release then makes of them.
 func TestAnEarlierReleaseIsUpgradedAndComesBackWithNothingLost(t *testing.T) {
 	if *upgradeFrom == "" {
@@ -70,7 +70,18 @@ func TestAnEarlierReleaseIsUpgradedAndComesBackWithNothingLost(t *testing.T) {
 	startAs(next)
 	b.running[1].AwaitOutput("cut bad blocks out")
 
-	for _, end := range []func(){stop, kill, func() { b.cutPower(1) }} {
+	// The earlier release writes round the log, and blanks nothing.
+	stop()
+	startAs(old)
+	for group, value := range values {
+		b.await("", "call", group, "put", `{"key":"more","value":"`+value+`"}`)
+	}
+	stop()
+	if startAs(next); strings.Contains(b.running[1].Output(), "torn or damaged") {
+		t.Error("a sound log is taken for torn")
+	}
+
+	for _, end := range []func(){kill, func() { b.cutPower(1) }} {
 		for _, release := range []string{old, next} {
 			end()
 			startAs(release)

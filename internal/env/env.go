@@ -78,6 +78,9 @@ const (
 	ScheduleSpace, ReleaseSpace = 'w', 'q'
 )
 
+// BirthKey is where a node stores its DiskBirth. A Disk deletes it if it may have lost a synced turn, and so is taken for a copy.
+const BirthKey = 'b'
+
 // Reader reads ordered keys. The slices it gives are valid until its next use, and must not be changed.
 type Reader interface {
 	Get(key []byte) (value []byte, ok bool)

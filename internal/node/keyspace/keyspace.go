@@ -14,7 +14,7 @@ type Space byte
 
 // The spaces, and what follows the first byte.
 const (
-	Birth             Space = 'b'
+	Birth             Space = env.BirthKey
 	Copy              Space = 'c'           // group
 	Data              Space = env.SlotSpace // slot, key
 	Effect            Space = 'e'           // group, stream, position

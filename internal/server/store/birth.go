@@ -3,12 +3,11 @@ package store
 import "syscall"
 
 // Birth identifies the log's files, which a store keeps for life. Copying them gives another, and renaming them doesn't.
-// Dropping a ragged end of the log gives another too: like a copy, the store may then be behind what it has said.
 func (s *Store) Birth() (birth uint64) {
 	for _, file := range s.log.files {
 		birth = 31*birth + FileBirth(file.path)
 	}
-	return birth + s.ending.Dropped
+	return birth
 }
 
 // KeepsBirths reports whether a file has a time of birth, so that Birth can tell every copy on its file system from the original.

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tagalong/internal/env"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -36,14 +38,14 @@ func TestBirthTellsACopyFromARestartOrARename(t *testing.T) {
 	}
 }
 
-func TestAStoreThatDropsItsLastRecordHasAnotherBirth(t *testing.T) {
+func TestAStoreThatDropsItsLastRecordForgetsItsBirth(t *testing.T) {
 	t.Parallel()
 	const last = "the last record's value"
 	start := -recordHeaderBytes - len(changes{}.add(opSet, []byte("k"), []byte(last))) + len(last)
 	for part, at := range map[string]int{"value": 0, "hash": start, "length": start + 8, "label's hash": start + labelAt, "number": start + labelAt + 8} {
 		dir := filepath.Join(t.TempDir(), "store")
 		s := newRig(t, nil, dir)
-		born := s.Birth()
+		s.noteBirth()
 		s.Set([]byte("k"), []byte(last))
 		s.sync()
 		s.closeIter()
@@ -52,10 +54,20 @@ func TestAStoreThatDropsItsLastRecordHasAnotherBirth(t *testing.T) {
 		}
 		flipIn(t, dir, "LOG-?", last, at)
 		for start := range 2 {
-			if s = newRig(t, nil, dir); s.Birth() == born {
+			if s = newRig(t, nil, dir); s.knowsBirth() {
 				t.Errorf("after a flip in the last record's %s, start %d passes for whole", part, start+1)
 			}
 			s.mustClose(t)
 		}
 	}
+}
+
+func (r *rig) noteBirth() {
+	r.Set([]byte{env.BirthKey}, []byte("born"))
+	r.sync()
+}
+
+func (r *rig) knowsBirth() bool {
+	_, known := r.Get([]byte{env.BirthKey})
+	return known
 }

@@ -51,7 +51,6 @@ type engine struct {
 	fail    func(error)
 	logger  *slog.Logger
 
-	ending    ending
 	reclaimer reclaimer
 	parity    *parityKeeper
 }

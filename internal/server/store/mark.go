@@ -15,7 +15,7 @@ import (
 // many layers there have been, and adds one to a tally, which counts only those that Pebble still has.
 
 // These keys are below all of the node's.
-var placeKey, progressKey, endingKey, tallyKey = []byte{0}, []byte{0, 'p'}, []byte{0, 'r'}, []byte{0, 't'}
+var placeKey, progressKey, tallyKey = []byte{0}, []byte{0, 'p'}, []byte{0, 't'}
 
 // mark is a point between two layers.
 type mark struct {
@@ -23,6 +23,7 @@ type mark struct {
 	file int
 	hash uint64
 	progress
+	blank bool // the run keeps the rest of its log so (ragged.go)
 }
 
 // progress is zero in a store of a format that lacked it.
@@ -37,12 +38,20 @@ func (m mark) writeTo(w pebbleWriter) error {
 	if m.Layers == 1 {
 		count = w.Set
 	}
-	progress, _ := binary.Append(nil, binary.LittleEndian, m.progress) // its size is fixed
 	return errors.Join(
 		w.Set(placeKey, binary.LittleEndian.AppendUint64([]byte{byte(m.file)}, m.hash)),
-		w.Set(progressKey, progress),
+		w.Set(progressKey, m.storedProgress()),
 		count(tallyKey, binary.LittleEndian.AppendUint64(nil, 1)),
 	)
+}
+
+// storedProgress has a last byte if the log is blank. An earlier release, which doesn't keep it so, ignores that and writes none.
+func (m mark) storedProgress() []byte {
+	value, _ := binary.Append(nil, binary.LittleEndian, m.progress) // its size is fixed
+	if m.blank {
+		value = append(value, 1)
+	}
+	return value
 }
 
 // readMark gives the last mark, once it has seen that Pebble holds every layer before it.
@@ -56,7 +65,9 @@ func (e *engine) readMark(version int) (m mark, err error) {
 		return m, nil
 	}
 	var kept tally
-	if _, err := binary.Decode(e.reserved(progressKey), binary.LittleEndian, &m.progress); err != nil || kept.MergeNewer(e.reserved(tallyKey)) != nil {
+	stored := e.reserved(progressKey)
+	m.blank = len(stored) > binary.Size(m.progress)
+	if _, err := binary.Decode(stored, binary.LittleEndian, &m.progress); err != nil || kept.MergeNewer(e.reserved(tallyKey)) != nil {
 		return m, fmt.Errorf("%w: its count of what it has flushed is lost", ErrDamaged)
 	}
 	if uint64(kept) != m.Layers {

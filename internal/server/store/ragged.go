@@ -2,10 +2,11 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"tagalong/internal/env"
 )
 
 // The end of the log is ragged if a record has been begun there. That was torn, or else it was once whole and may have been relied on.
@@ -14,15 +15,8 @@ import (
 // blank is no pattern that a failing drive gives.
 var blank = bytes.Repeat([]byte{0xa5, 0x3c}, blockBytes/2)
 
-// ending is what Pebble keeps about the end of the log.
-type ending struct {
-	Dropped uint64 // the number of the last record that was dropped from a ragged end
-	Blank   bool   // the last run kept the rest of the log so
-}
-
-// judgeEnd comes before the log loses the traces of its end.
-func (e *engine) judgeEnd(l *log, end mark) error {
-	_, _ = binary.Decode(e.reserved(endingKey), binary.LittleEndian, &e.ending) // most stores have none
+// judgeEnd comes before the log loses the traces of its end. Like a copy, a store with a ragged one may be behind what it has said, so it forgets its birth.
+func (e *engine) judgeEnd(l *log, end mark, replayed *layer) error {
 	ragged, block := false, make([]byte, blockBytes)
 	for _, file := range l.files {
 		if file.replayed == file.size {
@@ -34,23 +28,15 @@ func (e *engine) judgeEnd(l *log, end mark) error {
 		if found, whole := readLabel(block[labelAt:], end.Secret); whole {
 			ragged = ragged || found.record == end.Record
 		} else {
-			ragged = ragged || label{end.Record, file.size}.showsIn(block[labelAt:], end.Secret) || e.ending.Blank && !bytes.Equal(block, blank)
+			ragged = ragged || label{end.Record, file.size}.showsIn(block[labelAt:], end.Secret) || end.blank && !bytes.Equal(block, blank)
 		}
 	}
 	if !ragged {
 		return nil
 	}
 	e.logger.Warn("the last record of the store's log is torn or damaged, so the disk may lack something that it has said")
-	return e.setEnding(ending{Dropped: end.Record})
-}
-
-func (e *engine) setEnding(to ending) error {
-	if e.ending == to {
-		return nil
-	}
-	e.ending = to
-	value, _ := binary.Append(nil, binary.LittleEndian, to) // its size is fixed
-	return e.db.Set(endingKey, value, pebble.Sync)
+	replayed.apply(opDelete, []byte{env.BirthKey}, nil)
+	return nil
 }
 
 // blankLog follows the recovery of a trusted store.
@@ -58,7 +44,8 @@ func (e *engine) blankLog(l *log) error {
 	if err := errors.Join(l.files[0].wipe(), l.files[1].wipe()); err != nil {
 		return err
 	}
-	return e.setEnding(ending{e.ending.Dropped, true})
+	l.blank = true
+	return e.db.Set(progressKey, l.storedProgress(), pebble.Sync)
 }
 
 // wipe blanks a file whose records Pebble has taken.

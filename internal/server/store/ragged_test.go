@@ -21,7 +21,7 @@ func TestATrustedStoreShowsAnyDamageToTheEndOfItsLog(t *testing.T) {
 	}
 	s := start()
 	for round, rubbish := range []string{"", "\x00", "", "\xff", "", "x", ""} {
-		born := s.Birth()
+		s.noteBirth()
 		for i := range 20 * round { // which go round both files, and leave zeros in them
 			s.Set(fmt.Append(nil, "e", i), make([]byte, 40_000))
 			s.sync()
@@ -40,7 +40,7 @@ func TestATrustedStoreShowsAnyDamageToTheEndOfItsLog(t *testing.T) {
 			t.Fatal(err)
 		}
 		s = start()
-		if whole := s.Birth() == born; whole != (rubbish == "") {
+		if whole := s.knowsBirth(); whole != (rubbish == "") {
 			t.Errorf("round %d, with %q over its last record: it passes for whole: %v", round, rubbish, whole)
 		}
 	}

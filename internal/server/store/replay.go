@@ -29,9 +29,7 @@ func (e *engine) recover(l *log, version int) (err error) {
 		end.Secret = rand.Uint64() | 1
 	} else if err := l.checkEnd(end); err != nil {
 		return err
-	} else if err := e.judgeEnd(l, end); err != nil {
-		return err
-	} else if err := e.setEnding(ending{Dropped: e.ending.Dropped}); err != nil { // the log is about to begin again, over its old records
+	} else if err := e.judgeEnd(l, end, replayed); err != nil {
 		return err
 	}
 	l.mark = mark{hash: rand.Uint64(), progress: progress{end.Secret, end.Record + 1, end.Layers + 1}}

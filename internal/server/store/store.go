@@ -226,7 +226,7 @@ func (s *Store) retire(flush bool) {
 		}
 		s.setPace()
 		s.reclaim()
-		if s.ending.Blank {
+		if s.log.blank {
 			s.check(file.wipe())
 		}
 		if tooSmall {

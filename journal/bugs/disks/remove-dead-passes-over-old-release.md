@@ -4,7 +4,7 @@
 
 **How it showed.** Of three regionals, one was upgraded and one was killed. `remove --dead`, through the upgraded one, exited 0 with no word from the third. Groups that only nodes of the old release knew of could have lost their majority, with no `--lose-groups`.
 
-**Cause.** The old release doesn't understand [the question](remove-dead-retires-living-nodes.md), and its answer counted as silence.
+**Cause.** The old release doesn't understand [the question](../membership/remove-dead-retires-living-nodes.md), and its answer counted as silence.
 
 **Fix.** Until the upgrade is finished, such an answer has the removal refused, and the error names those nodes. After that they are barred, and count as out.
 

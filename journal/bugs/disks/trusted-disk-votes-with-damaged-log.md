@@ -6,10 +6,10 @@
 
 **Cause.** The store takes a bad last record for a torn one, and leaves it to the peers to expose the disk. A trusted disk excuses the one peer that could.
 
-**Fix.** The store looks for any trace of the record at which its replay stopped: either half of its label. If there is one, it stores that record's number, which changes its `Birth`. The guard then takes it for a copied folder, which has no excuses without a whole watermark. The number is stored first, so a kill during the start hides nothing.
+**Fix.** The store looks for any trace of the record at which its replay stopped: either half of its label. If there is one, it deletes the node's note of the store's birth. The guard then takes it for a copied folder, which has no excuses without a whole watermark. That is part of the recovery's own commit, so a kill during the start hides nothing.
 
 **Not chosen.** A checksum for each sector. A sector that the write never reached holds any old bytes, so a torn record still couldn't be told from one with a sector of rubbish.
 
-**Test.** `TestAStoreThatDropsItsLastRecordHasAnotherBirth` flips each part of the record.
+**Test.** `TestAStoreThatDropsItsLastRecordForgetsItsBirth` flips each part of the record.
 
 **Cost.** A power cut that really tears a record has that node await an absent voter, as it would without the flag. A record that has lost its label too needed [a second fix](trusted-disk-votes-with-zeroed-log-end.md).
