@@ -32,6 +32,7 @@ type attendance struct {
 }
 
 // presence is the disk that has answered, and its run. A peer that is still in that run has not been put back since.
+// One that is away has no disk, and Excuse.left in the place of its run.
 type presence struct {
 	disk uint32
 	run  uint64
@@ -99,13 +100,13 @@ func (g *Guard) openShutdownRecord(last *shutdownRecord, whole uint64) {
 			switch {
 			case !a.cleared:
 			case a.away && last.needs == 0:
-				if p.excuse = (Excuse{WasAway, a.excuseAge}); whole != 0 && !mutant.On("a peer that was away never attests") {
-					p.presentAs, p.standsIn = presence{disk: p.storedCount.incarnation}, true
+				if p.excuse = (Excuse{WasAway, a.excuseAge, a.run}); whole != 0 && a.run != 0 && !mutant.On("a peer that was away never attests") {
+					p.presentAs = presence{disk: p.storedCount.incarnation}
 				}
 			case last.trusted && mutant.On("trusted disk spares the hearing"):
-				p.excuse = Excuse{WasAway, a.excuseAge}
+				p.excuse = Excuse{Ground: WasAway, age: a.excuseAge}
 			case whole != 0 && !mutant.On("watermark excuses nobody"):
-				p.excuse = Excuse{ByWatermark, a.excuseAge}
+				p.excuse = Excuse{Ground: ByWatermark, age: a.excuseAge}
 			}
 		}
 	}
@@ -140,6 +141,7 @@ func (g *Guard) onNote(from frames.Sender, n *note) {
 type Excuse struct {
 	Ground Ground
 	age    uint32 // the shutdown records that have passed it on
+	left   uint64 // when the peer stopped cleanly, by the last run's clock, or zero
 }
 
 // Ground is what an excuse rests on.
@@ -157,7 +159,7 @@ var BestExcuse = Excuse{Ground: WasAway}
 
 // And gives the excuse that needs all that either does.
 func (e Excuse) And(other Excuse) Excuse {
-	return Excuse{min(e.Ground, other.Ground), max(e.age, other.age)}
+	return Excuse{min(e.Ground, other.Ground), max(e.age, other.age), max(e.left, other.left)}
 }
 
 // Excuse gives a peer's.
@@ -175,13 +177,14 @@ func (g *Guard) Attests(voter state.VoterID, e Excuse) bool {
 		return true
 	}
 	disk := p.notedBy.disk
-	present := p.presentAs.disk == disk && p.covers(e.Ground) && !g.mayBeAccomplice(p) && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
+	present := p.presentAs.disk == disk && p.covers(e) && !g.mayBeAccomplice(p) && (p.presentAge >= e.age || mutant.On("excuse is passed on with new disks"))
 	return p.noted && (disk == voter.Incarnation || voter.Incarnation == AnyDisk) && (present && p.credible(e.Ground) || mutant.On("new disk attests"))
 }
 
-// covers is false of a peer that was away, if one that was present is excused: a run from a copy of the record may have needed only those.
-func (p *peer) covers(weakest Ground) bool {
-	return !p.standsIn || weakest == WasAway || mutant.On("a peer that was away attests for one that was present")
+// covers limits a peer that had stopped, and attests only since the watermark is whole, to those that went away before it.
+// The record fixes that order, so any two runs from it need the same attesters.
+func (p *peer) covers(e Excuse) bool {
+	return p.excuse.left == 0 || e.Ground == WasAway && e.left < p.excuse.left || mutant.On("a peer that was away attests for one that was present")
 }
 
 // mayBeAccomplice is true of a peer that has restarted since the roll call, if this disk may be old itself: two volumes that were put back would attest to each other.
@@ -229,6 +232,8 @@ func (g *Guard) ShutdownRecord(done func()) {
 		restarting := p.leftAt != 0 && g.turns.Now()-p.leftAt < restartLasts && !mutant.On("peer that is restarting is away")
 		if p.heardAs.disk == 0 && p.noted && (late || restarting) {
 			p.heardAs = p.notedBy
+		} else if p.heardAs.disk == 0 {
+			p.heardAs.run = uint64(p.leftAt)
 		}
 	}
 	g.saveSeenCounts()
@@ -243,10 +248,10 @@ func (g *Guard) ShutdownRecord(done func()) {
 }
 
 func (g *Guard) shutdownRecord(answer func(*peer) presence) *shutdownRecord {
-	passedOn, weakest := false, WasAway
+	passedOn, weakest := false, BestExcuse
 	for _, p := range g.peers.All {
-		if ground := g.Excuse(p.id).Ground; ground != NoExcuse && p.met && p.owes() && !p.diskless {
-			passedOn, weakest = true, min(weakest, ground)
+		if e := g.Excuse(p.id); e.Ground != NoExcuse && p.met && p.owes() && !p.diskless {
+			passedOn, weakest = true, weakest.And(e)
 		}
 	}
 	f := new(shutdownRecord)
@@ -263,13 +268,13 @@ func (g *Guard) shutdownRecord(answer func(*peer) presence) *shutdownRecord {
 		}
 		disk := a.disk
 		if a.away && p.noted {
-			disk = p.storedCount.incarnation // as which it may stand in
+			disk = p.storedCount.incarnation // on which it may yet attest
 		}
 		if !a.cleared || !p.met {
 			a.presence = presence{}
 		} else if disk != 0 && disk == p.presentAs.disk && p.covers(weakest) && (!g.mayBeAccomplice(p) || mutant.On("a second restart clears an old volume")) {
 			a.presentAge = p.presentAge + 1
-			if passedOn && !p.credible(weakest) && !mutant.On("second restart spares the hearing") {
+			if passedOn && a.disk != 0 && !p.credible(weakest.Ground) && !mutant.On("second restart spares the hearing") {
 				a.run = 0
 			}
 		}

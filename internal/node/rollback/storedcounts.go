@@ -62,7 +62,6 @@ type peer struct {
 	disbelieved               bool // and that has been logged
 
 	vouched, asked    bool // the peer, for us
-	standsIn          bool // it was away at the stop, and attests only since the watermark is whole
 	askedAt, neededAt time.Duration
 	vouchedAt         time.Duration
 	vouchedBy         presence // the first to

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"testing"
 	"time"
 
 	"tagalong/internal/env"
+	"tagalong/internal/wire"
 )
 
 var _ = outagesStories.tell(
@@ -24,8 +26,9 @@ var _ = outagesStories.tell(
 	story{"a stopped disk runs on another machine beside the voter that was present, and then on its own beside the one that was away", strict, func(s *stage) {
 		s.remember()
 		s.blind = true
-		back := s.isolate(s.b)
-		s.pass(3 * time.Second)
+		s.stopCleanly(s.b)
+		s.drop(anyone, anyone, wire.Enlist) // so that the group keeps it
+		s.pass(time.Minute)
 		stopped := s.stopCleanly(s.a)
 		whole := s.a.watermark
 		s.a.watermark = env.Watermark{}
@@ -39,9 +42,25 @@ var _ = outagesStories.tell(
 		s.isolate(s.owner)
 		s.a.replaceDisk(stopped)
 		s.a.watermark = whole
-		back()
+		s.b.start()
 		s.a.start()
 		s.pass(6 * time.Second)
 		s.standAndRead(s.a)
 	}, []string{"a peer that was away attests for one that was present"}},
 )
+
+func TestCleanStopsByTheSecondReleaseBesideAnOutageStopNoGroup(t *testing.T) {
+	t.Parallel()
+	mustShow(t, "upgrade-beside-outage-stops-groups", "stuck: after 6s, put", story{kind: strict, play: func(s *stage) {
+		s.keepsMemory = true
+		s.owner.crash()
+		s.pass(time.Second)
+		unnoticed := s.isolate(s.a) // that release takes no note of a peer's stop
+		s.stopCleanly(s.a)
+		s.stopCleanly(s.b)
+		unnoticed()
+		s.a.start()
+		s.b.start()
+		s.mustWriteAt(s.c, failOverWithin)
+	}})
+}
