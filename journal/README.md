@@ -164,7 +164,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Old disks
 
-- [A bad block costs the replicas around it, and not the disk](decisions/old-disks/bad-blocks.md)
+- [A bad block is rebuilt, or else cut out](decisions/old-disks/bad-blocks.md)
 - [Checking a replica against its stamp](decisions/old-disks/checksums.md)
 - [A store that knows what it has lost](decisions/old-disks/damaged-stores.md)
 - [A slow scrub for seats that were never told](decisions/old-disks/needless-seats.md)
@@ -573,13 +573,13 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a deploy shortened a life span, a move or an expiry had the group deleted](bugs/deploys/shorter-life-span-ends-unwritten-group.md)
 - [A group that always had a message on its way never ended](bugs/deploys/ticking-sender-never-ends.md)
 - [`--unsure keep` skipped a migration that can't have run](bugs/deploys/unsure-keep-skips-later-migration.md)
-- [Clean stops far apart, or by the second release, stop a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)
+- [Clean stops far apart, or by the second release, stopped a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)
 - [A minted group that was only watched never ended](bugs/deploys/watched-minted-group-never-ends.md)
 
 ### Disks
 
 - [One bad block, found during a change of disks, lost every group on both disks](bugs/disks/bad-block-amid-repair-loses-all-groups.md)
-- [A bad block among a node's own records costs its whole disk](bugs/disks/bad-block-in-records-costs-disk.md)
+- [A bad block among a node's own records cost its whole disk](bugs/disks/bad-block-in-records-costs-disk.md)
 - [A clean restart stopped a group that had got a new voter meanwhile](bugs/disks/clean-restart-awaits-new-voter.md)
 - [Two clean stops beside an outage stopped a group](bugs/disks/clean-stops-together-stop-group.md)
 - [A folder that was moved by copying stopped its groups beside an outage](bugs/disks/copied-folder-beside-outage-stops-group.md)
@@ -587,6 +587,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A dead edge made a later clean restart stop the root](bugs/disks/dead-stranger-spoils-restarts.md)
 - [An emptied replica was copied again only after a write](bugs/disks/emptied-replica-waits-for-a-write.md)
 - [A node panicked when its disk failed as Pebble changed manifests](bugs/disks/failed-folder-sync-panics.md)
+- [After going back to the fourth release, a trusted disk's sound log was taken for torn](bugs/disks/going-back-tears-trusted-log.md)
 - [A group is lost with most of its next voters, once one of them owns it](bugs/disks/handed-over-move-loses-group.md)
 - [`status --wait` passed before a restarted node had read its replicas](bugs/disks/healthy-before-replicas-are-checked.md)
 - [`status` blamed the network for a hung disk](bugs/disks/hung-disk-is-blamed-on-network.md)
@@ -597,16 +598,18 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A kill during a node's first sync counted as a crash of its machine](bugs/disks/kill-during-start-loses-excuse.md)
 - [A machine that is put back with its memory can lose a write](bugs/disks/machine-put-back-with-its-memory.md)
 - [A clean stop beside an outage stops a group, if the third voter is slow](bugs/disks/missed-roll-call-stops-group.md)
-- [A move just after two boots needs the directory](bugs/disks/move-after-boots-needs-directory.md)
+- [A move just after two boots needed the directory](bugs/disks/move-after-boots-needs-directory.md)
 - [A move stopped a group whose voter had restarted beside an outage](bugs/disks/move-after-restart-stops-group.md)
 - [A group was lost with the two edges that it was moving to](bugs/disks/move-to-dying-edges-loses-group.md)
 - [An old folder went on with a sealed stream, and lost local writes](bugs/disks/old-folder-at-its-own-path-resumes-sealed-stream.md)
 - [Two volumes that were put back excused the third voter](bugs/disks/old-volumes-outvote-absent-voter.md)
 - [After a peer's restart, an edge vouched once for each old message](bugs/disks/peers-restart-floods-edge-with-vouches.md)
 - [A node renewed its promises on a disk that it had just condemned](bugs/disks/promises-renewed-on-a-condemned-disk.md)
+- [Amid an upgrade, `remove --dead` passed over the nodes that couldn't count](bugs/disks/remove-dead-passes-over-old-release.md)
 - [A restarted node awaits a new voter that it has not heard from since its last boot](bugs/disks/restart-awaits-voter-never-heard.md)
 - [A restarted node awaited an absent voter that it had never met](bugs/disks/restart-awaits-voter-never-met.md)
 - [A box that was killed at the wrong moment ran on its retired disk](bugs/disks/retired-disk-runs-after-a-kill.md)
+- [A group whose move could still be taken back was named as lost](bugs/disks/revocable-move-taken-for-lost.md)
 - [A group with the same fault on every voter can't be mended or deleted](bugs/disks/shared-fault-blocks-delete.md)
 - [Containers that shared /dev/shm removed each other's watermarks](bugs/disks/shared-shm-loses-watermarks.md)
 - [A slow half of the clocks still took the date back after some restarts](bugs/disks/slow-half-wins-after-restarts.md)
@@ -618,6 +621,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The simulator took two disks from a group of three](bugs/disks/two-bad-disks-were-a-majority.md)
 - [Two copied folders lost a group that was born after the copies](bugs/disks/two-old-folders-lose-newborn.md)
 - [Two old volumes lost an acknowledged write](bugs/disks/two-old-volumes-lose-write.md)
+- [An owner that had booted wrote a joint config which it could not send](bugs/disks/wary-owner-silences-itself.md)
 - [One wrong checksum at an owner reached every replica](bugs/disks/wrong-checksum-reaches-every-replica.md)
 
 ### Examples
@@ -664,7 +668,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [Held reads used up a player's new groups](bugs/membership/calls-in-flight-block-players-births.md)
 - [After a clean removal beside an outage, `status` said that a group was under strength](bugs/membership/clean-remove-beside-outage-leaves-under-strength.md)
-- [Two clean removals beside one outage make lists and backups partial](bugs/membership/clean-removes-spoil-lists-beside-one-outage.md)
+- [Two clean removals beside one outage made lists and backups partial](bugs/membership/clean-removes-spoil-lists-beside-one-outage.md)
 - [A deleted group passed for one that is lost, and failed a drain](bugs/membership/deleted-group-passes-for-lost.md)
 - [The root stayed in one metro after a regional's reboot](bugs/membership/directory-stays-in-one-metro.md)
 - [A drain through a node that was behind said that it was done](bugs/membership/drain-at-lagging-node-says-done.md)

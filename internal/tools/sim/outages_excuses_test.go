@@ -72,7 +72,7 @@ var _ = outagesStories.tell(
 		s.a.start()
 		s.b.start()
 		s.mustWriteAt(s.c, failOverWithin)
-	}, []string{"peer that is restarting is away"}},
+	}, nil},
 
 	story{"one of three voters is dead, and another's folder is moved by copying", strict, func(s *stage) {
 		s.remember()

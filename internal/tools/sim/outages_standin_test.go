@@ -23,6 +23,16 @@ var _ = outagesStories.tell(
 		}
 	}, []string{"a peer that was away never attests"}},
 
+	story{"two voters stop cleanly, and the third dies before they start", strict, func(s *stage) {
+		s.remember()
+		s.stopCleanly(s.a)
+		s.stopCleanly(s.b)
+		s.owner.crash()
+		s.a.start()
+		s.b.start()
+		s.mustWriteAt(s.c, failOverWithin)
+	}, []string{"peer that is restarting is away"}},
+
 	story{"a stopped disk runs on another machine beside the voter that was present, and then on its own beside the one that was away", strict, func(s *stage) {
 		s.remember()
 		s.blind = true
