@@ -22,7 +22,7 @@ func TestCausalWrites(t *testing.T) {
 	)
 }
 
-func TestAFarSiteAnswersOnlyABlindWriteUnderAFreshID(t *testing.T) {
+func TestAFarSiteAnswersOnlyABlindWriteWithNoID(t *testing.T) {
 	const group, ann = "presence/far", `{"player":"ann","lat":1,"lon":2}`
 	c := up(t)
 	c.Must("conditions", "--radio", "29ms") // which leaves no time for a trip to the owner
@@ -33,7 +33,7 @@ func TestAFarSiteAnswersOnlyABlindWriteUnderAFreshID(t *testing.T) {
 	ranAt := func(r localtest.Response) string { return r.Header.Get("Tagalong-Node") }
 	var early localtest.Response
 	localtest.Eventually(t, func() error {
-		early = c.Call("e1", group, "update", ann, append(localtest.NewID(), "Tagalong-Fresh-Key", "1")...)
+		early = c.Call("e1", group, "update", ann)
 		if put := c.Call("e1", "kv/far", "put", `{"key":"a","value":"b"}`); ranAt(early) != "e1" || ranAt(put) != "e1" {
 			return fmt.Errorf("the writes ran on %q and %q", ranAt(early), ranAt(put))
 		}
@@ -44,6 +44,7 @@ func TestAFarSiteAnswersOnlyABlindWriteUnderAFreshID(t *testing.T) {
 	for name, r := range map[string]localtest.Response{
 		"a write that reads":            c.Call("e1", "kv/far", "add", addOne),
 		"an ID that may have been used": c.Call("e1", group, "update", ann, localtest.NewID()...),
+		"an ID that is marked fresh":    c.Call("e1", group, "update", ann, append(localtest.NewID(), "Tagalong-Fresh-Key", "1")...),
 	} {
 		if ranAt(r) == "e1" && r.Header.Get("Tagalong-Saved") == "yes" {
 			t.Errorf("%s was answered early", name)

@@ -393,7 +393,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A discarded write ran when its client sent it again](bugs/causal/discarded-write-is-resent-and-runs.md)
 - [A drained buddy never looked empty](bugs/causal/drained-buddy-never-looks-empty.md)
 - [Early writes take a group past its limit](bugs/causal/early-writes-pass-group-limit.md)
-- [A far site applies a second call under a used ID](bugs/causal/far-site-applies-two-calls-under-one-id.md)
+- [A far site applied a second call under a used ID](bugs/causal/far-site-applies-two-calls-under-one-id.md)
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
 - [Held reads kept no causal site](bugs/causal/held-reads-keep-no-causal-site.md)
 - [A kept write counted as saved once a deploy had made its method a read](bugs/causal/kept-write-counts-as-saved-when-read.md)
@@ -531,7 +531,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A cut-off site that lacked a deploy's module refused its calls](bugs/deploys/cut-off-site-lacks-new-module.md)
 - [After a deploy, a cut-off site refused even reads](bugs/deploys/cut-off-site-refuses-all-after-deploy.md)
 - [A cut-off site went back to retired code, whose writes nothing migrated](bugs/deploys/cut-off-site-writes-with-retired-code.md)
-- [A deploy while a far site is out holds writes with old IDs](bugs/deploys/deploy-beside-absent-site-holds-old-ids.md)
+- [A deploy while a far site was out held writes with old IDs](bugs/deploys/deploy-beside-absent-site-holds-old-ids.md)
 - [A deploy that renamed a counter lost acknowledged adds](bugs/deploys/deploy-loses-causal-adds.md)
 - [A deploy didn't retry the failures of a dead owner's idle groups](bugs/deploys/deploy-retries-nothing-of-dead-owner.md)
 - [A deposed owner refused calls for a migration that had since succeeded](bugs/deploys/deposed-owner-gives-migration-error.md)

@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
+	"tagalong/internal/version"
 )
 
 // A site is far if a commit through the owner would be late. It answers a write early, once its buddies hold that, if no order could
@@ -25,7 +26,7 @@ type far struct {
 // Wrote tells a site of the owner's answer to a write whose ID was fresh.
 func (k *Keeper) Wrote(c *route.Call, a *route.Answer) {
 	r := k.copies[c.Group]
-	if r == nil || !r.isFar {
+	if r == nil || !r.isFar || !c.ID.Minted() && !k.believesFreshMark() {
 		return
 	}
 	if r.sighted == nil {
@@ -39,13 +40,18 @@ func (k *Keeper) Wrote(c *route.Call, a *route.Answer) {
 	}
 }
 
+// believesFreshMark reports whether a caller's word that its ID is unused will do for an early answer. Only the owner can check that word.
+// Earlier releases take it, so all sites do until the upgrade is finished.
+func (k *Keeper) believesFreshMark() bool { return k.Links.Version() < version.Third }
+
 func (r *replica) answersEarly() bool { return r.isFar && r.keeper.Now() < r.earlyUntil }
 
 func (r *replica) mayAnswerEarly(q *Request) bool {
 	if !r.isFar || !r.site.takesWrites() || !r.buddiesInReach() || r.unfed() || r.holdsLateWrites() {
 		return false
 	}
-	fresh := !q.UsedID && !q.Call.Tainted && !q.Call.Order.GivenUp || mutant.On("a used ID is answered early")
+	unused := q.Call.ID.Minted() || r.keeper.believesFreshMark()
+	fresh := unused && !q.UsedID && !q.Call.Tainted && !q.Call.Order.GivenUp || mutant.On("a used ID is answered early")
 	follows := r.meets(&q.Call.Past, r.last()) && (!q.tokenless() || !r.behindAnswers()) || mutant.On("an early write passes its causes")
 	return fresh && follows && (!r.sighted[q.Call.Method] || mutant.On("a run that has read is answered early"))
 }

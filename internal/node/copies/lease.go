@@ -13,8 +13,10 @@ func (r *replica) lease() state.Lease {
 	return stream.Lease
 }
 
+func (r *replica) needsLease() bool { return r.answersEarly() && r.keeper.believesFreshMark() }
+
 func (r *replica) lacksLease() bool {
-	return r.answersEarly() && r.site.open() && r.lease().Until < r.keeper.Health.Time().UnixMilli()
+	return r.needsLease() && r.site.open() && r.lease().Until < r.keeper.Health.Time().UnixMilli()
 }
 
 // askLease gives what the site asks for, and binds it to the floor. The owner decides for how long: any Until asks for more.
@@ -33,7 +35,7 @@ func (r *replica) askLease() (asked state.Lease) {
 	if !s.running {
 		s.floor = max(s.floor, floor)
 	}
-	if asked.Floor = s.floor; r.answersEarly() {
+	if asked.Floor = s.floor; r.needsLease() {
 		asked.Until = 1
 	}
 	return asked

@@ -205,7 +205,9 @@ func (c *client) invent(g *group, write bool) *request {
 		r.arg.Tag = c.unique()
 	}
 	// Without an ID the entry mints one, and the client's retry is a new request.
-	if write && (g.level == call.Causal || g.Function == "post" || g.Function == trader || c.chance(0.9)) {
+	// Only such a call is answered early.
+	early := g.level == call.Causal && (r.method == "put" || r.method == "update") && c.chance(0.4)
+	if write && !early && (g.level == call.Causal || g.Function == "post" || g.Function == trader || c.chance(0.9)) {
 		r.id = c.newID()
 	}
 	return r
@@ -335,7 +337,7 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 			c.stats["early writes with no local ones"]++
 		}
 	}
-	if reply.Saved == call.SavedLocal {
+	if reply.Saved == call.SavedLocal && r.id != "" {
 		c.stats["local writes"]++
 		if len(r.receipts) == 0 {
 			r.session = req.Session

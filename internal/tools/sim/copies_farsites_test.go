@@ -84,7 +84,7 @@ var _ = copiesStories.tell(
 	}, []string{"an early write passes its causes"}},
 
 	// 8
-	story{"a repeat overtakes an early write that has overwritten another", causal, func(s *stage) {
+	story{"a repeat overtakes an early write that has overwritten another", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		r := &onlooker{aside: g, entry: s.c}
 		r.read()
@@ -125,7 +125,7 @@ var _ = copiesStories.tell(
 	}, []string{"a forwarded call passes its site's writes"}},
 
 	// 10
-	story{"an early write is repeated at the owner, and overwritten there, before it arrives", causal, func(s *stage) {
+	story{"an early write is repeated at the owner, and overwritten there, before it arrives", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.delayPushes(s.c)
 		g.early("", s.c, "put", annsPut, idOf("ann"))
@@ -144,7 +144,7 @@ var _ = copiesStories.tell(
 		s.mustGet(call.NoQuorum, g.callWith("", s.c, "put", putEffect, ""))
 	}, []string{"a site answers early in a cut"}},
 
-	story{"a far site is cut off with one early write over another, and the later is repeated", causal, func(s *stage) {
+	story{"a far site is cut off with one early write over another, and the later is repeated", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		back := s.isolate(s.c, s.d)
 		bob := g.early("", s.c, "put", putting("k", "bob"), idOf("bob"))

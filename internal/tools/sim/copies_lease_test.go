@@ -63,7 +63,7 @@ func (g aside) mustDouble(reply call.Reply) {
 
 // Rule 15 of docs/protocol.md.
 var _ = copiesStories.tell(
-	story{"a far site answers early in a cut, and the repeat follows a deploy", causal, func(s *stage) {
+	story{"a far site answers early in a cut, and the repeat follows a deploy", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		back, id := s.isolate(s.c, s.d), s.timedID(0)
 		first := g.early("", s.c, "bump", gift, id)
@@ -75,7 +75,7 @@ var _ = copiesStories.tell(
 		g.mustHaveCounts(`{"gift":1,"n":1}`)
 	}, []string{"a repeat passes an early answer of earlier code"}},
 
-	story{"such a repeat follows a deploy that makes its method a read", causal, func(s *stage) {
+	story{"such a repeat follows a deploy that makes its method a read", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		for range 20 {
 			g.callWith("", s.a, "count", `{"key":"n"}`, "") // which makes it a site
@@ -115,7 +115,7 @@ var _ = copiesStories.tell(
 		s.mustGet(call.NoQuorum, g.callWith("", s.c, "bump", gift, id))
 	}, []string{"a site with local writes answers a former write as a read"}},
 
-	story{"such a repeat comes with the owner's outage", causal, func(s *stage) {
+	story{"such a repeat comes with the owner's outage", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.isolate(s.c, s.d)
 		id := s.timedID(0)
@@ -126,7 +126,7 @@ var _ = copiesStories.tell(
 		g.mustAgree(s.a, id, first)
 	}, nil},
 
-	story{"a far site renews after a deploy, between two pushes of its early writes", causal, func(s *stage) {
+	story{"a far site renews after a deploy, between two pushes of its early writes", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		hear := s.hold(anyone, s.c, wire.Changes)
 		s.deployLavishly()
@@ -149,7 +149,7 @@ var _ = copiesStories.tell(
 		s.mustWork(g.mustAgree(s.owner, id, first).Err)
 	}, []string{"a site's floor passes its pending writes"}},
 
-	story{"new calls follow a deploy while a far site is out", causal, func(s *stage) {
+	story{"new calls follow a deploy while a far site is out", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.isolate(s.c, s.d)
 		s.deployLavishly()
@@ -160,7 +160,7 @@ var _ = copiesStories.tell(
 		g.mustDouble(g.callWith("", s.owner, "bump", gift, s.timedID(0)))
 	}, []string{"a fresh ID waits for early answers", "a lease covers later IDs"}},
 
-	story{"a far site in reach holds up no call after a deploy, and answers early again", causal, func(s *stage) {
+	story{"a far site in reach holds up no call after a deploy, and answers early again", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.deployLavishly()
 		g.mustDouble(g.callWith("", s.owner, "bump", gift, s.timedID(0)))
@@ -168,7 +168,7 @@ var _ = copiesStories.tell(
 		g.mustDouble(g.early("", s.c, "bump", gift, s.timedID(0)))
 	}, nil},
 
-	story{"a far site that is seldom written keeps its lease", causal, func(s *stage) {
+	story{"a far site that is seldom written keeps its lease", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		for range 8 {
 			s.pass(between(s.rand, 2*time.Second, 15*time.Second))
@@ -176,7 +176,7 @@ var _ = copiesStories.tell(
 		}
 	}, nil},
 
-	story{"an ID that no lease covers comes to a far site in a cut, and is repeated after a deploy", causal, func(s *stage) {
+	story{"an ID that no lease covers comes to a far site in a cut, and is repeated after a deploy", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.isolate(s.c, s.d)
 		ids, firsts := []string{s.timedID(time.Minute), "order-1"}, make([]call.Reply, 2)
@@ -192,7 +192,7 @@ var _ = copiesStories.tell(
 		}
 	}, []string{"a site answers early past its lease"}},
 
-	story{"a far site hears of a deploy before the owner", causal, func(s *stage) {
+	story{"a far site hears of a deploy before the owner", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.drop(anyone, s.owner, wire.Changes)
 		s.c.operate(lavishly, func(*call.Error) {})

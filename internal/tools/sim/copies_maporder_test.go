@@ -25,7 +25,7 @@ func init() {
 }
 
 var _ = copiesStories.tell(
-	story{"an early write is repeated while its site holds up a migration", causal, func(s *stage) {
+	story{"an early write is repeated while its site holds up a migration", causalAtSecond, func(s *stage) {
 		deploy := func(export string) {
 			s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
 				at.Deploy("kv", function.Code{Module: export, Export: export}, functions[export].manifest(), func(_ function.Deployment, err *call.Error) { done(err) })

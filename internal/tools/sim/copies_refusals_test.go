@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -77,7 +75,12 @@ var _ = copiesStories.tell(
 		g.mustCount(321)
 	}, []string{"two calls under one ID both count"}},
 
-	story{"a far site has called a write saved, under an ID that another has used", causal, func(s *stage) {
+	story{"another call under a used ID is marked fresh, and comes to a far site", causal, func(s *stage) {
+		_, second := s.bumpTwiceUnderOneID()
+		s.mustGet(call.Conflict, second)
+	}, nil},
+
+	story{"a far site has called a write saved, under an ID that another has used", causalAtSecond, func(s *stage) {
 		g, second := s.bumpTwiceUnderOneID()
 		s.mustWork(second.Err)
 		s.pass(5 * time.Second)
@@ -110,13 +113,3 @@ var _ = copiesStories.tell(
 		}
 	}, nil},
 )
-
-func TestAnotherCallUnderAUsedIDIsRefusedAtAFarSite(t *testing.T) {
-	t.Parallel()
-	shows(t, "far-site-applies-two-calls-under-one-id", func(s *stage) error {
-		if _, second := s.bumpTwiceUnderOneID(); second.Err == nil {
-			return errors.New("the second call succeeds")
-		}
-		return nil
-	})
-}

@@ -213,7 +213,7 @@ var _ = copiesStories.tell(
 		r.read()
 	}), nil},
 
-	story{"a client overwrites its own pending puts, by its session and by its order", causal, func(s *stage) {
+	story{"a client overwrites its own pending puts, by its session and by its order", causalAtSecond, func(s *stage) {
 		g := s.farAt(s.c)
 		s.hold(s.c, s.owner, wire.Call)
 		began := s.now

@@ -156,7 +156,7 @@ var _ = disksStories.tell(
 		}
 	}, nil},
 
-	story{"a causal write is repeated after its method is removed, while its site is cut off", strict, func(s *stage) {
+	story{"a causal write is repeated after its method is removed, while its site is cut off", causalAtSecond, func(s *stage) {
 		p := purse{s, call.Group{Function: "purse", Name: "ann"}}
 		p.deploy("plain")
 		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(p.name, call.Causal, done) })

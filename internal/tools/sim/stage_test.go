@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/tools/city"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -51,6 +52,12 @@ func (s story) take(seed uint64) (failure string) {
 	p.lanes = lanesOf(seed)
 	w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), traceOf(seed))
 	st := &stage{world: w, owner: w.byName["e4"], a: w.byName["e3"], b: w.byName["r3"], c: w.byName["e1"], d: w.byName["e2"]}
+	if s.kind == causalAtSecond {
+		s.kind = causal
+		for _, m := range w.machines {
+			m.Versions.Latest = version.Second
+		}
+	}
 	return w.try(func() {
 		w.found()
 		st.g = w.addGroup(s.kind.function, s.kind.level)
@@ -158,6 +165,13 @@ func (s *stage) isolate(inside ...*machine) (lift func()) {
 func (s *stage) put() *request {
 	n := s.unique()
 	return &request{group: s.g, id: s.timedID(0), method: "put", arg: argument{Key: strconv.Itoa(n), Value: new("x"), Tag: n}}
+}
+
+// earlyPut has no ID, so a far site may answer it.
+func (s *stage) earlyPut() *request {
+	r := s.put()
+	r.id = ""
+	return r
 }
 
 func (s *stage) add(idSkew time.Duration) *request {
