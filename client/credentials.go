@@ -17,6 +17,12 @@ func (a *Admin) Credentials(ctx context.Context) ([]Credential, error) {
 	return list.Credentials, err
 }
 
+// OldCertificates names the nodes that were out during a rotation. The old certificate of each is good until it renews, or is removed.
+func (a *Admin) OldCertificates(ctx context.Context) ([]string, error) {
+	list, err := exchange[schema.Credentials](ctx, a.web, http.MethodGet, a.url+"/v1/credentials", nil)
+	return list.OldCertificates, err
+}
+
 // AddCredential makes a token, which no node keeps. That of "server" or "server_NAME" may call any method at any entry,
 // and that of "metrics" or "metrics_NAME" may read the metrics. Neither may do anything else.
 func (a *Admin) AddCredential(ctx context.Context, name string) (string, error) {

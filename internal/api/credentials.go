@@ -100,7 +100,7 @@ func (s *Server) publishDevKey(x *exchange) *call.Error {
 }
 
 func (s *Server) listCredentials(x *exchange) *call.Error {
-	var list schema.Credentials
+	list := schema.Credentials{OldCertificates: s.cfg.Host.Spared()}
 	made := s.cfg.Host.Credentials()
 	for _, name := range slices.Sorted(maps.Keys(made)) {
 		c := schema.Credential{Name: name}

@@ -1074,6 +1074,7 @@ components:
         credentials:
           type: array
           items: {type: object, required: [name], properties: {name: {type: string}, changed: {$ref: "#/components/schemas/Time"}}}
+        old_certificates: {type: array, items: {type: string}, description: "The nodes that were out during a rotation, and have yet to renew."}
     TokenOrder:
       type: object
       required: [player]

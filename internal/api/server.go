@@ -46,6 +46,8 @@ type Host interface {
 	Credentials() map[string]int64
 	// Revoked reports whether a node's name is banned. It never blocks.
 	Revoked(node string) bool
+	// Spared lists the nodes whose certificates have outlasted a rotation. It never blocks.
+	Spared() []string
 	// CatchUp learns every change of credentials and settings that was made before now.
 	CatchUp(ctx context.Context) error
 	// Deploy checks a module, stores it and makes its export the next version of a function: the given one, unless that is zero.

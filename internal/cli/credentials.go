@@ -105,7 +105,7 @@ func credentialsCommand() *cobra.Command {
 			}
 			rows = append(rows, []any{c.Name, changed})
 		}
-		return printTable(cmd, rows)
+		return errors.Join(printTable(cmd, rows), warnOfOldCertificates(cmd, cluster))
 	})
 	cmd.AddCommand(&cobra.Command{
 		Use:   "add server[_NAME]|metrics[_NAME]",
@@ -138,6 +138,14 @@ func listCredentials(ctx context.Context, cluster *operate.Cluster) ([]client.Cr
 	return operate.Get(ctx, cluster, func(a *client.Admin) ([]client.Credential, error) { return a.Credentials(ctx) })
 }
 
+func warnOfOldCertificates(cmd *cobra.Command, cluster *operate.Cluster) error {
+	nodes, err := operate.Get(cmd.Context(), cluster, func(a *client.Admin) ([]string, error) { return a.OldCertificates(cmd.Context()) })
+	for _, node := range nodes {
+		cmd.PrintErrf("%s has missed a rotation: its old certificate is good until it is back, removed or revoked\n", printable(node))
+	}
+	return err
+}
+
 func rotateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:       "rotate admin|edge-join|regional-join|certificates|NAME",
@@ -153,8 +161,11 @@ func rotateCommand() *cobra.Command {
 		if errors.Is(err, operate.ErrUnknownOutcome) && args[0] == "admin" {
 			return fmt.Errorf("%w. If the old token has ended and you lack the new one, use `tagalong reset-admin-token`", err)
 		}
-		if err != nil || token == "" {
+		if err != nil {
 			return err
+		}
+		if token == "" {
+			return warnOfOldCertificates(cmd, cluster)
 		}
 		if args[0] != "admin" {
 			return printToken(cmd, token, "rotate "+args[0])

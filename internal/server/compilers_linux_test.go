@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
 	"tagalong/samples"
 )
@@ -81,6 +82,24 @@ func TestADeployIsCompiledWithinTheBudget(t *testing.T) {
 	eventually(t, func() error {
 		if _, err := admin.Deploy(t.Context(), "kv", samples.Module(), "kv"); err == nil || !strings.Contains(err.Error(), "no room for the compiler") {
 			return fmt.Errorf("got %w", err)
+		}
+		return nil
+	})
+}
+
+func TestALoneCompilerKeepsToTheBudget(t *testing.T) {
+	g := newGovernor(member.Profile{MemoryMiB: MinMemoryMiB}, noContainer)
+	end, ended := compile(t, g, MinMemoryMiB+32)
+	defer func() { _ = end() }()
+	eventually(t, func() error {
+		if len(ended) == 0 && g.compiling.Load() <= g.total {
+			return errors.New("the compiler is still growing")
+		}
+		return nil
+	})
+	knownbug.Shows(t, "lone-compiler-passes-memory-budget", func() error {
+		if held := g.compiling.Load(); held > g.total {
+			return fmt.Errorf("it holds %d MiB", held>>20)
 		}
 		return nil
 	})

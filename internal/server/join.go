@@ -95,7 +95,7 @@ func join(ctx context.Context, cfg Config) (credentials, error) {
 func (r joinRequest) send(ctx context.Context, address string, fingerprint [32]byte) (credentials, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	conn, seed, err := transport.DialSeed(ctx, address, fingerprint)
+	conn, seed, err := transport.DialSeed(ctx, address, fingerprint, r.Token)
 	if err != nil {
 		return credentials{}, err
 	}
@@ -169,7 +169,7 @@ func nameSeeds(ctx context.Context, cfg Config, keys *keyring, needOne bool) ([]
 				seed.Name = cmp.Or(seed.Name, names[seed.Address])
 			}
 			if seed.Name == "" && seed.Address != cfg.Self.Address {
-				asking.Go(func() { seed.Name = askName(ctx, seed.Address, keys.Identity().Root) })
+				asking.Go(func() { seed.Name = askName(ctx, seed.Address, keys.Identity().Root, cfg.JoinToken) })
 			}
 		}
 		asking.Wait()
@@ -207,7 +207,7 @@ func (l *life) seekSeed(address string) {
 		if l.reachedRoot() {
 			return
 		}
-		if name := askName(l.ctx, address, l.keys.Identity().Root); name != "" && name != l.cfg.Self.Name {
+		if name := askName(l.ctx, address, l.keys.Identity().Root, l.cfg.JoinToken); name != "" && name != l.cfg.Self.Name {
 			l.loop.Do(func() { l.node.MeetSeed(name, address) })
 		}
 	}
@@ -234,16 +234,16 @@ func (l *life) joinAgain() (joined bool) {
 	return true
 }
 
-func askName(ctx context.Context, address string, root pki.Root) string {
+func askName(ctx context.Context, address string, root pki.Root, joinToken string) string {
 	ctx, cancel := context.WithTimeout(ctx, seedRetryAfter)
 	defer cancel()
-	seed, _ := RegionalAt(ctx, address, root)
+	seed, _ := RegionalAt(ctx, address, root, joinToken)
 	return seed.Name
 }
 
-// RegionalAt says which of the authority's regionals runs at a peer address.
-func RegionalAt(ctx context.Context, address string, root pki.Root) (pki.Holder, error) {
-	conn, seed, err := transport.DialSeed(ctx, address, root.Fingerprint())
+// RegionalAt says which of the authority's regionals runs at a peer address. The token may be empty.
+func RegionalAt(ctx context.Context, address string, root pki.Root, joinToken string) (pki.Holder, error) {
+	conn, seed, err := transport.DialSeed(ctx, address, root.Fingerprint(), joinToken)
 	if err == nil {
 		_ = conn.Close()
 	}

@@ -102,6 +102,7 @@ func (p *process) newLife() (_ *life, err error) {
 	}
 	if p.keys.get().Authority != nil {
 		network.ServeJoiner, network.ServeRequest, network.ServeSalvage = l.serveJoiner, p.passed.add, l.serveSalvage
+		network.Trust = func() pki.Trust { return l.keys.get().Trust }
 	}
 	if l.network, err = transport.New(network); err != nil {
 		return nil, err
@@ -211,6 +212,7 @@ func (l *life) start(seeds []member.Profile) error {
 		go l.watchTurns()
 		go l.followCores()
 		go l.followTrust()
+		go l.watchSpared()
 		go l.becomeReady()
 		go l.keepHandingIn()
 		go l.watchCertificate()

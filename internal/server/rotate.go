@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -31,10 +30,12 @@ type trustChange struct {
 	Revoke      string        `json:"revoke,omitempty"`
 	Renew       bool          `json:"renew,omitempty"`
 	RefuseBelow uint64        `json:"refuse_below,omitempty"`
+	Spare       []string      `json:"spare,omitempty"` // nodes, from RefuseBelow
 }
 
 func (c trustChange) after(trust pki.Trust) pki.Trust {
-	news := pki.Trust{Serial: nextSerial(trust), RefuseBelow: min(c.RefuseBelow, trust.RenewBelow)}
+	news := trust.Refusing(c.RefuseBelow, c.Spare)
+	news.Serial = nextSerial(trust)
 	if c.Use != "" {
 		news.Tokens = map[pki.TokenUse]pki.Token{c.Use: {Hash: c.Hash, Serial: news.Serial}}
 	}
@@ -127,7 +128,7 @@ func (l *life) Withdraw(ctx context.Context, credential, adminToken string) *cal
 	return failure
 }
 
-// rotateCertificates ends the old certificates only once every node has saved a new one, so it locks nobody out.
+// rotateCertificates ends the old certificates only of nodes that have saved a new one, so it locks nobody out. See endSpared for the rest.
 func (l *life) rotateCertificates(ctx context.Context, adminToken string) *call.Error {
 	trust, failure := l.changeTrust(ctx, trustChange{AdminToken: adminToken, Renew: true})
 	if failure != nil {
@@ -145,14 +146,12 @@ func (l *life) rotateCertificates(ctx context.Context, adminToken string) *call.
 	}
 	waiting, cancel := context.WithTimeout(ctx, renewalWait)
 	defer cancel()
-	for len(behind) > 0 {
-		if !sleep(waiting, 100*time.Millisecond) {
-			return &call.Error{Code: call.Conflict, MaybeApplied: true, Detail: "the old certificates are still accepted, because these nodes " +
-				"have no new one: " + strings.Join(behind, ", ") + ". Start or remove them, and rotate again"}
-		}
+	for len(behind) > 0 && sleep(waiting, 100*time.Millisecond) {
 		behind = l.notRenewed(waiting, behind, trust.RenewBelow)
 	}
-	_, failure = l.changeTrust(ctx, trustChange{AdminToken: adminToken, RefuseBelow: trust.RenewBelow})
+	if failure = l.maySpare(ctx, behind); failure == nil {
+		_, failure = l.changeTrust(ctx, trustChange{AdminToken: adminToken, RefuseBelow: trust.RenewBelow, Spare: behind})
+	}
 	return unknownIf(true, failure)
 }
 

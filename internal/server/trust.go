@@ -33,6 +33,10 @@ func (l *life) learnTrust() {
 		l.keys.trust(published)
 		l.network.DropRefused()
 	}
+	l.noteTrustChanged()
+}
+
+func (l *life) noteTrustChanged() {
 	select {
 	case l.trustChanged <- struct{}{}:
 	default:

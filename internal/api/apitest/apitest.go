@@ -224,6 +224,7 @@ func (n *Node) Add(ctx context.Context, credential, adminToken string) (string, 
 }
 
 func (n *Node) Revoked(string) bool { return false }
+func (n *Node) Spared() []string    { return nil }
 
 func (n *Node) Withdraw(_ context.Context, credential, _ string) *call.Error {
 	n.Turn(func() { n.tokens.Delete(credential); n.version++ })

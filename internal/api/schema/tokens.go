@@ -22,6 +22,8 @@ type Credential struct {
 // Credentials lists a cluster's.
 type Credentials struct {
 	Credentials []Credential `json:"credentials"`
+	// OldCertificates names the nodes that were out during a rotation, and have yet to renew.
+	OldCertificates []string `json:"old_certificates,omitempty"`
 }
 
 var (

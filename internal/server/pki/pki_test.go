@@ -64,10 +64,12 @@ func TestTrustOpensOnlyAsSigned(t *testing.T) {
 func TestTrustMergesInAnyOrderAndLosesNothing(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	random := func() Trust {
+		refused := r.Uint64N(4)
 		return Trust{
-			Serial: r.Uint64N(4), RenewBelow: r.Uint64N(4), RefuseBelow: r.Uint64N(4),
+			Serial: r.Uint64N(4), RenewBelow: r.Uint64N(4), RefuseBelow: refused,
 			Tokens:  map[TokenUse]Token{[]TokenUse{Admin, EdgeJoin}[r.IntN(2)]: {HashToken(fmt.Sprint(r.IntN(3))), r.Uint64N(3)}},
 			Revoked: []string{fmt.Sprint(r.IntN(3))},
+			Spared:  map[string]uint64{fmt.Sprint(r.IntN(2)): r.Uint64N(refused + 1)},
 		}
 	}
 	for range 2000 {

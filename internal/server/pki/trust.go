@@ -21,6 +21,8 @@ type Trust struct {
 	RenewBelow  uint64   `json:"renew_below"`
 	RefuseBelow uint64   `json:"refuse_below"`
 	Revoked     []string `json:"revoked"` // names, sorted, that are never let in again
+	// Spared has a lower RefuseBelow for each node that was out during a rotation, until it has renewed.
+	Spared map[string]uint64 `json:"spared,omitempty"`
 }
 
 // Token is the token that is good for some use, and the serial of the change that made it so. With no hash, none is.
@@ -37,10 +39,26 @@ func (t Trust) Admits(holder Holder) error {
 	if slices.Contains(t.Revoked, holder.Name) {
 		return fmt.Errorf("the name %q was revoked", holder.Name)
 	}
-	if holder.Serial < t.RefuseBelow {
+	if holder.Serial < t.leastSerial(holder.Name) {
 		return fmt.Errorf("the certificate of %q was ended by a rotation", holder.Name)
 	}
 	return nil
+}
+
+func (t Trust) leastSerial(name string) uint64 {
+	if least, spared := t.Spared[name]; spared {
+		return least
+	}
+	return t.RefuseBelow
+}
+
+// Refusing gives the change that ends the certificates below a serial, but for those that some nodes may still use.
+func (t Trust) Refusing(below uint64, spared []string) Trust {
+	news := Trust{RefuseBelow: min(below, t.RenewBelow), Spared: map[string]uint64{}}
+	for _, name := range spared {
+		news.Spared[name] = t.leastSerial(name)
+	}
+	return news
 }
 
 // Merge gives a Trust with the changes of both.
@@ -51,9 +69,16 @@ func (t Trust) Merge(other Trust) Trust {
 		RenewBelow:  max(t.RenewBelow, other.RenewBelow),
 		RefuseBelow: max(t.RefuseBelow, other.RefuseBelow),
 		Revoked:     slices.Concat(t.Revoked, other.Revoked),
+		Spared:      map[string]uint64{},
 	}
 	slices.Sort(merged.Revoked)
 	merged.Revoked = slices.Compact(merged.Revoked)
+	for _, spared := range []map[string]uint64{t.Spared, other.Spared} {
+		for name := range spared {
+			merged.Spared[name] = max(t.leastSerial(name), other.leastSerial(name))
+		}
+	}
+	maps.DeleteFunc(merged.Spared, func(_ string, least uint64) bool { return least >= merged.RefuseBelow })
 	maps.Copy(merged.Tokens, t.Tokens)
 	for use, token := range other.Tokens {
 		if held := merged.Tokens[use]; cmp.Or(cmp.Compare(token.Serial, held.Serial), bytes.Compare(token.Hash, held.Hash)) > 0 {

@@ -32,30 +32,18 @@ func TestSilentConnectionsKeepNoPeerOut(t *testing.T) {
 	b.expect("a", "hello")
 }
 
-// elsewhere is a connection that seems to come from another machine.
-type elsewhere struct {
-	net.Conn
-	closed atomic.Bool
-}
-
-func (*elsewhere) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
-
-func (c *elsewhere) Close() error { c.closed.Store(true); return nil }
-
 func TestStalledHandshakesKeepNoOtherMachineOut(t *testing.T) {
-	a, b := newStation(t, "a"), newStation(t, "b")
-	var stalled []*elsewhere
+	var h handshakes
+	first, _ := h.stall(manyHosts(0), pass{})
 	for range maxHandshakes {
-		stalled = append(stalled, &elsewhere{})
-		b.handshakes.begin(stalled[len(stalled)-1])
-		b.handshakes.hear(stalled[len(stalled)-1])
+		h.stall(manyHosts(0), pass{})
 	}
-	if b.handshakes.begin(&elsewhere{}) || stalled[0].closed.Load() {
+	if _, placed := h.stall(manyHosts(0), pass{}); placed || first.closed.Load() {
 		t.Error("one machine's handshakes end each other")
 	}
-	a.meet(b)
-	a.say("b", "hello")
-	b.expect("a", "hello")
+	if _, placed := h.stall(manyHosts(1), pass{}); !placed {
+		t.Error("another machine needs a pass")
+	}
 }
 
 func TestSmallFramesFollowOneThatFillsItsLink(t *testing.T) {

@@ -71,7 +71,7 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	}
 	rationed := &rationedConn{Conn: socket}
 	if dialed != nil {
-		c.tls = tls.Client(socket, tlsConfig(id, protocols(dialed.lane), check))
+		c.tls = tls.Client(socket, dialConfig(id, protocols(dialed.lane), check))
 	} else {
 		c.tls = tls.Server(rationed, n.withStrangers(tcp, tlsConfig(id, n.acceptedProtocols(laneProtocols), check)))
 	}
@@ -103,7 +103,10 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 // withStrangers lets in those who need show no certificate.
 func (n *Network) withStrangers(tcp net.Conn, config *tls.Config) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		n.handshakes.hear(tcp)
+		if !n.handshakes.hear(tcp, n.passIn(hello)) {
+			_ = tcp.Close() // an alert would look like a refusal of its certificate
+			return nil, net.ErrClosed
+		}
 		asks := func(protocol string) bool { return slices.Equal(hello.SupportedProtos, []string{protocol}) }
 		if hello.ServerName == n.nonce {
 			return nil, errOwnCall
@@ -118,10 +121,7 @@ func (n *Network) withStrangers(tcp net.Conn, config *tls.Config) *tls.Config {
 
 // Accept takes over a TCP connection that a peer opened, and returns at once.
 func (n *Network) Accept(tcp net.Conn) {
-	if !n.handshakes.begin(tcp) {
-		_ = tcp.Close()
-		return
-	}
+	n.handshakes.begin(tcp)
 	go func() {
 		c, err := n.shake(n.ctx, tcp, nil)
 		n.handshakes.end(tcp)
@@ -191,7 +191,8 @@ func (c *complaints) allow() bool {
 
 // DialSeed connects, without a certificate, to a regional of the cluster whose root has the fingerprint.
 // No edge can pass for one, so it is safe to tell it a join token. Nothing but a join is served on the connection.
-func DialSeed(ctx context.Context, address string, fingerprint [32]byte) (c net.Conn, seed pki.Holder, err error) {
+// The token, which may be empty, only makes a pass.
+func DialSeed(ctx context.Context, address string, fingerprint [32]byte, joinToken string) (c net.Conn, seed pki.Holder, err error) {
 	tcp, err := connect(ctx, address, nil)
 	if err != nil {
 		return nil, pki.Holder{}, err
@@ -199,6 +200,7 @@ func DialSeed(ctx context.Context, address string, fingerprint [32]byte) (c net.
 	secure := tls.Client(tcp, &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		NextProtos:         []string{joinProtocol},
+		ServerName:         joinPass(joinToken),
 		InsecureSkipVerify: true, // VerifyConnection does it
 		VerifyConnection: func(state tls.ConnectionState) error {
 			chain := state.PeerCertificates

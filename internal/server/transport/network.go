@@ -46,6 +46,8 @@ type Config struct {
 	Receive func(from string, frame []byte)
 	// ServeJoiner, if set, talks to a caller that has no certificate yet.
 	ServeJoiner func(net.Conn)
+	// Trust, if set, gives that by which a joiner's pass is checked. It is called on any goroutine.
+	Trust func() pki.Trust
 	// ServeRequest, if set, takes over a connection that a peer has opened by DialRegional.
 	ServeRequest func(net.Conn)
 	// ServeSalvage, which must be set if that is, talks to a member that has called DialWithSalvage.

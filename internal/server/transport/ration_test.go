@@ -2,12 +2,9 @@ package transport
 
 import (
 	"crypto/tls"
-	"errors"
 	"net"
 	"strings"
 	"testing"
-
-	"tagalong/internal/knownbug"
 )
 
 // connected gives both ends of a new connection.
@@ -28,6 +25,7 @@ func TestAStrangersHandshakeIsKeptShort(t *testing.T) {
 		}
 		_ = theirs.Close()
 	}()
+	b.handshakes.begin(ours)
 	if _, err := b.shake(t.Context(), ours, nil); err == nil || !strings.Contains(err.Error(), "sent too much") {
 		t.Errorf("the handshake ends with %v", err)
 	}
@@ -38,22 +36,8 @@ func TestAStrangerThatTakesSessionTicketsIsLetIn(t *testing.T) {
 	theirs, ours := connected(t)
 	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{rollCallProtocol}, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
 	go func() { _ = tls.Client(theirs, config).Handshake() }()
+	b.handshakes.begin(ours)
 	if _, err := b.shake(t.Context(), ours, nil); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestStalledHandshakesKeepNoPeerOfTheirOwnAddressOut(t *testing.T) {
-	var h handshakes
-	for range maxHandshakes {
-		stalled := &elsewhere{}
-		h.begin(stalled)
-		h.hear(stalled)
-	}
-	knownbug.Shows(t, "stalled-hellos-keep-peers-out", func() error {
-		if !h.begin(&elsewhere{}) {
-			return errors.New("a peer finds no place")
-		}
-		return nil
-	})
 }

@@ -26,7 +26,7 @@ func (n *Network) DialRegional(ctx context.Context, name, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
-	secure := tls.Client(tcp, tlsConfig(n.cfg.Credentials.Identity(), []string{requestProtocol}, func(holder pki.Holder) error {
+	secure := tls.Client(tcp, dialConfig(n.cfg.Credentials.Identity(), []string{requestProtocol}, func(holder pki.Holder) error {
 		if holder.Name != name || holder.Kind != member.Regional {
 			return fmt.Errorf("the node at that address is the %s %q", holder.Kind, holder.Name)
 		}

@@ -17,7 +17,7 @@ func DialWithSalvage(ctx context.Context, address string, credentials Credential
 	if err != nil {
 		return nil, err
 	}
-	secure := tls.Client(tcp, tlsConfig(credentials.Identity(), []string{salvageProtocol}, credentials.Admits))
+	secure := tls.Client(tcp, dialConfig(credentials.Identity(), []string{salvageProtocol}, credentials.Admits))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = tcp.Close()
 		return nil, err

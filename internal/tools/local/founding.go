@@ -38,7 +38,7 @@ func (s *Supervisor) learnFounding(ctx context.Context, root pki.Root) (founding
 		for _, regional := range regionals {
 			var holder pki.Holder
 			attempt, cancel := context.WithTimeout(ctx, 5*time.Second)
-			holder, err = server.RegionalAt(attempt, regional.Address, root)
+			holder, err = server.RegionalAt(attempt, regional.Address, root, "")
 			if cancel(); err == nil {
 				founding = holder.Founding
 				break

@@ -12,4 +12,4 @@ Connections that sent a hello and then stopped could still fill the places. So o
 
 **Test.** `TestSilentConnectionsKeepNoPeerOut`, `TestStalledHandshakesKeepNoOtherMachineOut`.
 
-**Cost.** None known. Stalled hellos from 512 hosts, or from a peer's own address, can still fill the places.
+**Cost.** None known. Stalled hellos from 512 hosts, or from a peer's own address, [could still fill the places](stalled-hellos-keep-peers-out.md).

@@ -11,6 +11,14 @@ It is [kept from the platform](../../decisions/clients/containing-a-stolen-edge.
 That would confine the edge to its own seats, to the groups that tokens passing through it may call, and to the receivers of their messages. The last is still wide: a forged trade can fill any inventory.
 A full fix needs a protocol that bears nodes which lie, or keeps edges from holding state. None of this was built.
 
+**Why no check closes it.** A group must be able to move to the edge where its players are, and its owner runs its calls alone. So a thief can become an owner by asking as a sound edge would, and each harm then looks like a sound owner's work:
+
+- *Requests with the endpoints' secrets.* A regional asks the group whether it made the request, and the owner answers. To ask its voters is no better: they hold what the owner wrote. Any function may use any endpoint, so one group is enough. Only running the call again at a regional, with its caller's proof, could tell a false request.
+- *What outlasts the revocation.* State that it wrote is committed state, and that includes timers, and messages and requests that have yet to leave. To drop what a revoked edge wrote would lose the writes that it had rightly acknowledged. A bound on ballots would leave it the group's other counters, and its entry in the directory.
+- *Tokens.* It is handed them. They would have to be bound to their requests, which changes every client.
+
+**`revoke` doesn't ask what it would strand,** as `remove --dead` does. It must not refuse on that ground: a thief can put a group on itself and a dead node, and so could forbid its own revocation. Once the name is banned its disk is gone for good, so the removal loses nothing more. `status` names the groups that are lost.
+
 **The authority** can't be rotated either. That breaks no promise: `rotate certificates` and `revoke` don't claim to outlast a stolen regional, and the docs give the remedy, which is a restore into a new cluster.
 
 **Test.** `TestAnEdgeChangesNoGroupWithoutAToken` is expected to fail. It used to ask for a delete, which is now refused, so it calls a method.

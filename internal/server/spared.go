@@ -1,0 +1,56 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tagalong/internal/api"
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/server/pki"
+	"tagalong/internal/service"
+	"tagalong/internal/version"
+)
+
+// maySpare refuses while a node may run a release that would lock the absent ones out.
+func (l *life) maySpare(ctx context.Context, absent []string) *call.Error {
+	status, failure := api.Look(ctx, l.api, service.Node.Status)
+	if failure == nil && len(absent) > 0 && status.Version < version.Third {
+		return call.Errorf(call.Conflict, "the old certificates are still accepted, because these nodes have no new one: %s. "+
+			"Start or remove them, or finish the upgrade, and rotate again", strings.Join(absent, ", "))
+	}
+	return failure
+}
+
+// Spared lists the nodes whose certificates have outlasted a rotation.
+func (l *life) Spared() []string { return slices.Sorted(maps.Keys(l.keys.get().Trust.Spared)) }
+
+// watchSpared is apart from followTrust, since to ask nodes that are out is slow.
+func (l *life) watchSpared() {
+	for sleep(l.ctx, 2*time.Second) {
+		if own := l.keys.get(); own.Authority != nil && len(own.Trust.Spared) > 0 && l.CatchUp(l.ctx) == nil {
+			l.endSpared(own.Trust)
+		}
+	}
+}
+
+// endSpared has a regional end the old certificates of spared nodes that have renewed, or were removed.
+func (l *life) endSpared(trust pki.Trust) {
+	members, failure := l.members(l.ctx)
+	if failure != nil {
+		return
+	}
+	awaited := slices.DeleteFunc(slices.Collect(maps.Keys(trust.Spared)), func(name string) bool {
+		return slices.ContainsFunc(members, func(m member.Member) bool { return m.Name == name && m.Standing == member.Removed })
+	})
+	if absent := l.notRenewed(l.ctx, awaited, trust.RefuseBelow); len(absent) < len(trust.Spared) {
+		news := trust.Refusing(trust.RefuseBelow, absent)
+		news.Serial = nextSerial(trust)
+		l.keys.trust(news)
+		l.loop.Do(l.network.DropRefused)
+		l.noteTrustChanged()
+	}
+}
