@@ -516,7 +516,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A WebSocket was closed while it sent a large argument](bugs/connections/socket-cuts-slow-upload.md)
 - [A stalled game server got everyone's large results refused](bugs/connections/stalled-backend-blocks-large-answers.md)
 - [Four players' stalled bodies got every call refused](bugs/connections/stalled-bodies-block-all-calls.md)
-- [Stalled hellos from many hosts keep peers out (open)](bugs/connections/stalled-hellos-keep-peers-out.md)
+- [Stalled hellos from many hosts kept peers out](bugs/connections/stalled-hellos-keep-peers-out.md)
 - [One player's stalled requests took all of a node's connections](bugs/connections/stalled-requests-keep-their-places.md)
 - [Strangers' unread answers got players' large ones refused](bugs/connections/strangers-block-large-answers.md)
 - [An unread answer closed a socket at its next upload](bugs/connections/unread-answer-ends-upload.md)
@@ -727,6 +727,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Idle HTTPS connections took a node past its memory](bugs/memory/idle-https-connections-pass-memory-budget.md)
 - [Large answers from many owners took their entry past its memory](bugs/memory/large-answers-from-many-owners-pass-memory.md)
 - [Writes with large results took a node past its memory](bugs/memory/large-write-results-pass-memory-budget.md)
+- [A compiler that runs alone may pass its node's budget (open)](bugs/memory/lone-compiler-passes-memory-budget.md)
 - [A write that replaces megabytes of keys takes a small node past its memory](bugs/memory/long-expiring-keys-pass-memory.md)
 - [Eight Go functions took a 128 MiB edge past its memory](bugs/memory/many-modules-pass-small-edges-memory.md)
 - [A module within all limits took a node past its memory](bugs/memory/odd-module-passes-memory-budget.md)
@@ -831,9 +832,11 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Bad tokens made every node fetch the login keys once a second](bugs/security/bad-tokens-flood-login-service.md)
 - [A node whose machine boots in a cut serves no player (no fix)](bugs/security/booted-cut-off-node-refuses-players.md)
 - [A causal write's randomness can be searched for](bugs/security/causal-write-has-weak-randomness.md)
-- [A crowd of players can fill a node's room for calls (open)](bugs/security/crowd-of-players-fills-room-for-calls.md)
+- [A handful of players filled a node's room for calls](bugs/security/crowd-of-players-fills-room-for-calls.md)
+- [A crowd of players that each hold little can fill a node (open)](bugs/security/crowd-of-small-holders-fills-a-node.md)
 - [A node that is cut off takes calls under an ended token, for up to a day (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)
 - [One dead connection to the login service locked out new keys](bugs/security/dead-login-connection-locks-out-new-keys.md)
+- [Drained regionals that were off held up every change of credentials](bugs/security/drained-regionals-block-credentials.md)
 - [Every edge's console asked for the admin token](bugs/security/edges-ask-for-admin-token.md)
 - [An ended admin token deleted a group](bugs/security/ended-admin-token-deletes-group.md)
 - [A mint under an ended admin token ended the new one's development tokens](bugs/security/ended-admin-token-ends-new-dev-tokens.md)
@@ -861,7 +864,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A node that had missed a rotation of certificates was locked out](bugs/security/returned-node-is-locked-out-after-rotation.md)
 - [A revoked edge was offered to players](bugs/security/revoked-edge-offered-to-players.md)
 - [A rotated admin token exported groups at a regional that was cut off](bugs/security/rotated-admin-token-exports-groups.md)
-- [`rotate certificates` fails while any node is out (open)](bugs/security/rotation-waits-for-every-node.md)
+- [`rotate certificates` failed while any node was out](bugs/security/rotation-waits-for-every-node.md)
 - [A node that missed a rotation while it ran stayed out](bugs/security/running-node-stays-out-after-rotation.md)
 - [A second box takes the name of one that is only cut off](bugs/security/second-box-takes-a-cut-off-name.md)
 - [A second box took a name from one that answered](bugs/security/second-box-with-same-address-wins.md)

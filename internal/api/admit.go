@@ -24,6 +24,7 @@ type ticket struct {
 	asksLate    bool               // for a birth: only once it has found its group absent
 	sampled     bool               // it is timed for the metrics
 	wantsTiming bool
+	evicted     bool
 }
 
 // admit makes every check that needs no turn. Whatever it says, finish must follow.

@@ -17,10 +17,6 @@ const (
 	// One that holds muchBytes has nobody closed, and may be closed itself.
 	// No claim counts for more, so a first one of any size may fill three quarters.
 	muchBytes = 8 * modestBytes
-	// evictionGrace is how long a token's connection may hold bytes without a break, before others may have it closed for them.
-	evictionGrace = time.Second
-	// searchLasts spares a run of refusals a search each.
-	searchLasts = 50 * time.Millisecond
 )
 
 // A payer is whom memory is charged to: a player, a credential, or one connection with no standing token.
@@ -38,22 +34,25 @@ func (p payer) weigh(bytes int) int {
 	return bytes
 }
 
-// A budget bounds bytes in use. When it is short, that costs those who hold most: they are refused first, and may lose a connection.
+// A budget bounds bytes in use. When it is short, that costs those who hold most: they are refused first, and may lose waiting calls or a connection.
 type budget struct {
 	what     string // fills it
 	limit    int64
 	used     atomic.Int64
 	refusals players.Streak
 
-	mu         sync.Mutex
-	held       map[payer]int
-	stakes     map[stakeholder]stake
-	evicted    int // bytes of stakes whose connections have been closed. They count until they are given back
-	largest    int // the weight of the holder that the last search found
-	searchedAt time.Time
+	owed atomic.Int64 // by all stakes
+
+	mu      sync.Mutex
+	held    map[payer]int
+	stakes  map[stakeholder]stake
+	tenures map[payer]stake // what each player has on all its connections, so that a new one begins no new grace
+	evicted int             // bytes on closed connections, and of calls that are to end. They count until they are given back
+
+	ofCalls, ofConnections search
 }
 
-// A stakeholder is a payer on one connection, or on none if no close would free its bytes.
+// A stakeholder is a payer on one connection, or on none if no close would free its bytes. For a player, those are its calls in flight.
 type stakeholder struct {
 	payer
 	conn *clientConn
@@ -70,11 +69,13 @@ func (s stakeholder) steps() int {
 	return 8
 }
 
-// A stake is what the close of a connection would free.
+// A stake is what an eviction could free.
 type stake struct {
-	bytes   int
-	since   time.Time
-	evicted bool
+	bytes  int
+	since  time.Time // on a connection
+	closed bool
+	// Of calls: the bytes that they are to give up, and those of the ones that have been told to end.
+	owed, ending int
 }
 
 // take reserves n bytes. One request may exceed an empty budget, or a small node could never take a large one.
@@ -84,13 +85,13 @@ func (b *budget) take(who stakeholder, n int) bool {
 	limit, used := int(b.limit), int(b.used.Load())
 	held, claim := who.weigh(b.held[who.payer]), who.weigh(n)
 	ceiling := quota.Ceiling(limit, (held+min(claim, muchBytes))/modestBytes, who.steps())
-	heavy := 2 * (held + claim)
-	if who.role != 0 { // or each newcomer of an honest crowd would have one of its like closed, who then comes back
-		heavy = max(heavy, muchBytes)
+	// What has been evicted is about to be free, so some of the budget is lent against it.
+	loan := limit / 4
+	if held >= muchBytes {
+		loan /= 2
 	}
-	// What has been evicted is about to be free, so up to a quarter of the budget is lent against it.
-	for used > 0 && used+n-min(b.evicted, limit/4) > ceiling {
-		if held >= muchBytes || b.evicted >= limit/4 || !b.evictAbove(heavy) {
+	for used > 0 && used+n-min(b.evicted, loan) > ceiling {
+		if b.evicted >= loan || !b.evictFor(who, held, claim) {
 			return false
 		}
 	}
@@ -118,63 +119,45 @@ func (b *budget) give(who stakeholder, n int) {
 
 func (b *budget) add(who stakeholder, n int) {
 	if b.used.Add(int64(n)); b.held == nil {
-		b.held, b.stakes = map[payer]int{}, map[stakeholder]stake{}
+		b.held, b.stakes, b.tenures = map[payer]int{}, map[stakeholder]stake{}, map[payer]stake{}
 	}
 	if held := b.held[who.payer] + n; held == 0 {
 		delete(b.held, who.payer)
 	} else {
 		b.held[who.payer] = held
 	}
-	if who.conn == nil {
+	if who.conn == nil && who.role != player {
 		return
 	}
 	s := b.stakes[who]
-	if s.bytes == 0 {
+	switch {
+	case who.conn == nil:
+		if n < 0 && s.owed+s.ending > 0 {
+			b.settle(&s, -n)
+		}
+	case who.role == player:
+		all := b.tenures[who.payer]
+		if all.bytes == 0 {
+			all.since = time.Now()
+		}
+		s.since = all.since
+		grow(b.tenures, who.payer, all, n)
+	case s.bytes == 0:
 		s.since = time.Now()
-	} else if s.evicted {
+	}
+	if s.closed {
 		b.evicted += n
 	}
-	if s.bytes += n; s.bytes == 0 {
-		delete(b.stakes, who)
-	} else {
-		b.stakes[who] = s
-	}
+	grow(b.stakes, who, s, n)
 }
 
-// evictAbove closes the fullest connection of the largest holder, if that weighs more than so much.
-func (b *budget) evictAbove(weight int) bool {
-	now := time.Now()
-	if now.Sub(b.searchedAt) < searchLasts && b.largest <= weight {
-		return false
+// grow stores a stake with n bytes more, or forgets it if it has none left.
+func grow[K comparable](stakes map[K]stake, key K, s stake, n int) {
+	if s.bytes += n; s.bytes == 0 {
+		delete(stakes, key)
+	} else {
+		stakes[key] = s
 	}
-	type holder struct {
-		bytes   int
-		fullest stakeholder
-	}
-	var victim stakeholder
-	holders := map[payer]holder{}
-	b.largest, b.searchedAt = 0, now
-	for who, s := range b.stakes {
-		if s.evicted || who.role != 0 && now.Sub(s.since) < evictionGrace {
-			continue
-		}
-		h := holders[who.payer]
-		if h.bytes += s.bytes; s.bytes > b.stakes[h.fullest].bytes {
-			h.fullest = who
-		}
-		holders[who.payer] = h
-		if weighed := who.weigh(h.bytes); weighed >= b.largest {
-			b.largest, victim = weighed, h.fullest
-		}
-	}
-	if b.largest <= weight {
-		return false
-	}
-	s := b.stakes[victim]
-	s.evicted = true
-	b.stakes[victim], b.evicted = s, b.evicted+s.bytes
-	go victim.conn.tcp.Abort()
-	return true
 }
 
 func (b *budget) errFull() *call.Error {

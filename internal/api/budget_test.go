@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -10,21 +11,80 @@ import (
 	"tagalong/internal/knownbug"
 )
 
+func callsOf(name int) stakeholder {
+	return stakeholder{payer: payer{role: player, name: strconv.Itoa(name)}}
+}
+
 func TestNoCrowdOfPlayersFillsTheRoomForCalls(t *testing.T) {
-	b := budget{limit: 24 << 20} // as at 256 MiB
-	calls := func(name string) stakeholder { return stakeholder{payer: payer{role: player, name: name}} }
-	for size := 1 << 20; size >= socketCallBytes; size /= 2 {
-		for i := range 200 {
-			for b.take(calls(strconv.Itoa(i)), size) {
+	for wanted, crowd := range map[int]int{httpCallBytes: 200, 300 << 10: 40, 1 << 20: 12} {
+		b := budget{limit: 24 << 20} // as at 256 MiB
+		waiting := make([][]int, crowd)
+		tick := func() {
+			for i := range waiting {
+				waiting[i] = slices.DeleteFunc(waiting[i], func(size int) bool {
+					ends := b.collect(callsOf(i), size)
+					if ends {
+						b.give(callsOf(i), size)
+					}
+					return ends
+				})
+			}
+		}
+		for size := 1 << 20; size >= socketCallBytes; size /= 2 {
+			for i := range crowd {
+				for b.take(callsOf(i), size) {
+					waiting[i] = append(waiting[i], size)
+				}
+				if tick(); b.used.Load() > b.limit || b.evicted != 0 {
+					t.Fatalf("%d bytes are held, and %d lent", b.used.Load(), b.evicted)
+				}
+				if b.ofCalls = (search{}); !b.take(callsOf(-1), wanted) {
+					t.Fatalf("beside %d players, one that holds nothing is refused %d bytes", crowd, wanted)
+				}
+				b.give(callsOf(-1), wanted)
 			}
 		}
 	}
-	knownbug.Shows(t, "crowd-of-players-fills-room-for-calls", func() error {
-		if !b.take(calls("modest"), httpCallBytes) {
+}
+
+func TestNoCrowdOfPlayersFillsTheRoomForWatches(t *testing.T) {
+	b := budget{limit: 24 << 20}
+	for i := range 1000 {
+		watcher := callsOf(i)
+		for watcher.conn = new(clientConn); b.held[watcher.payer] < muchBytes && b.take(watcher, socketCallBytes); {
+			b.stakes[watcher] = stake{bytes: b.held[watcher.payer]} // since long ago
+		}
+	}
+	knownbug.Shows(t, "crowd-of-small-holders-fills-a-node", func() error {
+		if !b.take(callsOf(-1), socketCallBytes) {
 			return errors.New("a player that holds nothing is refused")
 		}
 		return nil
 	})
+}
+
+func TestEqualsLoseNoCallsToEachOther(t *testing.T) {
+	for _, size := range []int{httpCallBytes, 300 << 10} {
+		b := budget{limit: 24 << 20}
+		for i := 0; b.take(callsOf(i), size-i); i++ {
+		}
+		if b.evicted != 0 {
+			t.Errorf("calls of %d bytes had %d evicted", size, b.evicted)
+		}
+	}
+}
+
+func TestAPlayersNewConnectionBeginsNoNewGrace(t *testing.T) {
+	b := budget{limit: 16 << 20}
+	old, next := callsOf(1), callsOf(1)
+	old.conn, next.conn = &clientConn{}, &clientConn{tcp: loopback(t)}
+	b.add(old, 1<<20)
+	b.tenures[old.payer] = stake{bytes: 1 << 20} // since long ago
+	b.add(next, 1<<20)
+	b.give(old, 1<<20)
+	if b.used.Store(b.limit); !b.take(callsOf(2), socketCallBytes) {
+		t.Error("a player that holds nothing is refused")
+	}
 }
 
 func TestOnlyAPlayerThatHoldsMuchIsEvicted(t *testing.T) {
@@ -37,7 +97,7 @@ func TestOnlyAPlayerThatHoldsMuchIsEvicted(t *testing.T) {
 		b.add(served, each)
 		b.stakes[served] = stake{bytes: each} // since long ago
 		b.used.Store(b.limit)                 // by its like
-		if b.take(watcher(2), socketCallBytes) != evicts || b.stakes[served].evicted != evicts {
+		if b.take(watcher(2), socketCallBytes) != evicts || b.stakes[served].closed != evicts {
 			t.Errorf("of a holder of %d bytes, %d were evicted", each, b.evicted)
 		}
 	}

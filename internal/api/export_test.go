@@ -110,3 +110,31 @@ func (s *Server) FillAnswers() (free func()) {
 	s.answers.used.Add(s.answers.limit)
 	return func() { s.answers.used.Add(-s.answers.limit) }
 }
+
+// Lent is the room that evictions have yet to free, with one for each payer that a budget remembers.
+func (s *Server) Lent() (sum int) {
+	for _, b := range s.requestBudgets() {
+		b.mu.Lock()
+		sum += b.evicted + int(b.owed.Load()) + len(b.held) + len(b.stakes) + len(b.tenures)
+		b.mu.Unlock()
+	}
+	return sum
+}
+
+// Overdrawn names a budget that holds more than its limit and its loans.
+func (s *Server) Overdrawn(clients net.Listener) string {
+	all := s.requestBudgets()
+	all["strangers"] = &clients.(*listener).strangers
+	for _, b := range all {
+		if b.used.Load() > b.limit+b.limit/4 {
+			return b.what
+		}
+	}
+	return ""
+}
+
+// ShareOf is how much of its share a player is using.
+func (s *Server) ShareOf(player string) int64 { return s.rules().limits.Of(player).Held.Load() }
+
+// Connections counts those that a Listener has open.
+func Connections(clients net.Listener) int64 { return clients.(*listener).open.used.Load() }

@@ -21,6 +21,7 @@ type pendingCall struct {
 	tag    uint64
 	start  func(service.Node)
 	done   func(call.Reply)
+	evict  call.Eviction
 	reply  call.Reply // until it is delivered
 
 	older, newer *pendingCall // see punctuality
@@ -32,7 +33,7 @@ func (s *Server) newCall(req *call.Request, arrived time.Time) *pendingCall {
 	c, _ := pendingCalls.Get().(*pendingCall)
 	if c == nil {
 		c = new(pendingCall)
-		c.start, c.done = c.begin, c.answered
+		c.start, c.done, c.evict = c.begin, c.answered, c.mustEnd
 	}
 	c.server, c.Request, c.arrived, c.asksLate, c.wantsTiming = s, *req, arrived, req.Watch, req.Timed
 	return c
@@ -44,8 +45,16 @@ func (c *pendingCall) begin(n service.Node) {
 		c.server.punctuality.began(c)
 		c.sampled = c.server.meter.samples()
 		c.Timed = c.Timed || c.sampled
+		if c.account.role == player {
+			c.Eviction = c.evict
+		}
 	}
 	c.server.start(n, &c.Request, c.done)
+}
+
+func (c *pendingCall) mustEnd() bool {
+	c.evicted = c.evicted || c.account.node.collect(c.account.stakeholder, c.bytes)
+	return c.evicted
 }
 
 // answered does no more than a turn must. The reply is delivered at the turn's end, perhaps on another core.

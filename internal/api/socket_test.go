@@ -23,7 +23,7 @@ type socket struct {
 
 func dial(t testing.TB, n *apitest.Node, first ...record.Record) *socket {
 	t.Helper()
-	ws, _, err := websocket.Dial(t.Context(), n.URL+record.Path, &websocket.DialOptions{Subprotocols: []string{record.Subprotocol}})
+	ws, _, err := websocket.Dial(t.Context(), n.URL+record.Path, &websocket.DialOptions{HTTPClient: n.HTTP.Client(), Subprotocols: []string{record.Subprotocol}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +52,16 @@ func (k *socket) send(records ...record.Record) {
 	}
 }
 
-func (k *socket) next(want record.Type) (r record.Record) {
+func (k *socket) next(want record.Type) record.Record {
+	k.Helper()
+	r := k.any()
+	if r.Type != want {
+		k.Fatalf("got %+v (%v), want type %d", r, r.Reply.Err, want)
+	}
+	return r
+}
+
+func (k *socket) any() (r record.Record) {
 	k.Helper()
 	ctx, cancel := context.WithTimeout(k.Context(), 30*time.Second)
 	defer cancel()
@@ -62,8 +71,8 @@ func (k *socket) next(want record.Type) (r record.Record) {
 			k.Fatal(err)
 		}
 	}
-	if k.rest, err = r.Parse(k.rest); err != nil || r.Type != want {
-		k.Fatalf("got %+v (%v, %v), want type %d", r, r.Reply.Err, err, want)
+	if k.rest, err = r.Parse(k.rest); err != nil {
+		k.Fatal(err)
 	}
 	return r
 }

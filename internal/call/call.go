@@ -122,6 +122,8 @@ type Request struct {
 	Bulk bool
 	// Timed asks for the reply's Timing.
 	Timed bool
+	// Eviction lets the entry take back the room of a call that waits. A watch has none.
+	Eviction Eviction
 }
 
 // WatchWindow is the longest that a watching read is held back. Its Timeout must be longer.

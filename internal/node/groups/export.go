@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	maxExports    = 256
-	exportTimeout = 40 * time.Second // for the next part to be asked for; a slow client may take 30 s over each
-	exportLinger  = 2 * time.Second  // after the last part, whose answer may be lost
+	smallExportBytes = 32 << 10
+	maxExports       = 256
+	exportTimeout    = 40 * time.Second // for the next part to be asked for; a slow client may take 30 s over each
+	exportLinger     = 2 * time.Second  // after the last part, whose answer may be lost
 )
 
 // export is a group frozen while its parts are fetched, so that its calls can go on.
@@ -39,6 +40,10 @@ func (open *exports) expire(now time.Duration) {
 }
 
 func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
+	if s.lacksRoomForPart(g, c, wanted) {
+		s.wait(g, c, forOtherExports)
+		return
+	}
 	if wanted.After != nil {
 		s.continueExport(g, c, wanted.After)
 		return
@@ -96,7 +101,21 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	}
 	a := s.answer(g)
 	a.Result = part.Bytes()
-	s.replyAfterRead(g, c, core.Linearizable, a)
+	size := len(a.Result)
+	s.firstParts.Add(size)
+	g.Read(core.Linearizable, func(ok bool) {
+		s.firstParts.Add(-size)
+		s.settle(g, c, ok, a)
+	})
+}
+
+// lacksRoomForPart is asked before one is built. What an entry reserves says nothing of the owner, which may be much smaller.
+func (s *Server) lacksRoomForPart(g *group, c *route.Call, wanted *route.Exporting) bool {
+	next := c.Entry
+	if c.RelayedFrom(s.Self) {
+		next = c.Via
+	}
+	return g.Header.SnapshotBytes() > smallExportBytes && (!s.Links.HasRoom(next) || wanted.After == nil && s.firstParts.Total() >= s.maxWaitingBytes)
 }
 
 func (s *Server) continueExport(g *group, c *route.Call, after *state.Span) {

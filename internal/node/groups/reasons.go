@@ -27,6 +27,7 @@ var (
 	forReplicas     = &reason{call.Overloaded, "its replicas to catch up", true}
 	forImport       = &reason{call.Timeout, "its import to end", true}
 	forVoters       = &reason{call.Timeout, "its voters to change", true}
+	forOtherExports = &reason{call.Overloaded, "other exports", true}
 	forOtherMove    = &reason{call.Timeout, "another move", true}
 	forSitesToShut  = &reason{call.Timeout, "its sites to close, before its migration", true}
 	forHolder       = &reason{call.Timeout, "the writes that NODE holds", true}

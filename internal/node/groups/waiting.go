@@ -29,7 +29,12 @@ func (s *Server) roomOf(c *route.Call) (*intake.Pool, intake.Claim) {
 
 func (s *Server) takeRoom(c *route.Call) bool {
 	pool, claim := s.roomOf(c)
-	return pool.Take(claim)
+	for !pool.Take(claim) {
+		if !s.evictFor(pool, claim) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *Server) giveRoom(c *route.Call) {

@@ -53,7 +53,7 @@ func (l *lane) next(now time.Duration, t *trend) *Job {
 // takeExpired leaves the other jobs in their order.
 func (l *lane) takeExpired(now time.Duration, most int) (expired []*Job) {
 	for range l.jobs.Len() {
-		if j := l.jobs.PopFront(); now >= j.Deadline && len(expired) < most {
+		if j := l.jobs.PopFront(); len(expired) < most && (now >= j.Deadline || j.Eviction.Due()) {
 			expired = append(expired, j)
 		} else {
 			l.jobs.PushBack(j)

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"slices"
+
 	"tagalong/internal/call"
 	"tagalong/internal/node/quota"
 )
@@ -37,6 +39,21 @@ func (p *Pool) Take(c Claim) bool {
 	p.add(c, c.size)
 	return true
 }
+
+// Outweighing gives the player that holds most, and how much, if it should lose room to a claim. Otherwise held is zero.
+func (p *Pool) Outweighing(c Claim) (player, held int) {
+	// Players share buckets, so in an honest crowd some hold several times the mean.
+	if held = slices.Max(p.players[:buckets]); held <= max(quota.Outweighs(p.players[c.player]+c.size), 4*p.Limit/buckets) {
+		return 0, 0
+	}
+	return slices.Index(p.players[:], held), held
+}
+
+// IsOf reports whether the claim is of a player that Outweighing has given.
+func (c Claim) IsOf(player int) bool { return int(c.player) == player }
+
+// Size is how much of a Pool the claim takes.
+func (c Claim) Size() int { return c.size }
 
 // Give undoes Take.
 func (p *Pool) Give(c Claim) { p.add(c, -c.size) }

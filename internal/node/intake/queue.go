@@ -55,6 +55,7 @@ type Job struct {
 	Player            string
 	Bytes             int
 	Arrived, Deadline time.Duration
+	Eviction          call.Eviction
 
 	accounts accounts
 }
@@ -217,6 +218,10 @@ func (q *Queue) start(j *Job) (cost time.Duration) {
 }
 
 func (q *Queue) expire(j *Job) {
+	if j.Eviction.Due() {
+		j.Refuse(call.Evicted(q.name))
+		return
+	}
 	j.Refuse(call.Errorf(call.Timeout, "the call's time ran out while it waited at %s", q.name))
 }
 
@@ -280,7 +285,7 @@ func (q *Queue) shed() bool {
 	return q.waiting < before
 }
 
-// sweep ends the jobs whose time has run out behind one that has more.
+// sweep ends the jobs whose time has run out behind one that has more, and those that are evicted.
 func (q *Queue) sweep(now time.Duration) {
 	if now < q.sweepAt || q.mayShed <= 0 {
 		return

@@ -65,7 +65,7 @@ func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 	a.request, a.done = *req, done
 	l.arrived++
 	a.job = intake.Job{Work: a, Source: intake.Client, Group: req.Group, Bytes: waitingCallBytes, Arrived: arrived, Deadline: arrived + req.Timeout}
-	a.job.Player = req.Caller.Player()
+	a.job.Player, a.job.Eviction = req.Caller.Player(), req.Eviction
 	if req.Bulk { // it goes behind players' calls, and a queue of its kind is no overload
 		a.job.Source = intake.OutboxMessage
 	}

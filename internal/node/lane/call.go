@@ -93,7 +93,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 	}
 	p := passage{
 		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
-		options: route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk},
+		options: route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk, Eviction: req.Eviction},
 		usedID:  c.Latest,
 	}
 	p.unsure = req.Order.Unsure && !req.Order.GivenUp && !readOnly && l.Invoker.WasWrite(req.Group, req.Method, req.Caller)

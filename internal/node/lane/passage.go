@@ -112,7 +112,7 @@ func (t *trip) start() {
 		t.toOwner()
 		return
 	}
-	t.request = copies.Request{Writes: t.options.Writes, UsedID: t.usedID, Timeout: t.options.Timeout}
+	t.request = copies.Request{Writes: t.options.Writes, UsedID: t.usedID, Timeout: t.options.Timeout, Eviction: t.options.Eviction}
 	t.toCopy()
 }
 

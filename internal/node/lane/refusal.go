@@ -25,7 +25,7 @@ func (l *Lane) refuse(req *call.Request, token session.Token, began time.Duratio
 		c.Order = state.ParseOrder(&req.Order)
 	}
 	givenUp := req.Order.GivenUp
-	options := route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: true, MustExist: true}
+	options := route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: true, MustExist: true, Eviction: req.Eviction}
 	l.Router.Send(c, options, func(a *route.Answer) {
 		if a.Err != nil && byTheCode(a.Err) && !a.Err.MaybeApplied || a.Err == nil && givenUp && a.Saved == 0 {
 			done(call.Reply{Err: refusal})

@@ -8,3 +8,6 @@ import "math/bits"
 func Ceiling(limit, units, steps int) int {
 	return limit - limit*min(bits.Len(uint(units)), steps)/16
 }
+
+// Outweighs is what a holder must have more than, to lose room to one that would hold so much. Equals would only take turns at losing.
+func Outweighs(held int) int { return held + held/4 }

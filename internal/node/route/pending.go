@@ -249,8 +249,9 @@ func (e *pendingCall) tick(now time.Duration) {
 	case e.refusal != nil:
 		e.refuseIfSettled()
 	case now >= e.began+e.options.Timeout:
-		e.tainted = e.tainted || e.options.Writes && e.mayHaveBorne()
-		e.finish(&Answer{Err: e.timedOut(), MayHaveCreated: e.bearing && !r.Health.Isolated()})
+		e.giveUp(e.timedOut())
+	case e.options.Eviction.Due():
+		e.giveUp(call.Evicted(r.Links.Name(r.Self)))
 	case e.recalled(now):
 		e.finish(&Answer{Outcome: Recalled, Err: e.timedOut()})
 	case now >= e.retryAt && e.mayRepeat(now):
@@ -267,6 +268,12 @@ func (e *pendingCall) tick(now time.Duration) {
 			r.Health.Probe(e.route.Owner)
 		}
 	}
+}
+
+// giveUp ends a call whose attempts may still run.
+func (e *pendingCall) giveUp(err *call.Error) {
+	e.tainted = e.tainted || e.options.Writes && e.mayHaveBorne()
+	e.finish(&Answer{Err: err, MayHaveCreated: e.bearing && !e.router.Health.Isolated()})
 }
 
 // refuseIfSettled ends a refused write once it can say that nothing was applied, or can wait no longer.

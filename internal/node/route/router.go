@@ -121,6 +121,7 @@ type Options struct {
 	ReadOnly  bool            // it is refused if the owner takes it for a write
 	Yields    bool            // no caller waits, so a large argument gives way to other frames
 	Bulk      bool            // the directory is asked lazily
+	Eviction  call.Eviction   // is asked each tick
 	// Recalls, if not nil, is asked each tick whether the sender wants the call back. A write comes back only once it has expired.
 	Recalls func() bool
 }

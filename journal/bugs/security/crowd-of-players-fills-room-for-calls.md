@@ -1,11 +1,14 @@
-# A crowd of players can fill a node's room for calls (open)
+# A handful of players filled a node's room for calls
 
 **Found by** a developer (a model), while giving budgets their [ceilings](../../decisions/overload/budgets-cost-their-largest-holders.md).
 
-**How it shows.** About 100 players who keep calls waiting get every small call refused at a 256 MiB edge, and about 1,000 at 2 GiB. Calls of 300 KiB take 7 and 59.
+**How it showed.** Seven players who kept calls waiting got every call of 300 KiB refused at a 256 MiB edge. At an owner, one player did that to the large calls that had to wait there, and to large held reads.
 
-**Cause.** The API can't take a call back from the node, so it can't free a call's room for a caller that holds less. An owner's pools don't take room back either.
+**Cause.** Nothing could take a call's room back, so a full budget cost whoever came next. A player could also escape eviction by changing its connections each second.
 
-**To try.** Let the entry end the largest holder's waiting call with `overloaded`, as one that may have been applied.
+**Fix.** A player that holds a quarter more than a newcomer would, and over 32 KiB, owes half of its calls. Each place where a call waits at its entry asks whether it must end (`call.Eviction`): the intake, the router and a site's queue. It then ends as at its deadline, but with `overloaded`.
+An owner's two pools refuse half of their largest holder's waiting calls or held reads. A player's second of grace now runs across its connections.
 
-**Test.** `TestNoCrowdOfPlayersFillsTheRoomForCalls` is expected to fail.
+**Test.** `TestNoCrowdOfPlayersFillsTheRoomForCalls`, `TestWaitingCallsGiveWayToAPlayerThatHoldsLess`, `TestAPlayersNewConnectionBeginsNoNewGrace`, `TestAnEvictedCallLeavesTheQueue`, `TestAnEvictedWriteEndsAtOnceAndMayHaveBeenApplied` and `TestAFullOwnerRefusesItsLargestHolder`.
+
+**Cost.** While room is short, a heavy player's write may end early with an unknown outcome. Each player's call costs two more map operations. [A larger crowd](crowd-of-small-holders-fills-a-node.md) can still fill a node.

@@ -4,19 +4,11 @@ The API's budgets once kept their last quarter for small *requests*. A few playe
 
 **Ceilings.** A payer that would hold under 32 KiB may fill a budget. With each doubling of what it holds, its ceiling falls by a sixteenth, down to a half (`quota.Ceiling`). A server counts as four players, and stops at three quarters. An owner's pools of waiting calls use the same rule for players.
 
-**Eviction.** If a payer that holds under 256 KiB meets its ceiling, the largest holder loses its fullest connection. That holder must have over twice as much. Unless it is a stranger, it must also have over 256 KiB, and for a second without a break. Its bytes count until they are really free, but up to a quarter of the budget is lent against them.
+**Eviction.** If a payer that holds under 256 KiB meets its ceiling, the largest holder loses its fullest connection. That holder must have a quarter more, or twice as much among strangers. Unless it is a stranger, it must also have over 256 KiB, and for a second without a break. Its bytes count until they are really free, but up to a quarter of the budget is lent against them.
 
-A call goes on after its connection closes, so calls in flight are never evicted. Nor are a server's watches or an operator's requests: one player could otherwise end them at will.
+A call goes on after its connection closes, so a player's calls in flight are [taken back one by one](../../bugs/security/crowd-of-players-fills-room-for-calls.md). A server's calls and watches are never evicted, nor are an operator's requests: one player could otherwise end them at will.
 
-With the budget alone, and players that each took all that they could, it took this many players to keep a call from an edge:
-
-| the call holds | 256 MiB | 2 GiB |
-| --- | --- | --- |
-| 12 KiB | 102 | 1,033 |
-| 128 KiB | 13 | 121 |
-| 300 KiB | 7 | 59 |
-
-That is [an open bug](../../bugs/security/crowd-of-players-fills-room-for-calls.md).
+A large enough crowd [can still fill a budget](../../bugs/security/crowd-of-small-holders-fills-a-node.md).
 
 | option | against it |
 | --- | --- |
@@ -27,4 +19,4 @@ That is [an open bug](../../bugs/security/crowd-of-players-fills-room-for-calls.
 
 **Cost.** A lock and a map in place of an atomic add, for each claim. A heavy client may lose a connection while a budget is short. One server's calls or watches may take three quarters of their budget, not all.
 
-**Check.** `TestMischiefCostsOnlyItsMakers` plays seeded strangers and players on real sockets, with and without TLS. It found one fault in this change: a socket that ended on a refused token left that refusal unwritten, and charged.
+**Check.** `TestMischiefCostsOnlyItsMakers` plays seeded strangers and players on real sockets, with and without TLS. They stall, pad, hang up and stop reading at random steps. A modest player must be served meanwhile, the live heap must stay within the charges, and every byte, share and place must come back. It found one fault in this change: a socket that ended on a refused token left that refusal unwritten, and charged.

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/session"
+	"tagalong/internal/wire"
+)
+
+func TestAnEvictedWriteEndsAtOnceAndMayHaveBeenApplied(t *testing.T) {
+	t.Parallel()
+	playOnce(t, strict, func(s *stage) {
+		s.openTo(function.AnyPlayer)
+		s.settleOn(s.owner, s.a, s.b)
+		lift, evicted := s.hold(anyone, s.owner, wire.Ack), false
+		defer lift()
+		write := s.start(s.a, call.Request{
+			Group: s.g.Group, Method: "delete", ID: s.timedID(0), Argument: []byte(`{"key":"absent"}`), Caller: playerNumber(1),
+			Timeout: time.Minute, Eviction: func() bool { return evicted },
+		})
+		s.pass(20 * ms)
+		evicted = true
+		if s.pass(50 * ms); write.Err == nil || write.Err.Code != call.Overloaded || !write.Err.MaybeApplied {
+			s.failf("the write got %+v", write.Err)
+		}
+	})
+}
+
+func TestAFullOwnerRefusesItsLargestHolder(t *testing.T) {
+	t.Parallel()
+	for _, watch := range []bool{false, true} {
+		playOnce(t, causal, func(s *stage) {
+			s.shrink(s.owner)
+			s.openTo(function.AnyPlayer)
+			s.settleOn(s.owner, s.a, s.b)
+			seen := s.replyTo(s.owner, s.dump())
+			token, _, _ := new(session.Codec).ParseCall(seen.Session)
+			if !watch {
+				token.Past.Seq += 1 << 40
+			}
+			wait := func(player, bytes int) *call.Reply {
+				read := s.reading(s.g, 20*time.Second)
+				read.Caller, read.Session, read.Argument = playerNumber(player), token.String(), []byte("{}"+strings.Repeat(" ", bytes))
+				read.Watch, read.After = watch, seen.Version
+				return s.start(s.owner, read)
+			}
+			for i := range 20 {
+				wait(1, 200_000+i)
+			}
+			s.pass(100 * ms)
+			quiet := wait(2, 300_000)
+			if s.pass(500 * ms); quiet.Err != nil {
+				s.failf("a player with one call (a watch: %v) got %v", watch, quiet.Err)
+			}
+		})
+	}
+}
