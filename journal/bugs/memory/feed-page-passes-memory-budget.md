@@ -6,7 +6,7 @@
 
 **Cause.** Each of 16 shards gave at least one batch, of any size. The JSON took six bytes for each zero, in a buffer that was copied as it grew.
 
-**Fix.** A page takes 3 MiB of batches, or one shard's if that is more. The other shards' cursors stay, and the page says `more`. The buffer allows for a long value's escapes.
+**Fix.** A page takes 3 MiB of [large excerpts](../messages/large-change-starves-feed-shard.md), or one if that is more. The cursors of those left out stay, and the page says `more`. The buffer allows for a long value's escapes.
 
 **Test.** `TestLargeChangesOfManyShardsComeInSeveralPages`.
 

@@ -4,6 +4,8 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -15,8 +17,12 @@ import (
 // readTimeout is how long a silent shard holds up the others' changes.
 const readTimeout = 2 * time.Second
 
-// pageBytes bounds the batches of a page, unless one shard's first is larger.
-const pageBytes = 3 << 20
+const (
+	// Every page has room for an excerpt of up to shareBytes from each shard.
+	shareBytes = excerptBytes * 3 / 2
+	// largeBytes bounds a page's larger excerpts, unless there is only one.
+	largeBytes = 3 << 20
+)
 
 // Send is a router's.
 type Send func(*route.Call, route.Options, func(*route.Answer))
@@ -50,16 +56,21 @@ func (send Send) Read(function string, q service.FeedQuery, done func(func() ser
 		done(nil, call.Errorf(call.BadRequest, "%.40q is not a cursor that the feed of %q gave", q.Cursor, function))
 		return
 	}
+	r.turns = r.cursor.drawTurns()
 	awaited := (service.FeedShards-q.Reader)/q.Readers + 1
 	for n := q.Reader - 1; n < service.FeedShards; n += q.Readers {
 		c := &route.Call{Group: Shard(function, n), Method: readMethod, Argument: binary.AppendUvarint(nil, r.cursor[n])}
 		send(c, route.Options{Timeout: readTimeout}, func(a *route.Answer) {
 			r.take(n, a)
-			switch awaited--; {
-			case awaited > 0:
-			case r.failure != nil && len(r.batches) == 0:
+			if awaited--; awaited > 0 {
+				return
+			}
+			for _, x := range r.large {
+				r.add(x)
+			}
+			if r.failure != nil && len(r.batches) == 0 {
 				done(nil, r.failure)
-			default:
+			} else {
 				done(r.decode, nil)
 			}
 		})
@@ -71,26 +82,48 @@ type reading struct {
 	function string
 	cursor   cursor
 	batches  [][]byte
-	bytes    int
+	turns    []int          // by shard: the lowest has the first claim on largeBytes
+	large    []shardExcerpt // those that have room so far, by their turns
 	page     service.ChangePage
 	failure  *call.Error
 }
 
+type shardExcerpt struct {
+	excerpt
+	shard int
+}
+
 func (r *reading) take(shard int, a *route.Answer) {
-	var x excerpt
+	x := shardExcerpt{shard: shard}
 	switch {
 	case a.Absent:
 		r.failure = call.Errorf(call.NotFound, "function %q has no feed: declare .Feed() in Go or `feed: true` in TypeScript, and deploy it", r.function)
-	case a.Err != nil || wire.Decode(a.Result, &x) != nil:
+	case a.Err != nil || wire.Decode(a.Result, &x.excerpt) != nil:
 		r.failure = call.Errorf(call.NoQuorum, "shard %d of the feed of %q is out of reach", shard, r.function)
 		r.page.Silent++
-	case r.bytes > 0 && len(x.Batches) > 0 && r.bytes+x.bytes() > pageBytes:
-		r.page.More = true
+	case x.bytes() > shareBytes:
+		r.offerLarge(x)
 	default:
-		r.bytes += x.bytes()
-		r.cursor[shard], r.batches = x.Next, append(r.batches, x.Batches...)
-		r.page.Gap, r.page.More = r.page.Gap || x.Gap, r.page.More || x.More
+		r.add(x)
 	}
+}
+
+// offerLarge goes by turns, since the order of the answers would always pass over the same shard.
+func (r *reading) offerLarge(x shardExcerpt) {
+	r.large = append(r.large, x)
+	slices.SortFunc(r.large, func(a, b shardExcerpt) int { return r.turns[a.shard] - r.turns[b.shard] })
+	bytes := 0
+	for i := range r.large {
+		if bytes += r.large[i].bytes(); i > 0 && bytes > largeBytes {
+			r.large, r.page.More = slices.Delete(r.large, i, len(r.large)), true
+			return
+		}
+	}
+}
+
+func (r *reading) add(x shardExcerpt) {
+	r.cursor[x.shard], r.batches = x.Next, append(r.batches, x.Batches...)
+	r.page.Gap, r.page.More = r.page.Gap || x.Gap, r.page.More || x.More
 }
 
 func (r *reading) decode() service.ChangePage {
@@ -112,6 +145,11 @@ func (at *cursor) Code(c *wire.Coder) {
 	for i := range at {
 		wire.Uint(c, &at[i])
 	}
+}
+
+// drawTurns gives an order of the shards, which is drawn anew whenever the cursor has moved.
+func (at *cursor) drawTurns() []int {
+	return rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE(wire.Encode(at))), 0)).Perm(len(at))
 }
 
 func (at *cursor) text(function string) string {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -12,20 +13,39 @@ import (
 	"tagalong/internal/wire"
 )
 
-func TestLargeChangesOfManyShardsComeInSeveralPages(t *testing.T) {
-	group, shards := state.NewDraft(state.Header{}, noKeys{}), map[state.Group]*testShard{}
-	group.Apply([]function.Effect{{Op: function.Put, Key: "k", Value: make([]byte, 1_200_000)}}, 1)
-	values, _ := state.FeedValues(group, "", copyBytes)
+type testFeed map[state.Group]*testShard
+
+func newTestFeed() testFeed {
+	f := testFeed{}
 	for n := range service.FeedShards {
-		shards[Shard("f", n)] = newShard(Kept, noon)
-		shards[Shard("f", n)].run(appendMethod, wire.Encode(&item{strconv.Itoa(n), append(wire.Encode(&head{Version: 1}), values...)}))
+		f[Shard("f", n)] = newShard(Kept, noon)
 	}
+	return f
+}
+
+func (f testFeed) add(shard int, group string, bytes int) {
+	d := state.NewDraft(state.Header{}, noKeys{})
+	d.Apply([]function.Effect{{Op: function.Put, Key: "k", Value: make([]byte, bytes)}}, 1)
+	values, _ := state.FeedValues(d, "", copyBytes)
+	f[Shard("f", shard)].run(appendMethod, wire.Encode(&item{group, append(wire.Encode(&head{Version: 1}), values...)}))
+}
+
+func (f testFeed) read(cursor string) (page service.ChangePage) {
 	send := Send(func(c *route.Call, _ route.Options, done func(*route.Answer)) {
-		done(&route.Answer{Result: shards[c.Group].run(c.Method, c.Argument)})
+		done(&route.Answer{Result: f[c.Group].run(c.Method, c.Argument)})
 	})
+	send.Read("f", service.FeedQuery{Cursor: cursor}, func(decode func() service.ChangePage, _ *call.Error) { page = decode() })
+	return page
+}
+
+func TestLargeChangesOfManyShardsComeInSeveralPages(t *testing.T) {
+	f := newTestFeed()
+	for n := range service.FeedShards {
+		f.add(n, strconv.Itoa(n), 1_200_000)
+	}
 	seen := map[string]bool{}
 	for page := (service.ChangePage{More: true}); page.More; {
-		send.Read("f", service.FeedQuery{Cursor: page.Cursor}, func(decode func() service.ChangePage, _ *call.Error) { page = decode() })
+		page = f.read(page.Cursor)
 		if len(page.Changes) != 2 || page.Gap {
 			t.Fatalf("a page has %d changes, and gap %v", len(page.Changes), page.Gap)
 		}
@@ -35,5 +55,21 @@ func TestLargeChangesOfManyShardsComeInSeveralPages(t *testing.T) {
 	}
 	if len(seen) != service.FeedShards {
 		t.Errorf("the pages have %v", seen)
+	}
+}
+
+// The other shard has news for every page, and always answers first.
+func TestAShardThatAnswersLastGetsItsTurn(t *testing.T) {
+	for _, c := range []struct{ theirs, ours, pages int }{{10, 3_200_000, 1}, {3_200_000, 10, 1}, {3_200_000, 3_200_000, 20}} {
+		f, page := newTestFeed(), service.ChangePage{}
+		f.add(service.FeedShards-1, "ours", c.ours)
+		for pages := 0; !slices.ContainsFunc(page.Changes, func(c service.Change) bool { return c.Group == "ours" }); pages++ {
+			if pages == c.pages {
+				t.Errorf("beside changes of %d bytes, one of %d is in none of %d pages", c.theirs, c.ours, pages)
+				break
+			}
+			f.add(0, "theirs", c.theirs)
+			page = f.read(page.Cursor)
+		}
 	}
 }
