@@ -1,6 +1,8 @@
 package groups
 
 import (
+	"math"
+
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
@@ -13,7 +15,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 	header, awaited := g.Header, done != nil
 	if done == nil {
 		news := header.Deleted || !header.Settled() && !header.Config.Joint()
-		if !news || g.publishing || s.publications >= s.Throttled(maxPublications) {
+		if !news || g.publishing || s.publications >= s.Throttled(maxPublications) || s.shedsCounts(g) {
 			return
 		}
 		done = func(bool) {}
@@ -49,6 +51,18 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			}
 		})
 	})
+}
+
+// shedsCounts reports whether a deleted group has yet to forget counts that are too many for the directory, and sees to that.
+// The fourth release deleted such groups.
+func (s *Server) shedsCounts(g *group) bool {
+	if !g.Header.Deleted || !state.TidyIsDue(g.Keys(), math.MaxInt64) || state.RemainsFit(g.Keys()) {
+		return false
+	}
+	if g.Owns() && g.freeToWrite() {
+		s.outbox.Tidy(&g.outbox)
+	}
+	return true
 }
 
 // whenPublishable is whenCommitted, but a deleted group's changes must also have reached its feed, since its voters then go.

@@ -3,11 +3,13 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
 )
 
 type noKeys struct{}
@@ -34,15 +36,43 @@ func archiveOfAHub() []byte {
 	return archive.Bytes()
 }
 
+func (s *stage) importHub(hub call.Group, barrier uint64) {
+	for part, err := range state.Parts(bytes.NewReader(archiveOfAHub())) {
+		if err != nil {
+			s.failf("the archive can't be read: %v", err)
+		}
+		s.importUnder(barrier, hub, part)
+	}
+}
+
+// Only a restore may still delete such a group, as the fourth release did for anyone.
+func TestADeletedGroupForgetsCountsThatAreTooManyForTheDirectory(t *testing.T) {
+	t.Parallel()
+	playOnce(t, strict, func(s *stage) {
+		hub, barrier := s.g.Group, s.raiseBarrier(1)
+		s.groups = nil
+		s.importHub(hub, barrier)
+		lift := s.drop(s.owner, anyone, wire.Call, wire.Consultation)
+		_ = s.command(s.owner, func(at *node.Node, done func(*call.Error)) { at.Under(barrier).Delete(hub, done) }) // which can't reach the directory
+		s.pass(10 * time.Second)
+		lift()
+		s.pass(3 * time.Minute)
+		s.mustEnd(hub)
+		s.demand("remains", func(at *node.Node, done func(*call.Error)) {
+			at.Remains(hub, func(remains []byte, err *call.Error) {
+				if len(remains) > state.MaxRemainsBytes {
+					s.failf("the directory was sent %d bytes", len(remains))
+				}
+				done(err)
+			})
+		})
+	})
+}
+
 var _ = backupsStories.tell(
 	story{"a group with too many counts for the directory is deleted", strict, func(s *stage) {
 		hub := named("kv", "hub")
-		for part, err := range state.Parts(bytes.NewReader(archiveOfAHub())) {
-			if err != nil {
-				s.failf("the archive can't be read: %v", err)
-			}
-			s.demand("import", func(at *node.Node, done func(*call.Error)) { at.Import(hub, part, done) })
-		}
+		s.importHub(hub, 0)
 		deleting := func(at *node.Node, done func(*call.Error)) { at.Delete(hub, done) }
 		if err := s.command(s.owner, deleting); err == nil || err.Code != call.Conflict {
 			s.failf("the delete gives %v", err)

@@ -12,4 +12,4 @@ Publishing in parts would have kept tens of megabytes in a shard for good.
 
 **Test.** The story "a group with too many counts for the directory is deleted".
 
-**Cost.** Such a delete must be repeated some minutes later, and after any backup. A delete reads the counts once more. It doesn't finish a delete that the fourth release has already left stuck.
+**Cost.** Such a delete must be repeated some minutes later, and after any backup. A delete reads the counts once more. A delete that the fourth release had left stuck took [another fix](stuck-delete-stays-stuck.md).

@@ -30,7 +30,7 @@ func (o *Outbox) Tidy(g *Group) {
 		o.owner.Change(g.Replica, d, nil)
 		return
 	}
-	step, epoch := d.NextTidying(o.Throttled(recallsAtOnce)), g.Header.Epoch
+	step, epoch, deleted := d.NextTidying(o.Throttled(recallsAtOnce)), g.Header.Epoch, g.Header.Deleted
 	g.tidying = true
 	g.Pins++
 	awaited := len(step.Senders) + 1
@@ -40,7 +40,7 @@ func (o *Outbox) Tidy(g *Group) {
 		}
 		o.owner.WhenIdle(g.Replica, func() {
 			g.Pins--
-			if g.tidying = false; g.Owns() && g.Header.Epoch == epoch && !g.Header.Deleted {
+			if g.tidying = false; g.Owns() && g.Header.Epoch == epoch && g.Header.Deleted == deleted {
 				o.concludeTidying(g, step)
 			}
 		})
@@ -62,10 +62,10 @@ func recalling(sender, receiver state.Group, through uint64) *route.Call {
 }
 
 func (o *Outbox) concludeTidying(g *Group, step *state.Tidying) {
-	d := g.Draft()
+	d, deleted := g.Draft(), g.Header.Deleted
 	d.Tidy(step, o.Health.Time().UnixMilli())
 	o.owner.Change(g.Replica, d, func(ok bool) {
-		if ok && g.Owns() && !o.owner.Busy(g.Replica) && !g.Header.Importing && !g.Header.Deleted {
+		if ok && g.Owns() && !o.owner.Busy(g.Replica) && !g.Header.Importing && g.Header.Deleted == deleted {
 			o.Tidy(g)
 		}
 	})
