@@ -56,6 +56,8 @@ type network struct {
 	full    bool     // nodes are told that no link has room for a large frame
 	cuts    []*cut
 	tap     func(from, to *machine, frame []byte) // if set, sees each frame that leaves
+	// lag, if set, gives what a slow link adds to a frame's time.
+	lag func(from, to *machine, size int) time.Duration
 }
 
 // Learn is part of env.Network.
@@ -137,6 +139,9 @@ func (w *world) transit(from, to *machine, lane env.Lane, size int) time.Duratio
 	d := (w.city.RoundTrip(from.Profile, to.Profile)+w.upTo(w.city.Jitter()))/2 + time.Duration(size)*perByte
 	if lane == env.Bulk {
 		d += w.upTo(d)
+	}
+	if w.net.lag != nil {
+		d += w.net.lag(from, to, size)
 	}
 	return d
 }

@@ -66,6 +66,15 @@ var _ = outboxStories.tell(
 		s.awaitResponses(1, progressWithin)
 	}), []string{"a request leaves by a regional that is behind"}},
 
+	story{"a group's word takes over a second to reach its regional", posting, atStore(func(s *store) {
+		s.openStore()
+		s.net.lag = func(_, _ *machine, _ int) time.Duration { return 270 * ms }
+		s.pass(10 * time.Second)
+		s.ask()
+		s.awaitResponses(1, progressWithin)
+		s.net.lag = nil
+	}), []string{"a slow group never confirms its request"}},
+
 	story{"a group is deleted just after a wake has counted its message", posting, func(s *stage) {
 		to, from := s.addReceiver(), named("post", "brief")
 		hold := func(d time.Duration) {

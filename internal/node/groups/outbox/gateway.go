@@ -114,18 +114,22 @@ func (o *Outbox) confirmErrand(shard *core.Replica, e *route.Errand, done func(r
 		case e.From == "" || mutant.On("a request leaves without its group's word"):
 			done(nil)
 		default:
-			o.askSender(e, done)
+			o.askSender(e, wantedFor, done)
 		}
 	})
 }
 
 // askSender asks what a receiver does before it forgets a sender. A conflict says that the attempt is still open.
-func (o *Outbox) askSender(e *route.Errand, done func(refusal *route.Answer)) {
+// A late answer is asked for again. If this node had stalled, the next is prompt. If the group is slow, it needs all the time that a call has.
+func (o *Outbox) askSender(e *route.Errand, within time.Duration, done func(refusal *route.Answer)) {
 	endpoint, asked := state.GroupOf(call.Group{Function: outbound.Function, Name: e.Endpoint}), o.Now()
 	o.Router.Send(recalling(e.From, endpoint, e.Attempt), route.Options{MustExist: true}, func(a *route.Answer) {
-		if a.Err != nil && a.Err.Code == call.Conflict && o.Now()-asked <= wantedFor {
+		switch open := a.Err != nil && a.Err.Code == call.Conflict; {
+		case open && o.Now()-asked <= within:
 			done(nil)
-		} else {
+		case open && within == wantedFor && !mutant.On("a slow group never confirms its request"):
+			o.askSender(e, call.DefaultTimeout, done)
+		default:
 			done(route.Refusal(call.Stale, "%q has not confirmed its request", e.From))
 		}
 	})
