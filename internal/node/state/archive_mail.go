@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -113,7 +114,10 @@ func edited[T any, P interface {
 // importMessage leaves an archive's message out only if the group has it still, or knows that it has left. Unless it is new here, it may have run.
 func (d *Draft) importMessage(from *Archive, ch Change, now int64) {
 	var message OutboxMessage
-	wire.MustDecode(ch.Value, &message)
+	if wire.MustDecode(ch.Value, &message); message.Unposted && !mutant.On("an archive's message counts as unposted") {
+		message.Unposted = false // it may have left since
+		ch.Value = wire.Encode(&message)
+	}
 	own, exists := channelTo(d, message.To)
 	if !exists {
 		own.Own = ledgerOf(d).Floor

@@ -28,6 +28,8 @@ type Draft struct {
 	applied   bool      // a run's effects
 	revived   bool      // by an import, from which a life span counts
 	wasMortal bool      // by the word of that import's archive
+
+	returnable []string // the keys of the messages with a Reply that its runs have sent
 }
 
 // NewDraft starts from a state.
@@ -38,7 +40,7 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
-	d.Retrying = nil
+	d.Retrying, d.returnable = nil, nil
 	d.Cause, d.Reached, d.KeepsSteps, d.Steps, d.Leapt, d.applied, d.revived = Cause{}, false, false, nil, 0, false, false
 }
 

@@ -28,6 +28,7 @@ type OutboxMessage struct {
 	Failure  *Failure
 	Imported bool // it came in an archive, so it may have run where that was made
 	Unsure   bool // it may have run. See unsure.go
+	Unposted bool // no attempt at it has left. See unposted.go
 	// Reply, unless empty, is the sender's method that takes an endpoint's response, or the message if its receiver is gone.
 	Reply string
 }
@@ -40,7 +41,7 @@ func (l *OutboxMessage) Code(c *wire.Coder) {
 	wire.Bytes(c, &l.Argument)
 	if wire.More(c, l.Failure != nil || l.Imported || l.Reply != "") {
 		if wire.Optional(c, &l.Failure); wire.More(c, l.Imported || l.Unsure || l.Reply != "") {
-			if wire.Flags(c, &l.Imported, &l.Unsure); wire.More(c, l.Reply != "") {
+			if wire.Flags(c, &l.Imported, &l.Unsure, &l.Unposted); wire.More(c, l.Reply != "") {
 				wire.String(c, &l.Reply)
 			}
 		}
@@ -146,7 +147,7 @@ func (d *Draft) setChannel(to Group, ch *channel) {
 func (ch *channel) numberOf(first *OutboxMessage) uint64 { return max(first.Number, ch.Used+1) }
 
 // Send puts a message at the end of the outbox, as a new one.
-func (d *Draft) Send(l OutboxMessage, now int64) {
+func (d *Draft) Send(l OutboxMessage, now int64) (key string) {
 	to := l.To
 	ch, exists := channelTo(d, to)
 	if !exists {
@@ -158,8 +159,10 @@ func (d *Draft) Send(l OutboxMessage, now int64) {
 		ch.Waiting += message.bytes()
 	}
 	d.setChannel(to, &ch)
-	d.store(message.key(outboxKeys), wire.Encode(&message))
+	key = message.key(outboxKeys)
+	d.store(key, wire.Encode(&message))
 	d.Header.recheck(now)
+	return key
 }
 
 // NextReceiver gives the first group after previous for which messages are in the outbox, or "".

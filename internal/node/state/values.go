@@ -231,7 +231,9 @@ func (d *Draft) Apply(effects []function.Effect, now int64) {
 		case function.Add, function.AddFor:
 			d.add(d.openAt(valueKeys+e.Key, now), e, now)
 		case function.Send:
-			d.Send(OutboxMessage{To: GroupOf(e.To), Method: e.Method, Argument: e.Value, Reply: e.Key}, now)
+			if key := d.Send(OutboxMessage{To: GroupOf(e.To), Method: e.Method, Argument: e.Value, Reply: e.Key}, now); e.Key != "" {
+				d.returnable = append(d.returnable, key)
+			}
 		case function.SetTimer:
 			d.setTimer(Timer{Name: e.Key, Method: e.Method, Argument: e.Value, At: e.At, Every: e.N})
 		case function.CancelTimer:

@@ -79,6 +79,7 @@ type posting struct {
 	barrier   state.Barrier         // the sender's
 	senderMiB uint8                 // as route.OutboxMessage has it
 	replies   []state.OutboxMessage // that the sender sends itself as it takes in the outcome
+	cleared   bool                  // its unposted messages may leave, once that has committed
 	finish    func(*state.Progress) // with nil if no outcome has come
 }
 
@@ -89,10 +90,10 @@ func (p *posting) reply(method string, argument []byte) {
 	p.replies = append(p.replies, state.OutboxMessage{To: p.from, Method: method, Argument: argument})
 }
 
-// giveBack ends a posting whose receiver is gone. Its first messages come back if they ask for that, and otherwise the first bounces.
-func (p *posting) giveBack(bounce state.Bounce) {
+// giveBack ends a posting whose receiver is gone. Those of its first messages that have not run come back if they ask for that. If none does, the first bounces.
+func (p *posting) giveBack(unrun []state.Attempt, bounce state.Bounce) {
 	to := p.to.Public()
-	for _, a := range p.batch {
+	for _, a := range unrun {
 		if a.OutboxMessage.Reply == "" {
 			break
 		}
@@ -125,9 +126,13 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 			g.Pins--
 			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
 			switch {
-			case progress == nil || !g.Owns() || g.Header.Epoch != epoch:
+			case progress == nil && !p.cleared || !g.Owns() || g.Header.Epoch != epoch:
 			case state.BarrierOf(g.Keys()) != p.barrier && !mutant.On("sender drops a message under a restore's hold"):
 				o.Deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the message
+			case p.cleared:
+				d := g.Draft()
+				d.MarkPosted(batch)
+				o.owner.Change(g.Replica, d, nil)
 			default:
 				o.conclude(g, p, *progress)
 			}
@@ -147,6 +152,8 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 		}
 		o.Invoker.Resolve(to.Public(), "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
 			switch {
+			case err == nil && deployed && slices.ContainsFunc(batch, state.Attempt.Unposted) && !mutant.On("a message leaves while it counts as unposted"):
+				o.lookUp(p)
 			case err == nil && deployed:
 				o.post(p)
 			case err != nil && (err.Code == call.NotFound || err.Code == call.BadRequest || err.Code == call.TooLarge):
@@ -218,13 +225,12 @@ func (o *Outbox) post(p *posting) {
 // askRemains bounces an attempt whose receiver has been deleted, unless it had run by then.
 func (o *Outbox) askRemains(p *posting, bounce state.Bounce) {
 	o.Router.Remains(p.to, func(data []byte, err *call.Error) {
-		if err != nil && err.Code == call.RequestExpired { // so it must not come back
-			bounce.Cause = "it may have run: " + err.Detail
-			p.bounce(bounce)
+		if err != nil && err.Code == call.RequestExpired {
+			o.meetForgotten(p, err)
 			return
 		}
 		if err != nil && mutant.On("a miss in the directory means that nothing ran") {
-			p.giveBack(bounce)
+			p.giveBack(p.batch, bounce)
 			return
 		}
 		remains, unreadable := state.ParseArchive(data)
@@ -238,7 +244,7 @@ func (o *Outbox) askRemains(p *posting, bounce state.Bounce) {
 		case took > 0 && !mutant.On("a deleted receiver forgets what it took"):
 			p.finish(&state.Progress{Last: uint64(took - 1)})
 		default:
-			p.giveBack(bounce)
+			p.giveBack(p.batch, bounce)
 		}
 	})
 }
