@@ -16,8 +16,8 @@ import (
 // A group's mail can leave only as other groups run it. So if mail kept a group from running messages, a ring of full ones would never drain.
 // Only new work is refused for that. journal/decisions/messages-and-backups/room-for-owed-work.md has the reasons.
 
-// maxMailBytes stops messages that keep breeding.
-const maxMailBytes = 4 * call.MaxGroupBytes
+// Messages that keep breeding stop at maxBredBytes of mail. The others have room beyond that, or a ring that is so full could never drain.
+const maxBredBytes, maxMailBytes = 4 * call.MaxGroupBytes, 5 * call.MaxGroupBytes
 
 // overhead is kept only while a group is near its limit, since the first count reads all its mail.
 type overhead struct {
@@ -33,7 +33,7 @@ func (o *overhead) isOf(h *state.Header) bool {
 
 func (g *group) countOverhead() state.Overhead {
 	if !g.overhead.isOf(&g.Header) {
-		g.overhead = &overhead{state.CountOverhead(g.Keys()), g.Header.Checksum, g.Header.Bytes}
+		g.overhead = &overhead{state.CountOverhead(g.Group, g.Keys()), g.Header.Checksum, g.Header.Bytes}
 	}
 	return g.overhead.Overhead
 }
@@ -68,12 +68,12 @@ func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *s
 		return true
 	}
 	relays := c.Op == route.Deliver && slices.ContainsFunc(effects, func(e function.Effect) bool { return e.Op == function.Send })
-	if tooLarge == nil && relays && s.awaitsRoomForMail(g, c) {
+	if tooLarge == nil && relays && (s.awaitsRoomForMail(g, c) || g.outrunsItsMail(c, d)) {
 		s.putOffMessage(g, c, "room in")
 		return true
 	}
-	if relays && d.Header.Bytes > maxMailBytes && d.OverheadFrom(g.countOverhead()).Mail > maxMailBytes {
-		tooLarge = call.Errorf(call.FunctionError, "%q would have over %d MiB of messages to send: they breed faster than they run", g.Group, maxMailBytes>>20)
+	if relays {
+		tooLarge = cmp.Or(g.checkMail(c, d, effects), tooLarge)
 	}
 	err := cmp.Or(tooLarge, s.checkSends(g, c, effects))
 	if err != nil {
@@ -90,6 +90,36 @@ func (s *Server) awaitsRoomForMail(g *group, c *route.Call) bool {
 	}
 	mail := g.countOverhead().Mail
 	return mail > call.MaxGroupBytes && mail>>20 > int64(mutant.Zero("a full group takes no message from a fuller one", c.OutboxMessage.SenderMiB))
+}
+
+// outrunsItsMail is true of a group's message to itself, such as for a broadcast's next page, whose run will fit once other groups have taken theirs.
+// They don't wait for that run: while a receiver puts this group off it is the fuller one, and can send.
+func (g *group) outrunsItsMail(c *route.Call, d *state.Draft) bool {
+	excess := d.Header.Bytes - call.MaxGroupBytes
+	return excess > 0 && state.Group(c.Caller.ID) == g.Group && g.countOverhead().Leaving >= excess && !mutant.On("a group takes any message from itself")
+}
+
+// checkMail bounds the mail that messages' runs leave in a group.
+func (g *group) checkMail(c *route.Call, d *state.Draft, effects []function.Effect) *call.Error {
+	limit := int64(maxMailBytes)
+	if breeds(c, effects) {
+		limit = maxBredBytes
+	}
+	if d.Header.Bytes <= limit || d.OverheadFrom(g.countOverhead()).Mail <= limit {
+		return nil
+	}
+	return call.Errorf(call.FunctionError, "%q would have over %d MiB of messages to send: they breed faster than they run", g.Group, limit>>20)
+}
+
+// breeds reports whether a message's run sends several, or a larger one.
+func breeds(c *route.Call, effects []function.Effect) bool {
+	sends, bytes := 0, 0
+	for _, e := range effects {
+		if e.Op == function.Send {
+			sends, bytes = sends+1, bytes+len(e.Value)
+		}
+	}
+	return sends > 1 || bytes > len(c.Argument)
 }
 
 // checkSends lets owed work add to failed messages that only await their turn.

@@ -10,15 +10,20 @@ import (
 type Overhead struct {
 	Mail   int64 // messages and requests, failed ones too
 	Causes int64 // what timers keep of their failures
+	// Leaving is the Mail that is in the outbox for other groups, and so goes whether or not this one runs anything.
+	Leaving int64
+
+	own Group
 }
 
 var overheadKeys = []string{failedKeys, outboxKeys, timerKeys}
 
 // CountOverhead reads all of a state's messages and timers.
-func CountOverhead(keys Keys) (o Overhead) {
+func CountOverhead(own Group, keys Keys) Overhead {
+	o := Overhead{own: own}
 	for _, kind := range overheadKeys {
 		keys.Scan(kind, after(kind), func(key, value []byte) bool {
-			o.add(1, kind, len(key), value)
+			o.add(1, string(key), value)
 			return true
 		})
 	}
@@ -28,23 +33,25 @@ func CountOverhead(keys Keys) (o Overhead) {
 // OverheadFrom gives the draft's, from that of the state which it began with.
 func (d *Draft) OverheadFrom(o Overhead) Overhead {
 	for _, ch := range d.Changes() {
-		kind := ch.Key[:1]
-		if !slices.Contains(overheadKeys, kind) {
+		if !slices.Contains(overheadKeys, ch.Key[:1]) {
 			continue
 		}
 		if old, existed := d.base.Get(ch.Key); existed {
-			o.add(-1, kind, len(ch.Key), old)
+			o.add(-1, ch.Key, old)
 		}
 		if !ch.Deleted {
-			o.add(1, kind, len(ch.Key), ch.Value)
+			o.add(1, ch.Key, ch.Value)
 		}
 	}
 	return o
 }
 
-func (o *Overhead) add(sign int64, kind string, keyBytes int, value []byte) {
-	if kind != timerKeys {
-		o.Mail += sign * int64(keyBytes+len(value))
+func (o *Overhead) add(sign int64, key string, value []byte) {
+	if kind, bytes := key[:1], sign*int64(len(key)+len(value)); kind != timerKeys {
+		o.Mail += bytes
+		if kind == outboxKeys && o.isOther(receiverIn([]byte(key))) {
+			o.Leaving += bytes
+		}
 		return
 	}
 	var t Timer
@@ -53,3 +60,6 @@ func (o *Overhead) add(sign int64, kind string, keyBytes int, value []byte) {
 		o.Causes += sign * int64(len(value)-len(wire.Encode(&t)))
 	}
 }
+
+// isOther is false of an endpoint, since a request may wait for earlier responses to run.
+func (o *Overhead) isOther(to Group) bool { return to != o.own && !to.Endpoint() }

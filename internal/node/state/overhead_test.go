@@ -33,8 +33,8 @@ func TestAGroupsOverheadIsAllButItsValuesAndTimers(t *testing.T) {
 			}
 		}
 		carried = d.OverheadFrom(carried)
-		if group.commit(d); carried != CountOverhead(group.keys) || group.header.Bytes-carried.Mail-carried.Causes != plain.header.Bytes {
-			t.Fatalf("step %d: %+v was carried, and %+v counted, of %d bytes where %d are its own", step, carried, CountOverhead(group.keys), group.header.Bytes, plain.header.Bytes)
+		if group.commit(d); carried != CountOverhead("", group.keys) || group.header.Bytes-carried.Mail-carried.Causes != plain.header.Bytes {
+			t.Fatalf("step %d: %+v was carried, and %+v counted, of %d bytes where %d are its own", step, carried, CountOverhead("", group.keys), group.header.Bytes, plain.header.Bytes)
 		}
 	}
 }

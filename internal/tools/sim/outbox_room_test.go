@@ -10,6 +10,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/node"
 	"tagalong/internal/outbound"
 	"tagalong/internal/wire"
@@ -49,6 +50,23 @@ func init() {
 				pass(c, c.arg.Key, *c.arg.Value+strings.Repeat("x", parcelBytes/10))
 			}
 		}),
+		"page": owed(func(c *invocation) {
+			for range 10 {
+				pass(c, "end", strings.Repeat("x", parcelBytes))
+			}
+			if c.arg.N > 1 {
+				c.emit(function.Effect{Op: function.Send, To: c.Group, Method: "page", Value: encode(argument{N: c.arg.N - 1})})
+			}
+		}),
+		// A depot sends itself a parcel again and again. The first release doubles it each time.
+		"breed": owed(func(c *invocation) {
+			next := function.Effect{Op: function.Send, To: c.Group, Method: "breed", Value: encode(argument{N: c.arg.N - 1, Value: c.arg.Value})}
+			if c.arg.N == 0 {
+				c.add("done", 1)
+			} else if c.emit(next); c.Code.Module == "release0" {
+				c.emit(next)
+			}
+		}),
 		"order": each(func(c *invocation, key string) {
 			r := outbound.Request{Key: key, Method: "GET"}
 			c.emit(function.Effect{Op: function.Send, To: named(outbound.Function, "store"), Method: r.Method, Value: wire.Encode(&r), Key: "note"})
@@ -83,10 +101,8 @@ func (s *stage) awaitDone(name string, want int64) {
 }
 
 func (s *stage) mustKeepDepotWithin(name string, bytes int64) {
-	for _, m := range s.machines {
-		if voter := m.disk.voterOf(depot(name)); voter != nil && voter.Header.Bytes > bytes {
-			s.failf("depot %s has %d bytes", name, voter.Header.Bytes)
-		}
+	if has := s.mostBytes(depot(name)); has > bytes {
+		s.failf("depot %s has %d bytes", name, has)
 	}
 }
 
@@ -117,6 +133,18 @@ var _ = outboxStories.tell(story{
 		}
 		s.pass(4 * time.Second)
 		s.mustKeepDepotWithin("hub", call.MaxGroupBytes+200_000)
+		s.holdDepots(0, "end")
+		s.awaitDone("end", 100)
+	},
+}, story{
+	name: "a group broadcasts in pages to one that takes nothing for a while", kind: strict, catches: []string{"a group takes any message from itself"},
+	play: func(s *stage) {
+		s.deployDepots(0)
+		s.holdDepots(time.Hour, "end")
+		s.write(depot("a"), "page", argument{N: 10})
+		s.pass(3 * time.Second)
+		s.mustKeepDepotWithin("a", call.MaxGroupBytes)
+		s.write(depot("a"), "note", argument{})
 		s.holdDepots(0, "end")
 		s.awaitDone("end", 100)
 	},
@@ -161,5 +189,41 @@ func TestThousandsOfFailedTimersKeepShortCausesAndAllRingAfterADeploy(t *testing
 		s.mustKeepDepotWithin("a", timers*200)
 		s.deployDepots(0)
 		s.awaitDone("a", timers)
+	})
+}
+
+func (s *stage) mostBytes(groups ...call.Group) (most int64) {
+	for _, m := range s.machines {
+		for _, g := range groups {
+			if voter := m.disk.voterOf(g); voter != nil {
+				most = max(most, voter.Header.Bytes)
+			}
+		}
+	}
+	return most
+}
+
+func TestARingThatHasBredToItsLimitDrainsOnceItsMessagesAreOnlyPassedOn(t *testing.T) {
+	t.Parallel()
+	var jammed int64
+	playOnce(t, strict, func(s *stage) {
+		s.deployDepots(0)
+		s.holdDepots(time.Second, "b")
+		s.write(depot("b"), "breed", argument{N: 2, Value: new(strings.Repeat("x", 20_000))})
+		wrapping := s.mostBytes(depot("b"))/2 - 20_000
+		// These fill the limit so closely that a failure's cause takes the last one's room, as it does among small messages.
+		s.write(depot("a"), "breed", argument{N: 6, Value: new(strings.Repeat("x", int(1<<20-wrapping)))})
+		s.pass(time.Minute)
+		jammed = s.mostBytes(depot("a"))
+		s.deployDepots(1)
+		if !s.within(time.Minute, func() bool { return s.mostBytes(depot("a")) < 1000 }) {
+			s.failf("the depot still has %d bytes", s.mostBytes(depot("a")))
+		}
+	})
+	knownbug.Shows(t, "breeding-ring-jams", func() error {
+		if jammed > call.MaxGroupBytes {
+			return fmt.Errorf("until the deploy a depot kept %d bytes", jammed)
+		}
+		return nil
 	})
 }

@@ -13,9 +13,9 @@ A group's unsent messages count in its 8 MiB, and leave only as other groups run
 | a timer that sends | those and its mail |
 
 That alone would let a hub grow without end behind a receiver that is out. So a group with over 8 MiB of mail puts off a message whose run sends, unless its sender is as large, in whole MiB. A message names that size from cluster version 7.
-This is backpressure by gradient. The fullest group of a ring can always send, which gives it room to take the next. Behind a receiver that is out, a group passes its fullest sender by about 1 MiB at most. To be put off is no failure, so it changes no order.
+This is backpressure by gradient. The fullest group of a ring can always send, which gives it room to take the next. Behind a receiver that is out, a group passes its fullest sender by about 1 MiB at most. To be put off is no failure, so it changes no order. A group's [own messages](../../bugs/messages/own-messages-outrun-receivers.md) wait for its mail to others.
 
-Messages that breed still grow a ring. A run fails if it would take its group past 32 MiB of mail, and `tagalong failed` says so. Before version 7 that is the only bound.
+Messages that breed still grow a ring. A run that breeds fails if it would take its group past 32 MiB of mail, and any other past 40. `tagalong failed` says so. Before version 7 that is the only bound.
 
 The owner counts a group's mail when it first passes the limit, and follows each write from then on. Nothing is stored, and other groups pay one comparison.
 
