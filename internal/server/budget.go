@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -34,6 +35,8 @@ const (
 	burstBytes = 52 << 20
 	// programBytes is what is resident before anything is allocated, where the system doesn't say.
 	programBytes = 24 << 20
+	// smallBytes is the largest budget that has no room for the unused parts of the program.
+	smallBytes = 256 << 20
 	// A node that has allocated under quietBytes in each of quietLooks seconds gives its garbage back to the system.
 	quietBytes = 256 << 10
 	quietLooks = 3
@@ -44,6 +47,9 @@ const (
 // keepToBudget sets the process's cores, and steers the garbage collector once a second.
 func (g *governor) keepToBudget(cores int) (stop func()) {
 	runtime.GOMAXPROCS(threadsFor(cores, g.limits.CPU().WholeCores(runtime.NumCPU()), runtime.GOMAXPROCS(0)))
+	if program, err := os.Executable(); err == nil && g.total <= smallBytes {
+		mapSparingly(program)
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		for g.steer(); sleep(ctx, time.Second); {

@@ -4,12 +4,21 @@
 
 **How it showed.** The edge had three Go modules open, and more groups than it could keep in memory. Its resident size stayed at 127 to 137 MiB, and peaked at 142.
 
-**Cause.** Heap profiles showed no leak. The program took 45 MiB, the modules 33, and the heap the rest, none of whose parts had a tenth. Three modules stay open however small the node, but their share is 21 MiB. No other share allowed for that.
+**Cause.** Nothing leaked. Two parts that the collector can't shrink were larger than the budget's shares assume:
 
-**Fix.** Below 160 MiB, the caches of groups and keys shrink: to half, at 128. In one run of that load, the edge then stayed at 115 to 121 MiB, and the highest of three such edges peaked at 126. That run shared its cores with more work, and made 200,000 calls where the first made 350,000. So the margin is small, and not proven under a flood.
+| part | assumed, MiB | seen | why |
+| --- | --- | --- | --- |
+| the program | 24 | 46 | Linux cached the file in large folios, and mapped all of one at its first touch. So every page was resident, used or not |
+| the modules | 21 | 34 | Three stay open however small the node |
 
-Unmapping the program's unused pages was tried first. Its resident size was back at 45 MiB by the next sample, perhaps since the kernel maps the file in large folios.
+That left under 50 MiB for the heap, the store's cache and the guests, which took 37 to 40 in a calm run.
 
-**Test.** `TestTheSmallestNodesCachesMakeRoomForItsModules` checks only the shares. No test runs that load.
+**Fix.** Below 160 MiB, the caches of groups and keys shrink: to half, at 128. That alone was not enough, and a later check failed again.
 
-**Cost.** Such an edge keeps half as many groups in memory.
+A node of up to 256 MiB now also splits the program's mappings into stripes of 64 KiB, since a fault maps nothing past its own mapping, and unmaps what its start has touched. Unmapping alone was tried first, and all was back by the next sample. The program now settles at 35 MiB. The rest stays in the page cache for as long as the system has room for it.
+
+Under one load with faults the edge peaked at 124 MiB before the stripes, and 112 after. Under the load that first showed the bug, the highest of three edges peaked at 110. Those are single runs of about 200,000 calls, sampled every 4 s.
+
+**Test.** `TestOnlyThePartsOfAProgramThatAreInUseStayResident` and `TestTheSmallestNodesCachesMakeRoomForItsModules`. No test runs that load.
+
+**Cost.** Such an edge keeps half as many groups in memory. A small node has about 700 more mappings, and no huge pages for its code. That was not timed.
