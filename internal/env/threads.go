@@ -4,7 +4,7 @@ import "tagalong/internal/function"
 
 // Threads lets a node divide its groups among lanes, and run those at once.
 //
-// Within a Fork each lane uses its own Disk and Runner. All may use the Clock, the logs, the Authority and the Network's HasRoom.
+// Within a Fork each lane uses its own Disk and Runner. All may use the Clock, the logs, the Authority and the Network's HasRoom and PassedOver.
 type Threads interface {
 	// Lanes may differ from run to run.
 	Lanes() int

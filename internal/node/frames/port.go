@@ -126,6 +126,16 @@ func (p *Port) HasRoom(to member.ID) bool {
 	return !tells || to == l.Self || l.Name(to) == "" || network.HasRoom(l.Name(to), waiting)
 }
 
+// PassedOver names the peers whose large frames this node has had no room for, since it gave an earlier count.
+func (p *Port) PassedOver(since uint64) (peers []string, count uint64) {
+	if network, tells := p.links.turns.Network.(interface {
+		PassedOver(since uint64) ([]string, uint64)
+	}); tells {
+		return network.PassedOver(since)
+	}
+	return nil, since
+}
+
 // Name is that of Links.
 func (p *Port) Name(id member.ID) string { return p.links.Name(id) }
 

@@ -68,6 +68,7 @@ type Router struct {
 	lookups      int
 	birthsInARow int // among the lookups
 	number       uint64
+	passedOver   uint64 // frames, at the last tick
 	routes       cache
 	repeats      repeatBudget
 	outgoing     Call // scratch
@@ -343,6 +344,7 @@ func (r *Router) OnArrival(group state.Group, from member.ID) {
 func (r *Router) Tick() {
 	now := r.Now()
 	r.tickRelay(now)
+	r.repeatPassedOver(now)
 	turn.Visit(&r.inOrder, func(number uint64) bool {
 		e := r.pendingCalls[number]
 		if e != nil {

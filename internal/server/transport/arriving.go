@@ -25,6 +25,7 @@ func (n *Network) reserve(c *conn, bytes int) (release func(), ok bool) {
 		if n.complaints.allow() {
 			n.cfg.Log.Warn("dropped a large frame, since others fill the room for them", "peer", c.holder.Name, "bytes", bytes)
 		}
+		n.passedOver.note(c.holder.Name)
 		return nil, false
 	}
 	release = sync.OnceFunc(func() { room.Release(weight) })

@@ -140,6 +140,10 @@ func TestALargeFrameWithNoRoomIsPassedOverAndHoldsUpNothing(t *testing.T) {
 		a.say("b", large)
 		a.say("b", "beat")
 		b.expect("a", "beat")
+		peers, count := b.PassedOver(0)
+		if later, _ := b.PassedOver(count); len(peers) != 1 || peers[0] != "a" || later != nil {
+			t.Errorf("it has passed over frames of %v, and then of %v", peers, later)
+		}
 		b.arriving[env.Prompt].Release(room)
 		for range 2 * room / largeFrameBytes {
 			a.until("the link has room", func() bool { return a.HasRoom("b", 0) })

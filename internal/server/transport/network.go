@@ -70,6 +70,7 @@ type Network struct {
 	inbox       [lanes]*semaphore.Weighted // bytes received and not yet delivered
 	arriving    [lanes]*semaphore.Weighted // bytes of large frames, from their headers on
 	unsent      [lanes]atomic.Int64        // bytes that wait for a dial or a full socket
+	passedOver  passedOver
 	handshakes  handshakes
 	complaints  complaints
 	nonce       string // marks this network's own roll calls

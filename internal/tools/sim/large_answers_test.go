@@ -43,6 +43,21 @@ func TestALargeResultThatFindsItsLinkFullIsTriedAgainAndThenRefused(t *testing.T
 	})
 }
 
+func TestALargeResultThatFindsItsEntryFullIsTriedAgainAndThenRefused(t *testing.T) {
+	t.Parallel()
+	playOnce(t, strict, func(s *stage) {
+		s.do(s.owner, s.putLarge())
+		s.slowCalls, s.slowTime, s.net.crowded = 1, 40*ms, s.c
+		if err := s.callAt(s.c, s.reading(s.g, time.Second)).Err; err == nil || err.Code != call.Overloaded || err.MaybeApplied {
+			s.failf("a read got %v", err)
+		}
+		s.after(300*ms, func() { s.net.crowded = nil })
+		if err := s.callAt(s.c, s.reading(s.g, time.Second)).Err; err != nil {
+			s.failf("once there was room, a read got %v", err)
+		}
+	})
+}
+
 func TestASitePendingLogsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
 	t.Parallel()
 	playOnce(t, causal, func(s *stage) {

@@ -56,6 +56,9 @@ type network struct {
 	full    bool     // nodes are told that no link has room for a large frame
 	cuts    []*cut
 	tap     func(from, to *machine, frame []byte) // if set, sees each frame that leaves
+	// crowded, if set, has no room for the frames over fullFrameBytes that it is sent.
+	crowded    *machine
+	passedOver []string // their senders
 	// lag, if set, gives what a slow link adds to a frame's time.
 	lag func(from, to *machine, size int) time.Duration
 }
@@ -68,6 +71,14 @@ func (p *process) Learn(peer, address string) {
 
 // HasRoom is what a real network tells its node.
 func (p *process) HasRoom(string, int) bool { return !p.net.full }
+
+// PassedOver is what a real network tells its node.
+func (p *process) PassedOver(since uint64) ([]string, uint64) {
+	if count := uint64(len(p.net.passedOver)); p.machine == p.net.crowded && since < count {
+		return p.net.passedOver[since:], count
+	}
+	return nil, since
+}
 
 // fullFrameBytes is the size past which a node sends a frame at once.
 const fullFrameBytes = 256 << 10
@@ -97,6 +108,10 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 		luck = 10
 	}
 	if to == nil || !p.known[peer] || w.chance(min(luck*w.net.drop, 0.5)) {
+		return
+	}
+	if to == w.net.crowded && len(frame) > fullFrameBytes {
+		w.net.passedOver = append(w.net.passedOver, p.Name)
 		return
 	}
 	if w.net.tap != nil {

@@ -12,8 +12,9 @@
 | Those lost their room all the same behind two large frames | Their room counts from the last large frame | `TestSmallFramesFollowLargeOnesThatFillTheirLinkTogether` |
 | Under injected delay, a frame that found the inbox full was thrown away, beats included. One large answer fills it | The frame is delivered, and its connection is read no further until then | `TestDelayedFramesBeyondTheInboxAreNotDropped` |
 | A node remembered a peer's last 64 frames. Doubled frames overtook a large answer by more, so it counted as a repeat and was ignored | A node remembers the last 64 gaps instead | `TestAFrameThatThousandsHaveOvertakenIsNoRepeat` |
+| An entry with no room [passed an answer over](../memory/large-answers-from-many-owners-pass-memory.md), and went on waiting for it | It repeats the calls that await that peer, and says 429 if their time runs out | `TestALargeResultThatFindsItsEntryFullIsTriedAgainAndThenRefused` |
 
-After the first three, 0.6 to 5% of calls still timed out where all edges have 256 MiB. The last cause was guessed first, and mending it alone changed little, which hid that it was real.
+After the first three, 0.6 to 5% of calls still timed out where all edges have 256 MiB. The sixth cause was guessed first, and mending it alone changed little, which hid that it was real.
 A log of each answer at both ends then showed one arriving whole, marked as a repeat.
 
 **What remains.** In 35 runs of the script, one call of about 130,000 timed out. That run had no such log, and 28 runs with one showed nothing, so the cause is unknown.
