@@ -364,6 +364,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One silent shard left a partial backup empty](bugs/backups/silent-shard-empties-backup.md)
 - [Slow exports kept other groups' writes in memory](bugs/backups/slow-exports-pin-owners-memory.md)
 - [A restore that another had stopped still deployed its code](bugs/backups/stopped-restore-deploys-after-the-next.md)
+- [A delete that was stuck stayed so after the upgrade](bugs/backups/stuck-delete-stays-stuck.md)
 - [A message that a restore had undone ran again](bugs/backups/undone-message-runs-after-restore.md)
 - [A write that a restore had undone ran again](bugs/backups/undone-write-runs-after-restore.md)
 - [A call that lay unread at a paused entry ran after the restore that undid it](bugs/backups/unread-call-runs-after-restore.md)
@@ -746,7 +747,9 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Messages
 
+- [A reader that is away for long misses changes](bugs/messages/absent-reader-misses-changes.md)
 - [A request that was answered with 101 never ended](bugs/messages/answer-101-hangs-requests-for-good.md)
+- [A ring of groups whose messages multiply jams](bugs/messages/breeding-ring-jams.md)
 - [A message that had only failed got its receiver emptied](bugs/messages/failed-message-gets-group-emptied.md)
 - [Failed messages filled a causal group](bugs/messages/failed-messages-fill-causal-group.md)
 - [A broadcast that failed held up its sender's other messages](bugs/messages/failing-broadcast-holds-up-other-messages.md)
@@ -761,6 +764,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Large requests to hung endpoints held up those to a sound one](bugs/messages/hung-endpoint-holds-up-the-others.md)
 - [Hung endpoints used up the regionals' open files](bugs/messages/hung-endpoints-stop-regionals.md)
 - [Two groups' mended messages kept each other from running](bugs/messages/jammed-pair-stays-jammed-after-rollback.md)
+- [One large change kept its shard out of a busy feed](bugs/messages/large-change-starves-feed-shard.md)
 - [A late write made a migration send its message again](bugs/messages/late-write-repeats-migration-message.md)
 - [After a postponed migration, a mended message wasn't retried](bugs/messages/mended-message-is-passed-after-postponed-migration.md)
 - [A message was passed after one failure](bugs/messages/message-passed-after-one-failure.md)
@@ -770,12 +774,16 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An earlier release's count of a failed message got its group emptied](bugs/messages/old-failed-count-gets-group-emptied.md)
 - [A group's old owner sent a finished request again](bugs/messages/old-owner-repeats-request-out-of-order.md)
 - [A function that an old regional had deployed never got its feed](bugs/messages/old-regional-drops-feed.md)
+- [A group's messages to itself kept it over its limit](bugs/messages/own-messages-outrun-receivers.md)
 - [A regional that woke sent requests that a restore had undone](bugs/messages/paused-regional-sends-undone-request.md)
 - [A new request passed those that had waited for their endpoint](bugs/messages/request-passes-mended-ones.md)
 - [Responses took a group far past its limit, and then couldn't run](bugs/messages/responses-fill-group-for-good.md)
 - [An older failed request cut `Retry-After` short](bugs/messages/retry-after-is-cut-short.md)
 - [Failed timers took a group to 50 MiB, and their retry stopped it](bugs/messages/retry-of-many-timers-stops-group.md)
+- [A `SendOr` that waits until its receiver is forgotten doesn't come back](bugs/messages/sendor-outwaits-its-receiver.md)
 - [A message both ran and came back](bugs/messages/sendor-runs-and-comes-back.md)
+- [A `SendOr` to a forgotten group neither ran nor came back](bugs/messages/sendor-to-forgotten-group-stays.md)
+- [A group that was slow to answer never sent its requests](bugs/messages/slow-group-never-sends-request.md)
 - [A message that passed the time limit was never counted as failed](bugs/messages/slow-message-blocks-its-pair-unlisted.md)
 - [A regional that stalls as it sends can deliver a request late](bugs/messages/stalled-regional-repeats-request-late.md)
 - [`status` counted messages that had run](bugs/messages/status-counts-ended-groups-messages.md)

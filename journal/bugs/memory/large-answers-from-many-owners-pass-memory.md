@@ -12,4 +12,4 @@
 
 **Test.** `TestALargeFrameWithNoRoomIsPassedOverAndHoldsUpNothing` and `TestAPeerThatStopsInMidFrameLosesItsRoom`.
 
-**Cost.** A call whose answer is passed over times out: in this flood 9 to 29% did, against 2 to 3% with no bound. Frames that take over a second to arrive are counted only for that second.
+**Cost.** A call whose answer is passed over must [run again](../time/large-reads-time-out.md). Before it did, 9 to 29% of this flood timed out, against 2 to 3% with no bound. Frames that take over a second to arrive are counted only for that second.
