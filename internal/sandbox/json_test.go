@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"flag"
 	"math/rand/v2"
@@ -99,6 +100,19 @@ func TestAGuestsJSONIsTheStandardLibrarys(t *testing.T) {
 		}
 	}
 	g.want(g.invocation(g.hash, "odd.collect", ``), ``)
+}
+
+func TestGoroutinesJSONIsTheStandardLibrarysUnderATinyHeap(t *testing.T) {
+	t.Parallel()
+	g, random := newOddGuest(t), rand.New(rand.NewPCG(22, 22))
+	for range 8 {
+		var batch, want string
+		for range 300 {
+			trial := oddTrial(random)
+			batch, want = batch+hex.EncodeToString(trial)+" ", want+trials.Run(trial)
+		}
+		g.want(g.invocation(g.hash, "odd.together", batch), want)
+	}
 }
 
 func TestAMarshalerRunsOnceThoughTheHostDeclinesALaterPart(t *testing.T) {

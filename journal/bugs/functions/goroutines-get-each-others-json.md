@@ -14,7 +14,7 @@
 
 A module that was built before this can't be mended. But the host sees another goroutine come between a conversion and its take, and fails that call with the advice to deploy again. The 9 calls in 20 that had spoilt saves now all fail so.
 
-**Test.** `TestGoroutinesGetTheirOwnAnswers` runs four goroutines under a collector that never rests. Each of its parts failed before. `TestWhatJSONAllocatesIsFreed` has the loop of `Marshal`. Their guests also passed once under Go 1.24 and 1.25.
+**Test.** `TestGoroutinesGetTheirOwnAnswers` runs four goroutines under a collector that never rests. Each of its parts failed before. `TestWhatJSONAllocatesIsFreed` has the loop of `Marshal`. Their guests also passed once under Go 1.24 and 1.25. `TestGoroutinesJSONIsTheStandardLibrarysUnderATinyHeap` holds four goroutines' odd conversions to native Go's, and fails without the pin.
 
 **Cost.** A list of 200 values that are decoded into one variable went from 904,000 fuel to 938,000. At first it missed [folders with an older SDK](old-go-folder-still-swaps-saves.md).
 

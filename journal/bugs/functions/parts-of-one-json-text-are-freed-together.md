@@ -6,6 +6,6 @@
 
 **Cause.** The host takes all of one conversion's new values of a type from one array.
 
-**Fix to try.** Have the host ask for each block apart. That needs a new import, and an allocation in the guest for every pointer and slice. Until then, clear a field that holds much before you drop its value.
+**Fix to try.** Have the host ask for each block apart. That needs a new import, and an allocation in the guest for every pointer and slice, which could make [calls that work today run out of fuel](rebuilt-go-module-runs-out-of-fuel.md). Until then, clear a field that holds much before you drop its value.
 
 **Test.** `TestThePartsOfOneTextAreFreedApart` is expected to fail.

@@ -8,6 +8,10 @@ import (
 
 var _ = guest.Define("odd", guest.Strict).
 	Read("try", guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return []byte(trials.Run(c.Argument())), nil }).
+	Read("together", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
+		reports, err := trials.RunTogether(string(c.Argument()))
+		return []byte(reports), err
+	}).
 	Read("serials", guest.NoPlayers, func(*guest.Call) ([]byte, error) { return []byte(trials.Serials()), nil }).
 	Read("dropEach", guest.NoPlayers, func(*guest.Call) ([]byte, error) { return nil, trials.DropEach() }).
 	Read("dropParts", guest.NoPlayers, func(*guest.Call) ([]byte, error) { return nil, trials.DropParts() }).
