@@ -839,7 +839,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [Bad tokens made every node fetch the login keys once a second](bugs/security/bad-tokens-flood-login-service.md)
 - [A node whose machine boots in a cut serves no player (no fix)](bugs/security/booted-cut-off-node-refuses-players.md)
-- [A causal write's randomness can be searched for](bugs/security/causal-write-has-weak-randomness.md)
+- [A causal write's randomness could be searched for](bugs/security/causal-write-has-weak-randomness.md)
 - [A handful of players filled a node's room for calls](bugs/security/crowd-of-players-fills-room-for-calls.md)
 - [A crowd of players that each hold little can fill a node (open)](bugs/security/crowd-of-small-holders-fills-a-node.md)
 - [A node that is cut off takes calls under an ended token, for up to a day (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)

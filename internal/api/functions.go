@@ -62,6 +62,7 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 			done(function.Deployment{}, call.Errorf(call.Conflict, "%q is at version %d here, not %d", name, next.Version-1, becomes-1))
 			return
 		}
+		next.Secret = function.NewSecret()
 		n.DeployVersion(next.Whole(), done)
 	}))
 }

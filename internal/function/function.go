@@ -73,6 +73,8 @@ type Deployment struct {
 	Barrier uint64 `json:"-"`
 	// At is when it was deployed, in Unix milliseconds. It is zero before version.Third.
 	At int64 `json:"-"`
+	// Secret keys the randomness of runs that another node may repeat. It is zero before version.Third.
+	Secret Secret `json:"-"`
 	// rollsBackTo is the first version that had the same code, or zero. Append sets it.
 	rollsBackTo uint64
 	// shared takes the place of the Manifest's Methods once Append has added a later version. See Method and Whole.
@@ -105,8 +107,9 @@ type Invocation struct {
 
 	// HashSeed, unless zero, stands for Seed in a runtime's own hashing, on which even a blind run may depend.
 	HashSeed uint64
-	// Private says that no other node will repeat the run from its Seed, so its randomness may also depend on a secret of this one.
+	// Private says that no other node will repeat the run from its Seed, so its randomness depends on a secret of this one.
 	Private bool
+	Secret  Secret // its deployment's, for a run that isn't private
 
 	SkippedTicks int64 // of the repeating timer that calls: those that fell due since its last call, besides this one
 

@@ -43,7 +43,7 @@ func readMeta(dir string) (m meta, _ error) {
 // shelf holds what a node's open images share. It is safe on any goroutine.
 type shelf struct {
 	spares spares
-	secret nodeSecret
+	secret function.Secret
 
 	mu      sync.Mutex
 	engines map[string]*sharedEngine // by meta.Native
@@ -148,7 +148,7 @@ func (im *image) attempt(in *instance, r run, keep int) (report, *instance) {
 	if !ok {
 		return failed(call.FunctionError, "the module has no function %q", r.inv.Code.Export), in
 	}
-	if r.inv.Private {
+	if r.secret = r.inv.Secret; r.inv.Private {
 		r.secret = im.shelf.secret
 	}
 	if in == nil {

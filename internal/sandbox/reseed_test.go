@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/knownbug"
+	"tagalong/internal/function"
 )
 
 func TestMapOrderSelectAndHashSeedsDifferFromCallToCall(t *testing.T) {
@@ -48,11 +48,8 @@ func TestACausalWritesRandomnessHasMoreThanItsSeed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
 	inv := r.invocation(r.load(build(t, "testdata/probe")), "probe.dice", ``)
-	inv.Seed, inv.HashSeed = 7, 1
-	knownbug.Shows(t, "causal-write-has-weak-randomness", func() error {
-		if guess := rand.New(rand.NewChaCha8([32]byte{7})).Uint32(); strings.HasPrefix(string(r.call(inv).Result), fmt.Sprintf("[%d,", guess)) {
-			return fmt.Errorf("the seed alone foretold the roll %d", guess)
-		}
-		return nil
-	})
+	inv.Seed, inv.HashSeed, inv.Secret = 7, 1, function.Secret{1}
+	if guess := rand.New(rand.NewChaCha8([32]byte{7})).Uint32(); strings.HasPrefix(string(r.call(inv).Result), fmt.Sprintf("[%d,", guess)) {
+		t.Errorf("the seed alone foretold the roll %d", guess)
+	}
 }

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	cryptorand "crypto/rand"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -32,7 +31,7 @@ type run struct {
 	result      []byte
 	refusal     *call.Error
 	random      *rand.ChaCha8
-	secret      nodeSecret // zero unless the run is private
+	secret      function.Secret
 	hashing     *rand.ChaCha8
 	personal    bool   // it has asked for its caller, or for randomness
 	varies      bool   // it has asked for the time, or for randomness
@@ -196,14 +195,6 @@ func (r *run) record(effect function.Effect) {
 func (r *run) fillRandom(buffer []byte) {
 	r.personal, r.varies = true, true
 	r.fill(buffer, &r.random, r.inv.Seed)
-}
-
-// A nodeSecret makes a seed up to a whole key.
-type nodeSecret [24]byte
-
-func newNodeSecret() (secret nodeSecret) {
-	_, _ = cryptorand.Read(secret[:]) // never fails
-	return secret
 }
 
 // fill draws from one of the run's generators, which it makes at the first draw.

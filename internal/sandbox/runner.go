@@ -99,7 +99,7 @@ func New(cfg Config) (*Runner, error) {
 		methods:    map[methodName]*method{},
 		forecast:   forecast{seed: maphash.MakeSeed()},
 		queue:      queue{room: max(int(cfg.MemoryBytes*3/4), 2*usualMemoryBytes), workers: cfg.Workers, takesLastCore: takeLastCore},
-		shelf:      shelf{spares: spares{room: int(cfg.MemoryBytes / 4)}, secret: newNodeSecret(), engines: map[string]*sharedEngine{}},
+		shelf:      shelf{spares: spares{room: int(cfg.MemoryBytes / 4)}, secret: function.NewSecret(), engines: map[string]*sharedEngine{}},
 		opens:      gate{free: min(cfg.Workers, max(1, int(cfg.ModuleBytes/(4*usualOpenBytes))))}, // each is a module beyond the budget
 		closed:     make(chan struct{}),
 		builds:     gate{free: buildsAtOnce(cfg)},

@@ -43,7 +43,7 @@ func (l *life) Deploy(ctx context.Context, name string, version, barrier uint64,
 	if failure := l.putModule(ctx, checked.Hash, module); failure != nil {
 		return function.Deployment{}, failure
 	}
-	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest, Barrier: barrier})
+	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest, Barrier: barrier, Secret: function.NewSecret()})
 }
 
 // checkImports refuses a module that a node of the earlier release couldn't load.

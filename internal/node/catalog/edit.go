@@ -53,7 +53,7 @@ func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(func
 func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call.Error)) {
 	k.spread(req.Code.Module, func() {
 		if req.Restoring = req.Barrier; k.Version() >= version.Third {
-			req.Date = k.Health.Time().UnixMilli()
+			req.Date, req.Key = k.Health.Time().UnixMilli(), req.Secret
 		}
 		k.edit(deployMethod, req, func(result []byte, err *call.Error) {
 			var deployed function.Deployment

@@ -54,16 +54,18 @@ type standingRequest struct {
 
 type deployRequest struct {
 	function.Deployment
-	Notice      []byte // of a change of level
-	BoundNotice []byte // of a lower bound
-	Restoring   uint64 // the deployment's Barrier
-	Date        int64  `json:",omitempty"` // its At
+	Notice      []byte          // of a change of level
+	BoundNotice []byte          // of a lower bound
+	Restoring   uint64          // the deployment's Barrier
+	Date        int64           `json:",omitempty"` // its At
+	Key         function.Secret `json:",omitzero"`  // its Secret
 }
 
 type storedDeployment struct {
 	function.Deployment
-	Held heldBound `json:"held,omitzero"`
-	Date int64     `json:"at,omitzero"`
+	Held heldBound       `json:"held,omitzero"`
+	Date int64           `json:"at,omitzero"`
+	Key  function.Secret `json:"secret,omitzero"`
 }
 
 type settingRequest struct {
@@ -302,7 +304,7 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		return refuse(call.NoQuorum, "this version lowers the bound of %q, and not every node has had notice of that: deploy it again", next.Name)
 	}
 	next.Version, next.Recent = current.Version+1, true
-	made := storedDeployment{Deployment: next, Date: req.Date}
+	made := storedDeployment{Deployment: next, Date: req.Date, Key: req.Key}
 	if req.Restoring != 0 {
 		made.Held = heldBound{req.Restoring, bound}
 	}

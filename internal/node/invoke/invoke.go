@@ -142,11 +142,11 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 	if refusal := iv.load(d); refusal != nil {
 		return nil, refusal
 	}
-	if job.Code, job.Version = d.Code, d.Version; header.Level == call.Bounded {
+	if job.Code, job.Secret, job.Version = d.Code, d.Secret, d.Version; header.Level == call.Bounded {
 		job.Bound = iv.Catalog.LeasedBound(d)
 	}
 	if c.Op == route.Migrate {
-		job.Method, job.Write = function.MigrateMethod, true
+		job.Method, job.Write, job.Private = function.MigrateMethod, true, true
 		job.Argument = migrationArgument(writerBefore(versions, header, d), d.Version)
 		return job, nil
 	}

@@ -178,7 +178,7 @@ func (iv *Invoker) Revert(c *route.Call, job *Job, header *state.Header) *route.
 	if refusal := iv.load(d); refusal != nil {
 		return refusal
 	}
-	job.Code, job.Version, job.Outdated, job.Doubtful = d.Code, d.Version, false, false
+	job.Code, job.Secret, job.Version, job.Outdated, job.Doubtful = d.Code, d.Secret, d.Version, false, false
 	job.narrowed = iv.Catalog.Current(d.Name).Manifest.Methods[job.Method].Access < method.Access
 	if !mutant.On("old code goes by the new code's order of maps") {
 		job.seedHashing(c, header)

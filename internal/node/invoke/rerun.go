@@ -29,7 +29,7 @@ func (job *Job) seedHashing(c *route.Call, header *state.Header) {
 }
 
 // hashSeed gives all runs of a causal request one order of maps, since a blind one is answered before it is known which counts.
-// The module's hash, which no player is told, keeps one from choosing that order by the ID.
+// The version's secret, which the runner adds, keeps a player from choosing that order by the ID.
 func hashSeed(code function.Code, group state.Group, id state.RequestID) uint64 {
 	if id == "" {
 		return 0
@@ -53,7 +53,7 @@ func (iv *Invoker) PrepareRerun(group state.Group, w *state.Write) (*Job, *route
 		return nil, refusal
 	}
 	return &Job{Version: ran, Reruns: w, Invocation: function.Invocation{
-		Code: d.Code, Group: name, Method: w.Run.Method, Write: true, Argument: w.Argument(), Caller: w.Run.Caller,
+		Code: d.Code, Secret: d.Secret, Group: name, Method: w.Run.Method, Write: true, Argument: w.Argument(), Caller: w.Run.Caller,
 		Now: time.UnixMilli(w.Run.Now), Seed: w.Run.Seed, HashSeed: hashSeed(d.Code, group, w.ID),
 	}}, nil
 }

@@ -12,7 +12,7 @@ A repeat under the same ID reached the owner first, ran there, and stored anothe
 | All of a causal write's randomness comes from its ID | A refusal could show a roll, which the repeat would get again |
 | **Only `seed` does** | Chosen. It needs no deploy, and costs a causal write one short SHA-256 |
 
-The hash covers the group, so a lucky ID is no use elsewhere, and the module's hash, which no player is told. One who has the very module could search for an ID that gives a certain order. `math/rand` and `c.Rand()` stay out of its reach.
+The hash covers the group, so a lucky ID is no use elsewhere, and the module's hash, which no player is told. One who has the very module could search for an ID that gives a certain order, until [versions got secrets](../security/causal-write-has-weak-randomness.md). `math/rand` and `c.Rand()` stay out of its reach.
 
 **What the first fix missed.** It hashed the current module. While a migration is postponed the old code runs, so a repeat there got another order than the early answer from before the deploy: 4 times in 4 on real processes.
 The [lease](../deploys/early-answer-across-deploy.md) rightly let it run, under the same version. The hash is now of the module that runs.

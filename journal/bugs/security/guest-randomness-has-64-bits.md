@@ -6,7 +6,7 @@
 
 **Cause.** A call's generator was keyed by its seed, and zeros.
 
-**Fix.** Each node draws 192 bits when it starts, which make up the rest of the key. They are the node's and not the run's, since a call that is started again on a worker must roll alike, or cheap outcomes would be favoured. [A causal write](causal-write-has-weak-randomness.md) is left as it was.
+**Fix.** Each node draws 192 bits when it starts, which make up the rest of the key. They are the node's and not the run's, since a call that is started again on a worker must roll alike, or cheap outcomes would be favoured. [A causal write](causal-write-has-weak-randomness.md) uses its version's secret instead.
 
 **Test.** `TestASeedAloneTellsNothingOfAPrivateRun`.
 
