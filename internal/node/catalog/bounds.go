@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -25,13 +26,16 @@ const (
 type boundNotice struct {
 	Version uint64
 	Bound   time.Duration
-	At      int64 // Unix milliseconds
+	At      int64  // Unix milliseconds
+	Era     uint64 // one more than the generation of that time, or zero if it isn't known (version 7)
 }
 
 func (n *boundNotice) Code(c *wire.Coder) {
 	wire.Uint(c, &n.Version)
 	wire.Int(c, &n.Bound)
-	wire.Int(c, &n.At)
+	if wire.Int(c, &n.At); wire.More(c, n.Era != 0) {
+		wire.Uint(c, &n.Era)
+	}
 }
 
 func declaredBound(d *function.Deployment) time.Duration {
@@ -101,11 +105,16 @@ func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, 
 		done(nil, call.Errorf(call.NoQuorum, "the notice of a lower bound needs the time, and this node can't tell it: %s", doubt))
 		return
 	}
-	if n, announced := k.boundNotice(current); announced && n.Bound <= bound {
+	// A jump of the time would end the wait early, so the notice is then given again.
+	var era uint64
+	if k.Version() >= version.Third && !mutant.On("a jump ends the wait for a lower bound") {
+		era = k.Health.Generation() + 1
+	}
+	if n, announced := k.boundNotice(current); announced && n.Bound <= bound && n.Era == era {
 		k.awaitBound(current, n, func(err *call.Error) { done(wire.Encode(&n), err) })
 		return
 	}
-	n := boundNotice{current.Version, bound, k.Health.Time().Add(call.DefaultTimeout).UnixMilli()} // by when it has committed
+	n := boundNotice{current.Version, bound, k.Health.Time().Add(call.DefaultTimeout).UnixMilli(), era} // by when it has committed
 	notice := wire.Encode(&n)
 	k.SetSetting(boundNotices+current.Name, notice, func(err *call.Error) {
 		if err != nil {

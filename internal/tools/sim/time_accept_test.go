@@ -65,6 +65,21 @@ var _ = timeStories.tell(
 		s.nemesis.drained = drained // so that it is reinstated
 	}, []string{"a drained regional's clock is missed"}},
 
+	story{"a jump ahead is accepted while a lower bound waits for a cut-off node", bounded, func(s *stage) {
+		s.mustWork(s.deployBound(5 * time.Minute))
+		s.useCopy(s.c)
+		s.isolate(s.c)
+		for _, ahead := range []time.Duration{0, 8 * time.Minute} {
+			setClocks(s.machines, ahead)
+			s.acceptClocks(s.allOf(member.Regional))
+			if s.deployBound(call.DefaultBound) == nil {
+				s.failf("the lower bound is deployed, though a copy may go by the old one for minutes")
+			}
+		}
+		s.heal()
+		s.jump(0)
+	}, []string{"a jump ends the wait for a lower bound"}},
+
 	story{"a slow call outlasts a jump back", strict, func(s *stage) {
 		a := newAuction(s)
 		s.jump(3 * time.Hour)
