@@ -952,6 +952,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After two regionals were frozen, keys ended when their groups moved](bugs/time/frozen-regionals-end-moved-keys.md)
 - [A node that started with a wrong clock believed it too readily](bugs/time/guesses-of-the-time-end-keys.md)
 - [Half of the regionals' clocks took the date back](bugs/time/half-the-clocks-take-the-date-back.md)
+- [An accepted jump ended the wait for a lower bound](bugs/time/jump-ends-wait-for-lower-bound.md)
 - [A clock that has missed the same time as a frozen node hides the freeze](bugs/time/lagging-caller-hides-a-freeze.md)
 - [In a flood of reads with large results some time out](bugs/time/large-reads-time-out.md)
 - [A late delete of a key with a lifetime was lost](bugs/time/late-delete-of-expiring-key-is-lost.md)

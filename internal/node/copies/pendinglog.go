@@ -95,6 +95,9 @@ func (k *Keeper) openPendingLogs() {
 			return true
 		}
 		sp.keep(w.Write)
+		if then := k.Health.LastRunsTime(); w.own && w.Run.Local && !then.IsZero() && !mutant.On("a restarted site trusts its last run's time") {
+			sp.doubtEnds(then)
+		}
 		sp.synced, sp.inherited = sp.last, w.own
 		if sp.site != nil {
 			sp.site.site.told = sp.last

@@ -24,15 +24,15 @@ type unchecked struct {
 }
 
 // date changes only if the time leaves the monotonic clock.
-func (k *Keeper) date() int64 { return k.Health.Time().Add(-k.Now()).UnixMilli() }
+func (k *Keeper) date(now time.Time) int64 { return now.Add(-k.Now()).UnixMilli() }
 
 func hasEnd(e function.Effect) bool { return e.At != 0 }
 
-// doubtEnds follows the logging of a local write that has used the time.
-func (sp *pendingLog) doubtEnds() {
+// doubtEnds follows the logging of a local write that has used the time, which by the same reckoning is now.
+func (sp *pendingLog) doubtEnds(now time.Time) {
 	w := &sp.writes[len(sp.writes)-1]
 	if w.dated = slices.ContainsFunc(w.Effects, hasEnd); w.dated && sp.uncheckedFrom == 0 {
-		sp.unchecked = unchecked{w.Position, sp.keeper.date(), w.at}
+		sp.unchecked = unchecked{w.Position, sp.keeper.date(now), w.at}
 	}
 }
 
@@ -45,7 +45,7 @@ func (sp *pendingLog) followLeap() {
 	if sp.uncheckedFrom == 0 || mutant.On("a site's ends stay behind when its time leaps") {
 		return
 	}
-	leap := sp.keeper.date() - sp.datedBy
+	leap := sp.keeper.date(sp.keeper.Health.Time()) - sp.datedBy
 	if leap < leastLeap {
 		return
 	}

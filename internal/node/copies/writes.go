@@ -102,7 +102,7 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 		return err
 	}
 	if sp.append(w, true); ran.when == alone && ran.outcome.Observed != 0 {
-		sp.doubtEnds()
+		sp.doubtEnds(r.keeper.Health.Time())
 	}
 	r.latest.through, a.Version, a.Result, a.Token.Past = w.Position, w.Record.Version, w.Record.Result, r.Header.Past()
 	a.Token.Past.Pending = []state.StreamPosition{r.last()}

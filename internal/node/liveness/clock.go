@@ -31,6 +31,7 @@ type clock struct {
 	generation uint64
 	floor      date // that the time had reached when the node was last sure of it, or zero
 	carried    date // through a long pause, or zero. It takes the wall clock's place until the node is sure again
+	byUptime   date // as the last run had it, if the machine hasn't booted since; or zero
 	ceiling    date // beyond which the wall clock is known to be ahead, or zero. See JudgeClock
 
 	furthest      date // since it took the time

@@ -20,14 +20,25 @@ const (
 // JudgeClock follows a start. A clock that is known to be ahead can't show how long the stop took, until it has been set back.
 // ByUptime is the cluster's time as the machine has counted it on from an earlier run, or zero after a boot.
 func (d *Detector) JudgeClock(byUptime time.Time) {
+	if !byUptime.IsZero() && d.dateOf(byUptime) >= d.floor-spread {
+		d.byUptime = d.dateOf(byUptime)
+	}
 	ahead := d.stored.clockAhead
 	switch {
 	case !d.Regional:
-	case !byUptime.IsZero() && d.dateOf(byUptime) >= d.floor-spread && !mutant.On("a clock may outrun the uptime in a restart"):
-		d.ceiling = d.dateOf(byUptime) + spread + tolerance
+	case d.byUptime != 0 && !mutant.On("a clock may outrun the uptime in a restart"):
+		d.ceiling = d.byUptime + spread + tolerance
 	case ahead > spread && d.wall()-ahead >= d.floor-spread && !mutant.On("a clock that was ahead before a stop dates it"):
 		d.ceiling = d.wall() - ahead + spread
 	}
+}
+
+// LastRunsTime is what the time would be if the node's last run had gone on, or zero if that isn't known.
+func (v *View) LastRunsTime() time.Time {
+	if d := v.detector; d.byUptime != 0 {
+		return d.timeAt(d.byUptime)
+	}
+	return time.Time{}
 }
 
 // resume finds the time for a node that lacks it: from the nodes that have kept it, or else from the regionals' clocks.

@@ -81,6 +81,18 @@ func (s *stage) cutOffSite() (inside []*machine) {
 	return inside
 }
 
+// restartAfterFreeze sets a key in between, all within a cut.
+func (s *stage) restartAfterFreeze() call.Group {
+	sign := s.signAt(s.c)
+	s.isolate(s.c)
+	s.pass(3 * time.Second)
+	s.freezeTogether([]*machine{s.c})
+	s.expect(s.c.Name, showing(sign, untold), "{}")
+	s.restart(s.c)
+	s.heal()
+	return sign
+}
+
 var _ = timeStories.tell(
 	story{"a write awaits witnesses at an owner, beside another caller's", strict, func(s *stage) {
 		s.passesUnwitnessed(s.owner, invoking(newAuction(s).name, "start", `{"lat":20000}`, ""))
@@ -112,6 +124,12 @@ var _ = timeStories.tell(
 		setClocks(s.machines, 0)
 	}, []string{"a site's ends stay behind when its time leaps", "a local write leaves before its time is checked"}},
 
+	story{"a cut-off site sets a key after a freeze, and its process restarts", causal, func(s *stage) {
+		s.keepsMemory = true
+		s.lastsTwentySeconds(s.restartAfterFreeze())
+		s.c.skew = 0
+	}, []string{"a restarted site trusts its last run's time"}},
+
 	story{"a cut-off site sets a key after the time has followed the clocks ahead", causal, func(s *stage) {
 		sign := s.signAt(s.c)
 		s.isolate(s.c)
@@ -138,15 +156,10 @@ func TestACutOffSiteServesACallerThatIsAMinuteAhead(t *testing.T) {
 }
 
 // The next run can't tell a freeze before the write from a stop after it.
-func TestALocalKeyOutlivesAFreezeAndARestartOfItsSite(t *testing.T) {
+func TestALocalKeyOutlivesAFreezeAndABootOfItsSite(t *testing.T) {
 	showsAt(t, causal, "cut-off-site-falls-behind", func(s *stage) error {
-		sign := s.signAt(s.c)
-		s.isolate(s.c)
-		s.pass(3 * time.Second)
-		s.freezeTogether([]*machine{s.c})
-		s.expect(s.c.Name, showing(sign, untold), "{}")
-		s.restart(s.c)
-		s.heal()
+		s.keepsMemory = false
+		sign := s.restartAfterFreeze()
 		s.pass(5 * time.Second)
 		if seen := s.callAt(s.c, invoking(sign, "look", "{}", "")); seen.Err == nil && !strings.Contains(string(seen.Result), "first") {
 			return errors.New("a key of twenty seconds has ended after five")

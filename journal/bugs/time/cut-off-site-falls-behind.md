@@ -1,12 +1,14 @@
 # A key that a cut-off site set ended early if the site's time had fallen behind
 
-**Fixed, unless the site restarts in the cut, or the function keeps the date itself.** Found by the work on [the rule for dates](../../decisions/time/a-time-that-others-bear-out.md), in the simulator.
+**Fixed, unless the site's machine boots in the cut, or the function keeps the date itself.** Found by the work on [the rule for dates](../../decisions/time/a-time-that-others-bear-out.md), in the simulator.
 
 **How it showed.** A site was frozen with all its clocks during a cut, and then took a local write that set a key. When the cut ended, the key's life was shorter by the freeze. So it was, by up to 10 s, if the cluster had followed its clocks ahead during the cut.
 
 **Cause.** The site has no witness, and the write stores a date.
 
-**Fix** (`copies/time.go`). A local write that sets an end stays at its site until a poll has heard the regionals. Whenever the site's time leaps meanwhile, the write's keys and timers are moved on by as much. No other node has seen the write, so the protocol is the same.
+**Fix** (`copies/time.go`). A local write that sets an end stays at its site until a poll has heard the regionals. Whenever the site's time leaps meanwhile, the write's keys and timers are moved on by as much. No other node has seen the write, so the protocol is the same. After a restart of its process, the site measures the leap by its machine's uptime.
+
+On real processes, a key of 20 s that was set after a freeze of 30 s was gone after 8 s. It is now there after 15 s, and gone after 25.
 
 **What we didn't choose.** The owner could run the write again at a later time. But a write from before the freeze might then be refused, as a bid after its auction.
 
@@ -16,8 +18,8 @@ The site can't tell which writes came before the freeze, so those end late by it
 **What is left.**
 
 - A date that the function puts in a value or a result can't be moved.
-- A site that restarts in the cut moves nothing. After a boot it can't tell a freeze before the write from a stop after it, and to assume the first would bring ended keys back after every ordinary crash in a cut.
+- A site whose machine boots in the cut moves nothing. It can't tell a freeze before the write from a stop after it, and to assume the first would bring ended keys back after every ordinary crash in a cut.
 
 Only a refusal of every local write that uses the time would prevent these, since a site that was frozen sees what any cut-off site does.
 
-**Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks" and "… after the time has followed the clocks ahead", and two mutants. `TestALocalKeyOutlivesAFreezeAndARestartOfItsSite` is expected to fail.
+**Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks", "… after the time has followed the clocks ahead", "… and its process restarts", and three mutants. `TestALocalKeyOutlivesAFreezeAndABootOfItsSite` is expected to fail.
