@@ -61,6 +61,7 @@ func (s *Server) push(g *group, c *route.Call, p *copies.Push) {
 // mergeNext merges a push's i-th write, which is its stream's next. If that needs a commit of its own, it gives the work instead.
 func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i int) (alone func()) {
 	w := &p.Writes[i]
+	w.From = p.Stream
 	outlived, doubted := m.Outlived(&m.stream, w), m.stream.Doubts(w)
 	if (outlived || doubted) && m.Repeats(w) {
 		outlived, doubted = false, false
@@ -73,6 +74,9 @@ func (s *Server) mergeNext(g *group, c *route.Call, m *merge, p *copies.Push, i 
 		}
 	case m.Conflicts(w):
 		s.logKept(g, w, m.MergeRefusal(&m.stream, w, "its site was cut off, and another call has used its request ID", m.now))
+		return nil
+	case m.LacksValuesFor(&m.stream, w):
+		s.logKept(g, w, m.MergeRefusal(&m.stream, w, "its site was cut off, and more values have expired since than the group can retain", m.now))
 		return nil
 	case s.Invoker.Crosses(g.Group, &m.Header, m.Draft, w):
 		return func() { s.mergeLate(g, c, p, p.Writes[i:]) }

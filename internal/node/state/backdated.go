@@ -10,6 +10,7 @@ import (
 // backdated is a site's write of one key, as of the time at which it ran. It matters if that key, or the value that the write gave it, has expired since.
 type backdated struct {
 	key     string
+	stream  uint64
 	effects []function.Effect
 	found   []retained // that had yet to expire then
 	present []byte     // the key's live value before the merge, or nil
@@ -29,7 +30,7 @@ func (d *Draft) backdate(w *Write, now int64) (all []*backdated) {
 	for _, e := range only(w.Effects, onValue) {
 		b := byKey[e.Key]
 		if b == nil {
-			b = &backdated{key: valueKeys + e.Key}
+			b = &backdated{key: valueKeys + e.Key, stream: w.From}
 			b.present = bytes.Clone(d.openAt(b.key, now).stored)
 			b.found, byKey[e.Key], all = past.of(b.key), b, append(all, b)
 		}
@@ -46,66 +47,60 @@ func (d *Draft) replay(key string, stored []byte, edit func(*Draft)) held {
 	return scratch.open(key)
 }
 
-// skipBackdated tells a retained counter of a run that is skipped, as Merge tells a live one.
+// overwrite is the index of its first put or delete, or -1.
+func (b *backdated) overwrite() int {
+	return slices.IndexFunc(b.effects, func(e function.Effect) bool { return !isAdd(&e) })
+}
+
+// skipBackdated tells the retained values of a run that is skipped, as Merge tells a live one.
+// Those that had gone before the counted run lack its changes, which the stream's later writes must see.
 func (d *Draft) skipBackdated(b *backdated, first *Record) {
 	for _, r := range b.found {
-		d.retain(b.key, d.replay(b.key, r.stored, func(then *Draft) { then.skip(b.effects, first) }).stored)
+		r.stored = d.replay(b.key, r.stored, func(then *Draft) { then.skip(b.effects, first) }).stored
+		if r.writtenBy = include(r.writtenBy, b.stream); r.version < first.Version && b.overwrite() >= 0 {
+			r.replacedBy = append(r.replacedBy, b.stream)
+		}
+		d.retain(&r)
 	}
 }
 
 // applyBackdated follows Apply, and brings the retained values into line. A put that has prolonged a counter in time gets the adds that it had not seen.
 func (d *Draft) applyBackdated(b *backdated, ran, now int64) {
-	live := d.open(b.key)
-	overwrite := slices.IndexFunc(b.effects, func(e function.Effect) bool { return !isAdd(&e) })
+	live, overwrite := d.open(b.key), b.overwrite()
 	if overwrite < 0 && live.existed && !bytes.Equal(live.stored, b.present) {
 		return // a live counter has taken its adds
 	}
-	var first []byte
+	r := retained{key: b.key, version: d.Header.Version + 1}
 	if len(b.found) > 0 {
-		first = b.found[0].stored
-		d.release(&b.found[0])
+		r = b.found[0]
+		d.release(r.name())
 	} else if !live.existed { // the write itself has given it an end
-		first = b.present
+		r.stored = b.present
 	}
-	left := d.replay(b.key, first, func(then *Draft) {
-		then.Apply(b.effects, ran)
+	if r.stored == nil {
+		r.birth = birth{ran, d.Header.Requests.Age}
+	}
+	left := d.replay(b.key, r.stored, func(then *Draft) {
+		if then.Apply(b.effects, ran); overwrite < 0 { // for the write's Origin: another site may have run it too
+			d.counted = append(d.counted, then.counted...)
+		}
 		for i := 1; overwrite >= 0 && i < len(b.found); i++ { // these began where the first would have gone on
 			later := d.replay(b.key, b.found[i].stored, func(then *Draft) { then.Apply(b.effects, ran) })
 			then.carry(b.key, later.item, b.effects[overwrite].Seen.Stream)
-			d.release(&b.found[i])
+			d.release(b.found[i].name())
 		}
 	})
 	switch live = d.open(b.key); {
 	case !left.existed:
 	case left.Ended(now):
-		d.retain(b.key, left.stored)
+		if r.stored, r.writtenBy = left.stored, include(r.writtenBy, b.stream); overwrite >= 0 {
+			r.version = d.Header.Version + 1
+		}
+		d.retain(&r)
 	case overwrite < 0:
 	case b.present == nil:
 		d.save(live, left.item)
 	default:
 		d.carry(b.key, left.item, b.effects[overwrite].Seen.Stream)
 	}
-}
-
-// carry adds to a counter what other streams than one have added to another, which a put has made the same counter.
-func (d *Draft) carry(key string, from item, own uint64) {
-	theirs, old := decodeTally(from.tally), d.open(key)
-	theirs.dropShares(func(s share) bool { return s.stream == own })
-	count, err := old.count()
-	if !old.existed || err != nil {
-		return
-	}
-	next := old.item
-	if len(theirs.shares) > 0 {
-		t := decodeTally(old.tally)
-		for _, s := range theirs.shares {
-			n, _ := theirs.left(s)
-			d.count(t, s.stream, n)
-		}
-		next = counter(count.plus(theirs.sum()), old.Expires, t)
-	}
-	if next.firstEnd = old.firstEnd; from.firstEnd != 0 && (old.firstEnd == 0 || from.firstEnd < old.firstEnd) {
-		next.firstEnd = from.firstEnd
-	}
-	d.save(old, next)
 }

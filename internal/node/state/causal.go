@@ -39,7 +39,7 @@ func wellFormedCausal(key string, value []byte) bool {
 		return wire.Decode(value, new(refusals)) == nil && len(key) == len(refusalsKey(0))
 	case resendsKey:
 		return wire.Decode(value, new(resends)) == nil && key == resendsKey
-	case latestRetainedKey, retainedKeys, retainedAgeKeys:
+	case retentionKey, retainedKeys, retainedAgeKeys:
 		return wellFormedRetained(key, value)
 	case formerKeys:
 		former := key[min(len(formerKeys)+8, len(key)):]

@@ -25,6 +25,7 @@ type Draft struct {
 	began     uint64 // the base's Version
 	changes   changeSet
 	counted   []counted // see OriginOf
+	ran       int64     // when the call of the last Apply did
 	applied   bool      // a run's effects
 	revived   bool      // by an import, from which a life span counts
 	wasMortal bool      // by the word of that import's archive
@@ -47,7 +48,7 @@ func (d *Draft) Reset(header *Header, base Keys) {
 // Fork gives an independent draft with the same changes, over another reader of the same state.
 func (d *Draft) Fork(base Keys) *Draft {
 	if past, ok := d.base.(*asOf); ok {
-		base = &asOf{past.present.Fork(base), past.now, past.age}
+		base = &asOf{past.present.Fork(base), past.now, past.age, past.stream}
 	}
 	return &Draft{Header: d.Header, base: base, began: d.began, changes: d.changes.clone()}
 }

@@ -100,8 +100,10 @@ func (d *Draft) Fire(t Timer, now int64) {
 func dueEntry(at int64, key string) string { return dueKeys + bigEndian(uint64(max(at, 1))) + key }
 
 // schedule indexes a key under the time at which it is due. Earlier releases left entries behind, so each is checked when its time comes.
-func (d *Draft) schedule(at int64, key string) {
-	d.set(dueEntry(at, key), nil)
+func (d *Draft) schedule(at int64, key string) { d.scheduleWith(at, key, nil) }
+
+func (d *Draft) scheduleWith(at int64, key string, note []byte) {
+	d.set(dueEntry(at, key), note)
 	d.Header.WakeBy(at)
 }
 
@@ -154,14 +156,14 @@ func (d *Draft) Expire(now int64) (timers []string) {
 			d.Header.recheck(now) // the entry stays until the work is done
 			continue
 		}
-		d.delete(entry)
 		switch {
 		case !ok:
 		case at > now:
 			d.schedule(at, key)
 		default:
-			d.expireValue(key)
+			d.expireValue(key) // which reads the entry
 		}
+		d.delete(entry)
 	}
 	d.releaseSeen()
 	if behind && len(timers) == 0 {

@@ -214,13 +214,16 @@ func (d *Draft) noteRepeat(effects []function.Effect, first *Origin) {
 	for _, key := range slices.Sorted(maps.Keys(added)) {
 		e, echoes := first.echoOn(key, all, added[key], digest)
 		old := d.open(valueKeys + key)
-		if t := decodeTally(old.tally); echoes && t.holds(e.stream, e.first) {
-			e.seenBy, e.age = []uint64{stream}, d.Header.Requests.Age
-			t.echoes = append(t.echoes, e)
-			t.joinEchoes()
-			next := old.item
-			next.tally = wire.Encode(t)
-			d.save(old, next)
+		t := decodeTally(old.tally)
+		s := t.holding(e.stream, e.first)
+		if s == nil || !echoes {
+			continue
 		}
+		e.stream, e.seenBy, e.age = s.stream, []uint64{stream}, d.Header.Requests.Age
+		t.echoes = append(t.echoes, e)
+		t.joinEchoes()
+		next := old.item
+		next.tally = wire.Encode(t)
+		d.save(old, next)
 	}
 }

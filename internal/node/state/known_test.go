@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"tagalong/internal/call"
@@ -17,24 +16,6 @@ func (g *causalGroup) differsFrom(want string) error {
 		return fmt.Errorf("the counter is %s, and not %s", got, want)
 	}
 	return nil
-}
-
-func TestRetainedValuesHaveALimitInBytes(t *testing.T) {
-	g := newCutGroup(addFor(1, 1500))
-	for range 80 {
-		g.atOwner(putValue(strings.Repeat("x", 500_000), g.now+500))
-		g.sweepAt(g.now + 1000)
-	}
-	knownbug.Shows(t, "retained-values-have-no-limit", func() error {
-		size := 0
-		for _, value := range g.keys {
-			size += len(value)
-		}
-		if size > 4*call.MaxGroupBytes {
-			return fmt.Errorf("a group of %d bytes stores %d", g.header.Bytes, size)
-		}
-		return nil
-	})
 }
 
 func TestAWriteFromALongAbsentSiteNeedsNoOperator(t *testing.T) {

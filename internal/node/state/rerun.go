@@ -81,7 +81,7 @@ func (d *Draft) MergeRerun(s *Stream, w, rerun *Write, now int64) {
 	}
 	undone := only(w.Effects, func(e function.Effect) bool { return rerun.sawOf(e.Key) == nil })
 	d.noteHidden(undone, d.Header.Version+1)
-	rerun.Run.Now, rerun.Record.Age = w.Run.Now, w.Record.Age
+	rerun.Run.Now, rerun.Record.Age, rerun.From = w.Run.Now, w.Record.Age, w.From
 	d.Merge(rerun, now)
 	s.Pass(w, false)
 }

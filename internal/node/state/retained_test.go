@@ -122,7 +122,7 @@ func TestACounterThatACutOffSiteKeepsAliveHasEveryAdd(t *testing.T) {
 			t.Fatalf("seed %d: the counter is %s, and not %d", seed, g.shows(), total)
 		}
 		for key, value := range g.keys {
-			if key >= latestRetainedKey && !wellFormed(key, []byte(value)) {
+			if key >= retentionKey && !wellFormed(key, []byte(value)) {
 				t.Fatalf("seed %d: %q is malformed", seed, key)
 			}
 		}
@@ -173,7 +173,7 @@ func TestAnExpiredValueIsRetainedOnlyWhileASiteMayHaveRunOnIt(t *testing.T) {
 		if g.sweepAt(5000); c.after != nil {
 			c.after(g)
 		}
-		retains := slices.ContainsFunc(slices.Collect(maps.Keys(g.keys)), func(key string) bool { return strings.HasPrefix(key, streamKeys) && key >= latestRetainedKey })
+		retains := slices.ContainsFunc(slices.Collect(maps.Keys(g.keys)), func(key string) bool { return strings.HasPrefix(key, streamKeys) && key >= retentionKey })
 		if retains != c.want || g.header.Bytes != 0 {
 			t.Errorf("when %s, the value is retained: %v, and the group has %d bytes", name, retains, g.header.Bytes)
 		}

@@ -31,6 +31,7 @@ type tally struct {
 // share is one stream's adds. Stream zero is the owner.
 type share struct {
 	stream    uint64
+	aliasOf   uint64 // see origin
 	cut, last uint64 // the adds up to cut have been taken
 	total     wide   // of all its adds
 	taken     wide   // the total at cut
@@ -40,7 +41,9 @@ type share struct {
 // Code implements wire.Value.
 func (t *tally) Code(c *wire.Coder) {
 	wire.Each(c, &t.shares, func(c *wire.Coder, s *share) {
-		wire.Uint(c, &s.stream)
+		if wire.Uint(c, &s.stream); s.stream > settled {
+			wire.Uint(c, &s.aliasOf)
+		}
 		wire.Uint(c, &s.cut)
 		wire.Uint(c, &s.last)
 		wire.Int(c, &s.total.n)
@@ -86,7 +89,7 @@ func (t *tally) shareOf(stream uint64) *share {
 // holds reports whether an add of a stream is past the cut of its share.
 func (t *tally) holds(stream, version uint64) bool {
 	s := t.shareOf(stream)
-	return s != nil && s.cut < version && version <= s.last
+	return s != nil && s.holds(version)
 }
 
 // left is what no delete has taken of a share, and whether its last add is part of that.
@@ -126,8 +129,8 @@ func (t *tally) extractSeen(seen function.Seen) []echo {
 	copied := decodeTally(seen.Tally)
 	for i := range t.shares {
 		s := &t.shares[i]
-		then := copied.shareOf(s.stream)
-		if s.stream == settled || s.stream == seen.Stream && !mutant.On("delete spares its site's pending adds") {
+		then := copied.find(s.origin(), func(then *share) bool { return s.holds(then.last) || mutant.On("stale delete gives adds back") })
+		if s.origin() == settled || s.origin() == seen.Stream && !mutant.On("delete spares its site's pending adds") {
 			then = s
 		}
 		if then != nil && s.cut < then.last {

@@ -81,6 +81,7 @@ func (g *causalGroup) run(s *testSite, id RequestID, effects ...function.Effect)
 	Values{s.view(), g.now}.Witness(effects, s.stream)
 	var w Write
 	wire.MustDecode(wire.Encode(&Write{ID: id, Record: Record{Age: s.copy.header.Requests.Age}, Effects: effects}), &w)
+	w.From = s.stream
 	s.pending = append(s.pending, w)
 }
 

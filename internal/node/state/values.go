@@ -222,8 +222,11 @@ func counts(e entry.Entry) bool {
 
 // Apply adds a call's effects to the draft. It never fails, since a causal group's merge may not: callers check the size afterwards.
 // Now is zero in a site's view of its own writes.
-func (d *Draft) Apply(effects []function.Effect, now int64) {
-	d.counted, d.Header.Unwritten, d.applied = d.counted[:0], false, true
+func (d *Draft) Apply(effects []function.Effect, now int64) { d.applyRun(effects, now, now) }
+
+// applyRun is Apply for a call that ran at an earlier time.
+func (d *Draft) applyRun(effects []function.Effect, ran, now int64) {
+	d.counted, d.Header.Unwritten, d.applied, d.ran = d.counted[:0], false, true, ran
 	for i := range effects {
 		switch e := &effects[i]; e.Op {
 		case function.Put, function.Delete:
@@ -263,11 +266,15 @@ func (d *Draft) save(old held, it item) {
 
 // reindex follows a change of a key's end. Zero is none.
 func (d *Draft) reindex(old held, expires int64) {
-	if old.Expires != 0 && old.Expires != expires {
+	if old.Expires == expires {
+		return
+	}
+	born := d.birthOf(old)
+	if old.Expires != 0 {
 		d.unschedule(old.Expires, old.key)
 	}
-	if expires != 0 && old.Expires != expires {
-		d.schedule(expires, old.key)
+	if expires != 0 {
+		d.scheduleWith(expires, old.key, born)
 	}
 }
 
@@ -320,7 +327,9 @@ func (d *Draft) add(old held, e *function.Effect, now int64) {
 	}
 	ending := isEnding(e) // so no put has replaced its end, which is its own
 	renewed := !ending && old.firstEnd != 0 && old.firstEnd <= e.At && !old.Ended(at) && !mutant.On("add misses its renewed counter")
-	if outlived(e, at) && !renewed {
+	// A write that it had not seen has given the counter an end first, and an add keeps that.
+	forestalled := ending && d.Header.Level == call.Causal && old.Expires > e.At && !old.Ended(at)
+	if outlived(e, at) && !renewed && !forestalled {
 		if ending && old.existed && counts(old.Entry) && !mutant.On("counter misses the end that an add gave it") {
 			d.overwrite(old, &function.Effect{Op: function.Delete, Key: e.Key, Seen: e.Seen}, now)
 		}
@@ -343,7 +352,9 @@ func (d *Draft) add(old held, e *function.Effect, now int64) {
 		t = d.tallied(next.tally, e)
 	}
 	sum := counter(count.plus(wide{n: e.N}), next.Expires, t)
-	sum.firstEnd = next.firstEnd
+	if sum.firstEnd = next.firstEnd; forestalled { // its site's next adds name the end that it gave
+		sum.firstEnd = min(cmp.Or(next.firstEnd, e.At), e.At)
+	}
 	d.save(old, sum)
 }
 

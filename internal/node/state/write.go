@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"tagalong/internal/call"
@@ -18,6 +19,7 @@ type Write struct {
 	Record   Record // its Age is that of the state it ran on
 	Effects  []function.Effect
 	Run      Run
+	From     uint64 // its stream, which isn't coded: the owner notes it for the merge
 }
 
 // Run is what it takes to run a write again. The first three releases logged none, so their writes have no Method.
@@ -116,7 +118,7 @@ func (d *Draft) Merge(w *Write, now int64) (applied bool) {
 		}
 		return false
 	}
-	d.Apply(w.Effects, now)
+	d.applyRun(w.Effects, cmp.Or(w.Run.Now, now), now)
 	for _, b := range backdated {
 		d.applyBackdated(b, w.Run.Now, now)
 	}

@@ -1,11 +1,13 @@
-# Retained values have no limit in bytes
+# Retained values had no limit in bytes
 
-**Open. Found by** an independent tester (a model), checking the fixes for late writes.
+**Found by** an independent tester (a model), checking the fixes for late writes.
 
-**How it shows.** After 800 values of 500 KB had expired, a causal group's size was 24 bytes. Its move took 6 to 10 s, or 15 s with a site dead. Before values were retained, it took about 0.01 s. A long outage could fill a disk this way; nobody has tried that.
+**How it showed.** After 800 values of 500 KB had expired, a causal group's size was 24 bytes. Its move took 6 to 10 s, or 15 s with a site dead. Before values were retained, it took about 0.01 s.
 
-**Cause.** [An expired value is retained](../../decisions/bounded-and-causal/retained-values.md) until every site has seen it go, or for 200,000 writes. It moves with its group, but counts in no size.
+**Cause.** The [retained values](../../decisions/bounded-and-causal/retained-values.md) stayed until every site had seen them go, or for 200,000 writes, and counted in no size.
 
-**Not tried.** Past a limit, drop the oldest, and keep for an operator the late writes that may have run on them.
+**Fix.** A group retains 24 MiB at most, and a value of over 4 KiB only while it has under 8 MiB. It notes the latest end among those that it had no room for. A `local` write from before that end is [kept](../../decisions/bounded-and-causal/kept-writes.md) if it must run again, or if it puts a number and a number is missing. The newest values give way, since a cut-off site has seen only the oldest.
 
-**Test.** `TestRetainedValuesHaveALimitInBytes` is expected to fail. It allows four times a group's greatest size.
+**Test.** `TestRetainedValuesHaveALimitInBytes` and `TestAPutIsKeptIfThereWasNoRoomForACounterThatItMayProlong`.
+
+**Cost.** Past the limit, those writes wait for an operator, and their sessions get `session_lost`.

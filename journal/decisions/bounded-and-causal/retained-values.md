@@ -10,4 +10,4 @@ A cut-off site's write may be merged long after it ran. Keys that it ran on may 
 | Log with each write the entries that it read | A scan would log the group with each write, and a late put would still miss the owner's adds |
 | Keep for an operator every write that may have read such a key | Nearly all of a long cut's writes, in a group with lifetimes |
 
-**Cost.** Cluster version 7. In a group with streams, each expiry writes up to three more keys, and later deletes them. Retained values don't count in the group's size: they are what expired in the last 20 s or so of writes, or during a site's outage, until 200,000 writes have passed it by. We didn't measure the time.
+**Cost.** Cluster version 7. In a group with streams, each expiry writes up to three more keys, and later deletes them. Retained values don't count in the group's size: they are what expired in the last 20 s or so of writes, or during a site's outage, until 200,000 writes have passed it by. They have [a limit of their own](../../bugs/causal/retained-values-have-no-limit.md). We didn't measure the time.

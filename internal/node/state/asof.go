@@ -1,0 +1,90 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"tagalong/internal/wire"
+)
+
+// asOf is a state as a site's write finds it: with the values that had yet to expire when it ran.
+type asOf struct {
+	present  *Draft
+	now, age int64 // the write's, and its copy's
+	stream   uint64
+}
+
+func (d *Draft) asOf(w *Write) *asOf { return &asOf{d, w.Run.Now, w.Record.Age, w.From} }
+
+// differs is false if no such value can exist.
+func (p *asOf) differs() bool { return retentionOf(p.present).latest > p.now }
+
+// between lists them by a range of their names. A key's come in the order of their ends.
+func (p *asOf) between(from, to string) (found []retained) {
+	p.present.Scan(retainedKeys+from, retainedKeys+to, func(key, value []byte) bool {
+		r := retained{key: string(key[len(retainedKeys) : len(key)-8])}
+		if wire.MustDecode(value, &r); r.end() > p.now && r.age >= p.age && !slices.Contains(r.replacedBy, p.stream) {
+			r.stored = bytes.Clone(r.stored)
+			found = append(found, r)
+		}
+		return true
+	})
+	return found
+}
+
+// of lists those of one key.
+func (p *asOf) of(key string) []retained {
+	return slices.DeleteFunc(p.between(key+bigEndian(uint64(p.now)), key+bigEndian(endOfTime)), func(r retained) bool { return r.key != key })
+}
+
+// shown gives the one of a key that a second run sees, or nil.
+func (p *asOf) shown(key string) []byte {
+	found := p.of(key)
+	if len(found) == 0 || found[0].birth.time > p.now && found[0].birth.age > p.age && !slices.Contains(found[0].writtenBy, p.stream) {
+		return nil
+	}
+	// The counted runs of its site's adds may have gone to a later counter. A put takes those, so it must see them.
+	resent := p.echoesIn(p.present.open(key).stored)
+	for _, later := range found[1:] {
+		resent = resent.plus(p.echoesIn(later.stored))
+	}
+	it, _ := decodeItem(found[0].stored)
+	if count, err := it.count(); err == nil && resent != (wide{}) {
+		return counter(count.plus(resent), it.Expires, decodeTally(it.tally)).encode()
+	}
+	return found[0].stored
+}
+
+// echoesIn sums the adds in a value that the stream has run too.
+func (p *asOf) echoesIn(stored []byte) (sum wide) {
+	it, _ := decodeItem(stored)
+	t := decodeTally(it.tally)
+	own := slices.DeleteFunc(slices.Clone(t.echoes), func(e echo) bool { return !slices.Contains(e.seenBy, p.stream) || e.hiding != hiding{} })
+	for _, e := range t.except(own, func(e *echo) bool { return e.taken }) {
+		sum = sum.plus(e.n)
+	}
+	return sum
+}
+
+// Get implements Keys.
+func (p *asOf) Get(key string) ([]byte, bool) {
+	if stored := p.shown(key); stored != nil {
+		return stored, true
+	}
+	return p.present.Get(key)
+}
+
+// Scan implements Keys.
+func (p *asOf) Scan(from, to string, visit func(key, value []byte) bool) {
+	both, done := NewDraft(Header{}, p.present), map[string]bool{}
+	for _, r := range p.between(from, to+"\xff") {
+		if done[r.key] {
+			continue
+		}
+		done[r.key] = true
+		if stored := p.shown(r.key); stored != nil {
+			both.changes.put(Change{Key: r.key, Value: stored})
+		}
+	}
+	both.Scan(from, to, visit)
+}
