@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tagalong/internal/wire"
@@ -43,6 +44,25 @@ type Past struct {
 	NextVersion uint64
 	// Parts are the pasts of a call's tokens, if it has several. A restore may lie between them, and then their join stands for less than all.
 	Parts []Past
+}
+
+// timeStream is no stream's ID. Its position is a time in Unix milliseconds: the client has seen keys end up to then, by a cut-off site's clock.
+// So the clients of earlier releases join it rightly.
+const timeStream = 0
+
+// SeeEnds adds such a time to a past that has none.
+func (p *Past) SeeEnds(until int64) {
+	p.Pending = append(p.Pending, Position{timeStream, uint64(until)})
+}
+
+// EndsSeen gives it, or zero.
+func (p *Past) EndsSeen() int64 {
+	for _, seen := range p.Pending {
+		if seen.Stream == timeStream {
+			return int64(min(seen.At, math.MaxInt64))
+		}
+	}
+	return 0
 }
 
 // Code implements wire.Value.

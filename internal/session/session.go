@@ -197,13 +197,16 @@ type Resend struct {
 	wrote  []Position
 }
 
+// Receipts gives the positions at which sites have run the write.
+func (r *Resend) Receipts() []Position { return r.wrote }
+
 // Complete notes in the token of a successful answer that it stands in for those sites' runs of the write.
 func (r *Resend) Complete(t *Token) {
 	if r == nil || r.born != t.Past.Born {
 		return
 	}
 	var in Position
-	if len(t.Past.Pending) > 0 { // an answer names one stream at most
+	if len(t.Past.Pending) > 0 && t.Past.Pending[0].Stream != timeStream { // an answer names one stream at most
 		in = t.Past.Pending[0]
 	}
 	t.Past.AddReruns(r.reruns...)

@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 )
 
 // A site that has lost its owner goes on reading, and shows its pending writes. If its function declares local writes it runs those too,
@@ -33,8 +34,12 @@ func (r *replica) serveAlone(q *Request) {
 		return
 	}
 	view, shown := r.viewFor(q.Writes)
-	if !r.meets(&q.Call.Past, shown) && !mutant.On("site ignores the token") {
+	if !r.holds(&q.Call.Past, shown) && !mutant.On("site ignores the token") {
 		r.forward(q, call.SessionBehind)
+		return
+	}
+	if now := k.Health.Time().UnixMilli(); now < q.Call.Past.EndsSeen() && view.Header.LacksEnds(&q.Call.Past, view, now) {
+		r.await(q)
 		return
 	}
 	job, notYet := r.prepare(q, &view.Header)
@@ -50,6 +55,9 @@ func (r *replica) serveAlone(q *Request) {
 	a := r.answer(q, &view.Header, job)
 	if pending := r.pending(); len(pending) > 0 && pending[0].Position <= shown.At && !mutant.On("token omits pending writes") {
 		a.Token.Past.Pending = []state.StreamPosition{shown}
+	}
+	if now := job.Now.UnixMilli(); view.Header.MayShowEnded(view, now) && k.Links.Version() >= version.Third {
+		a.Token.Past.SeeEnds(now) // since no commit can
 	}
 	switch {
 	case (job.Write || q.UsedID && view.Header.Requests.Taken(view, q.Call.ID) || q.Call.UsedID && k.invoker.MayHaveWritten(job)) && !r.admit(q):
@@ -99,7 +107,7 @@ func (r *replica) admit(q *Request) bool {
 		r.refuse(q) // only an open stream keeps the group from being deleted or restored meanwhile
 	case record != nil:
 		r.repeat(q, record)
-	case err != nil && err.Code == call.RequestExpired && q.Call.ID.Minted():
+	case err != nil && err.Code == call.RequestExpired && (q.Call.ID.Minted() || len(q.Call.Receipts) > 0):
 		r.forward(q, "")
 	case (err == nil || err.Code == call.OutOfTurn) && r.putsOff(q):
 		r.enqueue(q)

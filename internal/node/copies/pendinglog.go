@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	maxPendingLogBytes = 16 << 20
+	maxPendingLogBytes = state.MaxPendingBytes
 	batchBytes         = 256 << 10
 	maxPushes          = 16 // in flight
 	// windowBytes bounds the writes that are on their way to any one node, so that they can't fill a slow link.

@@ -104,7 +104,10 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 	if sp.append(w, true); ran.when == alone && ran.outcome.Observed != 0 {
 		sp.doubtEnds(r.keeper.Health.Time())
 	}
+	ends := a.Token.Past.EndsSeen()
 	r.latest.through, a.Version, a.Result, a.Token.Past = w.Position, w.Record.Version, w.Record.Result, r.Header.Past()
-	a.Token.Past.Pending = []state.StreamPosition{r.last()}
+	if a.Token.Past.Pending = []state.StreamPosition{r.last()}; ends != 0 {
+		a.Token.Past.SeeEnds(ends)
+	}
 	return nil
 }

@@ -40,6 +40,21 @@ func (s *Server) pushToSealed(g *group, c *route.Call, p *copies.Push) {
 	s.replyAfterRead(g, c, core.Linearizable, a)
 }
 
+// keepLateResend comes before a local write is refused as too old. Its client will let go of it, and may have the last copy.
+func (s *Server) keepLateResend(g *group, c *route.Call, job *invoke.Job) {
+	if len(c.Receipts) == 0 || !g.Header.Requests.TooOld(g.Keys(), c.ID) || !s.wasWrite(c) {
+		return
+	}
+	d, w := g.Draft(), &state.Write{
+		ID: c.ID, Run: state.Run{Method: job.Method, Argument: job.Argument, Caller: c.Caller},
+		Record: state.Record{Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Node: c.Entry, FunctionVersion: job.Version},
+	}
+	if failure := d.KeepResend(c.Receipts, w, s.Health.Time().UnixMilli()); failure != nil {
+		s.logKept(g, w, failure)
+		s.write(g, d, nil)
+	}
+}
+
 // logKept takes the failure of a write that has just been kept, or nil.
 func (s *Server) logKept(g *group, w *state.Write, failure *state.Failure) {
 	if failure != nil {

@@ -33,6 +33,7 @@ var (
 	forHolder       = &reason{call.Timeout, "the writes that NODE holds", true}
 	forOwnSite      = &reason{call.Timeout, "the earlier writes of the call's site", true}
 	forSession      = &reason{call.SessionBehind, "writes that this session has seen at another site", true}
+	forEnds         = &reason{call.SessionBehind, "the end of keys that this session has seen end at another site", true}
 	forFence        = &reason{call.SessionBehind, "its site at NODE, which may have run an earlier write of this client", true}
 )
 

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 )
 
 // start begins a client's call, whose time has run since began.
@@ -78,6 +79,9 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 		c.ID = state.ParseRequestID(req.ID)
 	} else {
 		c.ID = state.NewRequestID(l.Health.Time().UnixMilli(), l.Rand)
+	}
+	if resend != nil && l.Links.Version() >= version.Third {
+		c.Receipts = resend.Receipts()
 	}
 	// A later version of the function may have run a read's ID as a write.
 	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID

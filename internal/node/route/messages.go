@@ -23,18 +23,19 @@ type Call struct {
 	OutboxMessage   OutboxMessage // if Op is Deliver
 	Past            state.Past
 	Order           state.Order
-	Watch           time.Duration        // how long a read may still be held back
-	After           uint64               // the version that it waits to be passed
-	Shown           call.Digest          // the result that its watchers have
-	Sent            int64                // of a read: Unix milliseconds that some clock had reached when it was made
-	UsedID          bool                 // an earlier attempt, or another call, may have had its ID
-	Latest          bool                 // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
-	Lazy            bool                 // no player waits for it
-	Began           uint64               // the entry's version of the catalog when the call began, by which a restore's barrier knows it
-	Onlooker        bool                 // a read in bulk, which says nothing of where the group's players are
-	Restores        bool                 // of a hold or an import: it is a restore's, and Began is that restore's barrier
-	MayWrite        bool                 // the entry allows for a write, whatever its version of the function says
-	Follows         state.StreamPosition // the last write that is pending at the entry's site, which must commit first
+	Watch           time.Duration          // how long a read may still be held back
+	After           uint64                 // the version that it waits to be passed
+	Shown           call.Digest            // the result that its watchers have
+	Sent            int64                  // of a read: Unix milliseconds that some clock had reached when it was made
+	UsedID          bool                   // an earlier attempt, or another call, may have had its ID
+	Latest          bool                   // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
+	Lazy            bool                   // no player waits for it
+	Began           uint64                 // the entry's version of the catalog when the call began, by which a restore's barrier knows it
+	Onlooker        bool                   // a read in bulk, which says nothing of where the group's players are
+	Restores        bool                   // of a hold or an import: it is a restore's, and Began is that restore's barrier
+	MayWrite        bool                   // the entry allows for a write, whatever its version of the function says
+	Follows         state.StreamPosition   // the last write that is pending at the entry's site, which must commit first
+	Receipts        []state.StreamPosition // at which sites have answered it "local"
 	Expiry          Expiry
 	Timed           bool // its answer is to have a Timing
 
@@ -103,8 +104,11 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID, &m.Timed)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
-	if wire.More(c, m.Shown != "") {
+	if wire.More(c, m.Shown != "" || len(m.Receipts) > 0) {
 		wire.String(c, &m.Shown)
+	}
+	if wire.More(c, len(m.Receipts) > 0) {
+		wire.Slice(c, &m.Receipts)
 	}
 }
 

@@ -7,6 +7,7 @@ const (
 	openKeys      = streamKeys + "\x00" // the rest of a stream's ID, whose first byte is zero
 	endKeys       = streamKeys + "e"    // a stream's ID
 	stallKeys     = streamKeys + "f"    // the same
+	resentKeys    = streamKeys + "k"    // the same
 	lineageKey    = streamKeys + "l"
 	migrationKeys = streamKeys + "m" // a function's version
 	postponedKey  = streamKeys + "p"
@@ -28,6 +29,8 @@ func wellFormedCausal(key string, value []byte) bool {
 	case stallKeys:
 		var s Stall
 		return wire.Decode(value, &s) == nil && key == stallKey(s.Stream) && s.Attempts > 0
+	case resentKeys:
+		return len(key) == len(resentKeys)+8 && len(value) == 8
 	case lineageKey:
 		return wire.Decode(value, new(restored)) == nil
 	case migrationKeys:

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/version"
 )
 
@@ -96,11 +95,25 @@ func TestAVeryBusyGroupTakesALocalWriteThatIsSentAgain(t *testing.T) {
 	}
 }
 
-func TestAGroupThatHasOutlastedASiteTakesALocalWriteThatIsSentAgain(t *testing.T) {
-	knownbug.Shows(t, "long-absent-site-loses-resent-write", func() error {
-		_, err := resendAfterLoss(1, MaxPinned+20_000)
-		return err
-	})
+func TestAGroupThatHasOutlastedASiteKeepsAsManyResendsAsThatCouldHold(t *testing.T) {
+	d, refusal := resendAfterLoss(1, MaxPinned+20_000)
+	if refusal == nil {
+		t.Fatal("the group has forgotten nothing")
+	}
+	r := rand.New(rand.NewPCG(9, 9))
+	resend := func(stream uint64) bool {
+		w := &Write{ID: NewRequestID(year2030, r), Run: Run{Method: "m", Argument: make([]byte, 1<<20)}}
+		return d.KeepResend([]StreamPosition{{Stream: stream, At: 1}}, w, year2030) != nil
+	}
+	if resend(2) {
+		t.Error("a write is kept for a stream that lacks none")
+	}
+	for range 40 {
+		resend(1)
+	}
+	if kept := len(under(d, keptKeys)); kept != MaxPendingBytes>>20 {
+		t.Errorf("%d writes of 1 MiB are kept", kept)
+	}
 }
 
 // A site that is out leaves one.

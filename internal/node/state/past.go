@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/session"
 )
 
@@ -107,4 +108,19 @@ func (h *Header) Surviving(p *Past, keys Keys) Past {
 		rest.Pending = slices.DeleteFunc(slices.Clone(p.Pending), func(seen StreamPosition) bool { return gone(&rest, seen, keys) })
 	}
 	return rest
+}
+
+// clocksDiffer is more, in milliseconds, than two nodes' times do unless one of them is in doubt.
+const clocksDiffer = 10_000
+
+// MayShowEnded reports whether a node whose clock is behind a time could show a key of this state that has ended by then.
+func (h *Header) MayShowEnded(keys Keys, by int64) bool {
+	return h.Wake != 0 && h.Wake <= by && h.Time < by && MayEndBetween(keys, h.Time+1, by)
+}
+
+// LacksEnds reports whether a past may have seen keys end that this state has yet to remove.
+// Every clock has passed a time that is far behind now. One that is far ahead is from before the time was put back.
+func (h *Header) LacksEnds(p *Past, keys Keys, now int64) bool {
+	seen := p.EndsSeen()
+	return now-clocksDiffer < seen && seen < now+clocksDiffer && h.MayShowEnded(keys, seen) && !mutant.On("a token's time is ignored")
 }

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"errors"
 	"strings"
-	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -48,14 +46,14 @@ var _ = copiesStories.tell(
 		[]string{"a site ends a key by its own clock"}},
 	story{"a session sees a key end at an owner whose clock is ahead", causal, keepsKeyEnded(func(s *stage) *machine { return s.owner }),
 		[]string{"a causal owner ends a key by its clock alone"}},
-)
-
-func TestASessionThatLeavesACutOffSiteSeesNoEndedKeyAgain(t *testing.T) {
-	t.Parallel()
-	shows(t, "key-ended-at-cut-off-site-shows-again", func(s *stage) error {
-		if s.seesKeyAgain(s.c, func() { s.isolate(s.c) }, s.d) {
-			return errors.New("the session has seen the key again")
+	story{"a session sees a key end at a cut-off site whose clock is ahead", causal, func(s *stage) {
+		if s.seesKeyAgain(s.c, func() { s.isolate(s.c) }, s.d, s.owner) {
+			s.failf("a session has seen a key again after its end")
 		}
-		return nil
-	})
-}
+	}, []string{"a token's time is ignored"}},
+	story{"a session sees a key end at one cut-off site, and goes to another", causal, func(s *stage) {
+		if s.seesKeyAgain(s.c, func() { s.isolate(s.c, s.d) }, s.d) {
+			s.failf("a session has seen a key again after its end")
+		}
+	}, nil},
+)

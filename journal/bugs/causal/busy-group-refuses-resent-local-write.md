@@ -10,4 +10,4 @@
 
 **Test.** `TestAVeryBusyGroupTakesALocalWriteThatIsSentAgain`. It plays the group's state alone, with no cluster.
 
-**Cost.** Cluster version 7, and ten minutes of records. A site that had [already lost its pin](long-absent-site-loses-resent-write.md) leaves none.
+**Cost.** Cluster version 7, and ten minutes of records. A site that had [already lost its pin](long-absent-site-loses-resent-write.md) leaves none, so its resends are kept for an operator.

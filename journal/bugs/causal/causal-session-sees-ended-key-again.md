@@ -10,6 +10,6 @@
 
 **Test.** The stories "a session sees a key end at a site whose clock is ahead" and "…at an owner whose clock is ahead".
 
-**Cost.** Such a read takes a trip to the owner, whose answer brings the copy up to date. A site whose clock is ahead forwards them for as long as it leads. A [cut-off site](key-ended-at-cut-off-site-shows-again.md) still goes by its own clock.
+**Cost.** Such a read takes a trip to the owner, whose answer brings the copy up to date. A site whose clock is ahead forwards them for as long as it leads. A [cut-off site](key-ended-at-cut-off-site-shows-again.md) puts its time in the token instead.
 
 **What we got wrong.** At first the owner made its answer's token before it stored the time. The second story caught that.

@@ -1,11 +1,15 @@
-# A key that ended at a cut-off site shows again elsewhere
+# A key that had ended at a cut-off site showed again elsewhere
 
-**Open. Found by** a developer (a model), as what [the fix for sites in reach](causal-session-sees-ended-key-again.md) left.
+**Found by** a developer (a model), as what [the fix for sites in reach](causal-session-sees-ended-key-again.md) left.
 
-**How it shows.** A cut-off site's clock is ahead. A session sees a key end there, and at once reads at another node, which shows the key until its own clock reaches the end.
+**How it showed.** A cut-off site's clock was ahead. A session saw a key end there, and at once read at another node, which showed the key until its own clock reached the end.
 
-**Cause.** The site can't have the owner commit the time, and the token has none.
+**Cause.** The site can't have the owner commit the time, and the token had none.
 
-**Options.** Put the end in the token, and have the next node wait for it. That is a new format of tokens, which the Go client of earlier releases parses, so it needs a way to reach those safely. Not built. To hold such reads at the site for the clocks' greatest difference would stall a group whose keys end all the time.
+**Fix.** If a key of its state has ended, a cut-off site puts its time in the token. The owner holds that session's call until it has removed the keys that end by then. Another cut-off site waits for its own clock. The time is written as a position in stream zero, which doesn't exist. So the token's format stays, and earlier Go clients, which parse it, keep the latest time.
 
-**Test.** `TestASessionThatLeavesACutOffSiteSeesNoEndedKeyAgain` is expected to fail.
+A time over 10 s from the node's own is ignored. Nodes that are sure of their time differ by less, and a session must outlast the cluster's time being put back.
+
+**Test.** The stories "a session sees a key end at a cut-off site whose clock is ahead" and "…at one cut-off site, and goes to another".
+
+**Cost.** Cluster version 7. The session's first call elsewhere waits for the clocks' difference, and for the owner's sweep.

@@ -1,11 +1,13 @@
-# A group that has outlasted a site refuses its write when that is sent again
+# A group that had outlasted a site lost its write when that was sent again
 
-**Open. Found by** a developer (a model), as what [the fix for busy groups](busy-group-refuses-resent-local-write.md) left.
+**Found by** a developer (a model), as what [the fix for busy groups](busy-group-refuses-resent-local-write.md) left.
 
-**How it shows.** A site takes a `local` write, stays out for over 200,000 of its group's writes, and loses its disk. The client's resend gets 410. So it does once the group has 2,000,000 records.
+**How it showed.** A site took a `local` write, stayed out for over 200,000 of its group's writes, and lost its disk. The client's resend got 410, and the client let go of the last copy.
 
-**Cause.** The group has had to forget IDs of that age, or it would soon refuse all writes.
+**Cause.** The group has had to forget IDs of that age. So it can't run the resend, which may be a repeat.
 
-**Options.** Keep a resend that brings a receipt for an operator, as the site's own copy would have been. Receipts aren't signed, so a player could fill the list that way. Not built.
+**Fix.** A resend's receipts now travel to the owner. If none names a write that the group has had, the owner [keeps](../../decisions/bounded-and-causal/kept-writes.md) the call before it answers 410, as it would have kept the site's copy. The write then [waits for an operator](long-absent-sites-writes-await-operator.md). A cut-off site leaves such a resend to the owner.
 
-**Test.** `TestAGroupThatHasOutlastedASiteTakesALocalWriteThatIsSentAgain` is expected to fail.
+**Test.** The story "a site stays out until its group has forgotten requests, and loses its disk", and `TestAGroupThatHasOutlastedASiteKeepsAsManyResendsAsThatCouldHold`.
+
+**Cost.** Cluster version 7. Receipts aren't signed, so a stream takes only as many resends as its site could have held, which is 16 MiB. A player who may write to the group can use that up with false ones, which the list of failures shows under its name.
