@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
+	"tagalong/internal/version"
 )
 
 const (
@@ -22,6 +23,9 @@ func (r *replica) forward(q *Request, why call.Code) {
 	q.Call.Follows, q.Call.Expiry = r.last(), route.Expiry{}
 	if len(r.pending()) == 0 || r.holdsLateWrites() || mutant.On("a forwarded call passes its site's writes") { // late ones may stall for good
 		q.Call.Follows.At = 0
+	}
+	if r.keeper.Links.Version() >= version.Third && !mutant.On("an answer's update follows the last one sent") {
+		q.Call.Copied = r.Header.Base.Seq
 	}
 	q.forwarded, q.Recallable = r.keeper.Now(), !r.ownerOutOfReach() && !mutant.On("a forwarded call never comes back")
 	if q.Writes && q.Recallable && r.takesLocalWrites() {

@@ -33,6 +33,8 @@ type link struct {
 	transfer *transfer
 	until    time.Duration // the end of a copy's lease
 	feedAt   time.Duration // of a copy that is behind
+	fedAt    time.Duration // when an answer last brought it an update
+	fedFrom  uint64        // the Seq at which that began
 }
 
 var noLink = &link{}
@@ -99,7 +101,9 @@ func (l *leadership) heldEverywhere(now time.Duration) uint64 {
 	seq := uint64(math.MaxUint64)
 	for _, k := range l.links {
 		if k.isCopy() && k.until > now {
-			seq = min(seq, k.sentSeq)
+			if seq = min(seq, k.sentSeq); !k.valuesOnly && k.owes() { // an answer may have to bring those steps again
+				seq = min(seq, k.heldBase.Seq)
+			}
 		} else if !k.isCopy() && !k.gone {
 			seq = min(seq, k.Match)
 		}

@@ -36,6 +36,7 @@ type Call struct {
 	MayWrite        bool                   // the entry allows for a write, whatever its version of the function says
 	Follows         state.StreamPosition   // the last write that is pending at the entry's site, which must commit first
 	Receipts        []state.StreamPosition // at which sites have answered it "local"
+	Copied          uint64                 // the Seq of the base that the entry's site held
 	Expiry          Expiry
 	Timed           bool // its answer is to have a Timing
 
@@ -104,10 +105,12 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID, &m.Timed)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
-	if wire.More(c, m.Shown != "" || len(m.Receipts) > 0) {
+	causal := m.Copied != 0 || len(m.Receipts) > 0
+	if wire.More(c, m.Shown != "" || causal) {
 		wire.String(c, &m.Shown)
 	}
-	if wire.More(c, len(m.Receipts) > 0) {
+	if wire.More(c, causal) {
+		wire.Uint(c, &m.Copied)
 		wire.Slice(c, &m.Receipts)
 	}
 }

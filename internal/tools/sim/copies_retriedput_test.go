@@ -152,8 +152,6 @@ func overtakenBefore(look func(*onlooker)) func(*stage) {
 // shareAKey has twelve players put one key at c, each with their session, while it is cut off. All must be answered,
 // and by c if they are sent in the cut.
 func shareAKey(s *stage, like call.Request) {
-	// Frames keep their order, as on a connection: a site that misses a push just before the cut can't serve those who were told of it.
-	s.net.streams = &streams{timeout: 200 * ms, of: map[streamID]*stream{}}
 	g := s.asideAt(s.c)
 	playing, cutAt, until := 12, s.now+time.Second, s.now+4*time.Second
 	var play func(session string)

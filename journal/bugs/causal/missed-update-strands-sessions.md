@@ -1,13 +1,17 @@
 # A site that misses an update refuses its sessions once it is cut off
 
-**Open. Found by** the simulator, in the stories "players share a key at a site that is cut off". Those were then given ordered frames, and the case was listed as not promised. It is a bug.
+**Fixed, but for large updates. Found by** the simulator, in the stories "players share a key at a site that is cut off". Those were then given ordered frames, and the case was listed as not promised. It is a bug.
 
-**How it shows.** An update to a site is lost, as when a connection breaks. The site passes on the answer to a later write, and is cut off before it has caught up. That session gets `session_behind` there until the cut ends.
+**How it showed.** An update to a site was lost, as when a connection breaks. The site passed on the answer to a later write, and was cut off before it had caught up. That session got `session_behind` there until the cut ended.
 
-**Cause.** The update that comes with an answer begins where the last one sent ended, so the site can't apply it.
+**Cause.** The update that comes with an answer began where the last one sent had ended, so the site couldn't apply it.
 
-**What we tried.** The owner kept each step until the copy had acknowledged it, and sent up to 4 KiB of those again with each answer. That mended a quiet group. But copies acknowledge lazily, so twelve players soon passed that limit, and the three stories without ordered frames still failed, first at takes 38, 87 and 125. We undid it.
+**Fix.** A forwarded call names the state of its site's copy. Its answer's update begins there, or at what the copy has acknowledged since. The owner keeps steps until then.
 
-**Options.** A forwarded call could name its copy's state, so that only a round trip's steps go again. Not built. The entry could also drop such an answer and run the write itself, but a write that runs on both sides [can send a reader back](reader-goes-back-beside-a-retried-put.md).
+**Test.** Those three stories have unordered frames again, and pass 130 takes each. The story "a site misses an update, and is cut off just after its next answer" has the mutant.
 
-**Test.** `TestASiteThatMissesAnUpdateServesItsSessionsWhenCutOff` is expected to fail.
+**What we tried first.** Beginning at the last acknowledgement alone. Copies acknowledge lazily, so twelve players soon passed the limit on what is sent again.
+
+**Cost.** Cluster version 7, and a few bytes in each forwarded causal call. If a site's calls to one group overlap, each answer repeats the changes of a round trip, up to 16 KiB. We didn't measure that on a cluster.
+
+**What is left.** If more than that is on its way, it isn't sent again: each answer could otherwise carry megabytes, and jam the link. `TestASiteThatMissesALargeUpdateServesItsSessionsWhenCutOff` is expected to fail.
