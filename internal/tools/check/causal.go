@@ -159,7 +159,7 @@ func (c *causalCheck) classify(r *request) *causalWrite {
 			return nil
 		}
 	}
-	if r.rival && !c.careful || r.verb == cas && reruns {
+	if r.rival && !c.careful || r.verb == cas && reruns || slices.ContainsFunc(r.attempts, wasKept) {
 		w.doubtAt = math.MinInt64
 		return w
 	}

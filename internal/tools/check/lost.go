@@ -42,7 +42,7 @@ func (f fragile) totals() (sum totals) {
 	return sum
 }
 
-// explainLoss demands that session_lost follows the loss of a disk that may have held a write alone.
+// explainLoss demands that session_lost follows the loss of a disk that may have held a write alone, or a write that was kept.
 func (c *causalCheck) explainLoss(op *history.Op) *Finding {
 	if c.lossAt == nil {
 		c.lossAt = new(c.firstLoss())
@@ -53,8 +53,15 @@ func (c *causalCheck) explainLoss(op *history.Op) *Finding {
 	return nil
 }
 
+func wasKept(op *history.Op) bool { return op.Local && op.Kept }
+
 func (c *causalCheck) firstLoss() history.Time {
 	first, slack := never, 2*c.clockError
+	for _, r := range c.all {
+		if i := slices.IndexFunc(r.attempts, wasKept); i >= 0 {
+			first = min(first, r.attempts[i].Start-slack)
+		}
+	}
 	for _, loss := range c.losses {
 		exposed := func(op *history.Op) bool {
 			unsaved := op.Local && op.Node == loss.Node || !op.Local && (op.Code != "" || loss.Start-slack <= op.End)

@@ -91,6 +91,7 @@ type Op struct {
 	Epoch        uint64          `json:"epoch,omitempty"`
 	Version      uint64          `json:"version,omitempty"`
 	Local        bool            `json:"local,omitempty"` // Tagalong-Saved was "local"
+	Kept         bool            `json:"-"`               // that write has since been kept for an operator, which only the simulator notes
 }
 
 // SetReply fills in the answer.

@@ -130,11 +130,16 @@ var _ = copiesStories.tell(
 		g := s.carefulFarAt(s.c)
 		hear := s.hold(anyone, s.c, wire.Changes)
 		s.deployLavishly()
-		var site core.Mirror
-		record, _ := s.c.disk.Get(keyspace.Copy.Key(g.String()))
-		wire.MustDecode(record[1:], &site)
-		// An update may have shared a frame with what is held. The site then rightly answers nothing early.
-		behind := site.Header.Position != s.owner.disk.voterOf(g.Group).Header.Position
+		// An update may have shared a frame with what is held, so the site forwards reads until an answer has brought another.
+		s.await(progressWithin, func() string {
+			var site core.Mirror
+			record, _ := s.c.disk.Get(keyspace.Copy.Key(g.String()))
+			if wire.MustDecode(record[1:], &site); site.Header.Position != s.owner.disk.voterOf(g.Group).Header.Position {
+				g.callWith(g.callWith("", s.owner, "count", countN, "").Session, s.c, "count", countN, "")
+				return "the site is behind"
+			}
+			return ""
+		})
 		s.delayPushes(s.c)
 		for range 60 {
 			s.send(s.c, invoking(g.Group, "put", putting("k", strings.Repeat("x", 60_000)), ""), func(call.Reply) {})
@@ -142,7 +147,7 @@ var _ = copiesStories.tell(
 		s.pass(200 * ms)
 		id := s.timedID(0)
 		first := g.give(s.c, id)
-		if first.Saved != call.SavedYes || first.Node != s.c.Name && !behind {
+		if first.Saved != call.SavedYes || first.Node != s.c.Name {
 			s.failf("the gift gives %v from %q", first.Err, first.Node)
 		}
 		hear()

@@ -2,8 +2,13 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node"
+	"tagalong/internal/service"
+	"tagalong/internal/tools/history"
 )
 
 // LevelsFrom is the first of the seeds whose groups aren't at their functions' levels. Entries then guess levels wrongly,
@@ -36,5 +41,55 @@ func (w *world) judgeFirstReads() {
 	}
 	for _, op := range firsts {
 		op.Final = false
+	}
+}
+
+// writeAcrossACut has a cut-off site take writes, and some of them run outside too. The drawn faults seldom bring that about.
+func (w *world) writeAcrossACut() {
+	i := slices.IndexFunc(w.groups, func(g *group) bool { return g.level == call.Causal })
+	if i < 0 {
+		return
+	}
+	g, order := w.groups[i], w.rand.Perm(len(w.machines))
+	site, outside := w.machines[order[0]], w.machines[order[1]]
+	c := w.newClient(site)
+	c.must(c.invent(g, true), site, progressWithin)
+	w.pass(time.Second)
+	defer w.sever(&cut{blocks: func(from, to *machine) bool { return (from == site) != (to == site) }})()
+	w.pass(2 * time.Second)
+	for range 8 {
+		r := c.invent(g, true)
+		outcome(w, func(then func(call.Reply)) { c.attempt(r, site, 2*time.Second, then) })
+		if len(c.unsaved) > 0 && w.chance(0.3) {
+			again := *c.unsaved[0]
+			again.resend, c.unsaved = true, c.unsaved[1:]
+			outcome(w, func(then func(call.Reply)) { c.attempt(&again, outside, 2*time.Second, then) })
+		}
+	}
+}
+
+// markKept notes in the record which local writes their groups have kept for an operator.
+func (w *world) markKept() {
+	for _, g := range w.groups {
+		var local []*history.Op
+		for _, r := range w.records {
+			if r.Op != nil && r.Op.Local && r.Op.Group == g.String() {
+				local = append(local, r.Op)
+			}
+		}
+		if len(local) == 0 {
+			continue
+		}
+		w.demand("listing kept writes", func(n *node.Node, done func(*call.Error)) {
+			n.Review(g.Group, service.Review{}, func(r service.Reviewed, err *call.Error) {
+				for _, op := range local { // each write's argument has a tag of its own
+					if !op.Kept && slices.ContainsFunc(r.Failed, func(f service.Failed) bool { return f.Argument == string(op.Argument) }) {
+						op.Kept = true
+						w.stats["kept writes"]++
+					}
+				}
+				done(err)
+			})
+		})
 	}
 }

@@ -93,6 +93,9 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			feeds = w.follow()
 			feeds.meddle()
 		}
+		if w.otherLevels && seed%3 == 1 {
+			w.writeAcrossACut()
+		}
 		checkTime := w.watchTime()
 		w.nemesis.begin(w)
 		for range w.players {
@@ -358,6 +361,9 @@ func (w *world) mustServeLocally(g *group, entry *machine) {
 
 // judge checks the history so far. Attempts still in flight count as unanswered.
 func (w *world) judge() check.Report {
+	if w.otherLevels {
+		w.markKept()
+	}
 	return check.Records(context.Background(), append(w.carefulFunctions(), w.records...), check.Options{MinAnswered: -1})
 }
 
