@@ -50,6 +50,9 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 		return true
 	}
 	doubt := cmp.Or(iv.Health.TimeDoubt(), job.Doubt)
+	if job.Alone {
+		doubt = cmp.Or(iv.Health.TimeDoubtAlone(), job.Doubt)
+	}
 	if job.generation != iv.Health.Generation() && !mutant.On("a run outlasts an accepted jump") {
 		doubt = cmp.Or(doubt, liveness.Unchecked)
 	}

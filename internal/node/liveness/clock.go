@@ -24,9 +24,10 @@ const (
 type clock struct {
 	date date
 	// sure is false from a start, a long pause or an accepted jump until the node has the cluster's time. After a start it counts from its floor meanwhile.
-	sure      bool
-	doubt     Doubt // never empty unless it is sure
-	doubtedAt time.Duration
+	sure       bool
+	doubt      Doubt // never empty unless it is sure
+	doubtedAt  time.Duration
+	onlyPaused bool // is the cause of that doubt, and the monotonic clock has run through it
 	// generation counts the jumps that operators have accepted. Times and floors of an earlier one mean nothing.
 	generation uint64
 	floor      date // that the time had reached when the node was last sure of it, or zero
@@ -124,13 +125,16 @@ func (d *Detector) wake(wall date) {
 
 func (d *Detector) loseTime(floor, carried date) {
 	d.sure, d.doubt, d.doubtedAt = false, Unchecked, d.turns.Now()
+	d.onlyPaused = false
 	d.date, d.floor, d.carried, d.polls = cmp.Or(carried, floor, d.date), floor, carried, polls{}
 }
 
 func (d *Detector) tickClock() {
 	now, wall := d.turns.Clock.Now(), d.turns.Clock.Wall() // in this order, so that a stall between the two can't pass for a step later
 	if d.timeBy(wall); d.mayHaveMissedTime() {
+		onlyPaused := d.TimeDoubtAlone() == ""
 		d.checkTime()
+		d.onlyPaused = onlyPaused
 	}
 	d.tickedAt, d.tickedWall = d.turns.Now(), date(wall.UnixNano())-now
 	d.tickPoll()

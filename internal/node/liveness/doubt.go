@@ -36,6 +36,15 @@ func (d *Detector) TimeDoubt() Doubt {
 	return ""
 }
 
+// TimeDoubtAlone is TimeDoubt for a site that is cut off. A short pause has left it no further out of touch than running would have.
+func (d *Detector) TimeDoubtAlone() Doubt {
+	ranThrough := !d.stepped() && !d.standsStill() && d.turns.Now()-d.tickedAt <= longPause
+	if ranThrough && (d.doubt == "" || d.doubt == Unchecked && d.onlyPaused) && !mutant.On("a short pause stops a cut-off site") {
+		return ""
+	}
+	return d.TimeDoubt()
+}
+
 // TimeKnown reports whether dates may be stored, and fall due.
 func (d *Detector) TimeKnown() bool { return d.TimeDoubt() == "" }
 
@@ -50,15 +59,19 @@ func (d *Detector) doubtIsYoung() bool {
 
 // mayHaveMissedTime is true after a pause, and after a step of the date ahead, which is how a guest looks that its hypervisor has frozen.
 func (d *Detector) mayHaveMissedTime() bool {
+	return d.stepped() || d.turns.Now()-d.tickedAt > driftsIn
+}
+
+func (d *Detector) stepped() bool {
 	wall := date(d.turns.Clock.Wall().UnixNano())
 	stepped := wall-d.turns.Now()-d.tickedWall > tolerance && wall-d.turns.Clock.Now()-d.tickedWall > tolerance // or else the turn is long
-	return stepped && !mutant.On("a step of the date raises no doubt") || d.turns.Now()-d.tickedAt > driftsIn
+	return stepped && !mutant.On("a step of the date raises no doubt")
 }
 
 // checkTime puts the node in doubt until a new poll has ended.
 func (d *Detector) checkTime() {
 	if d.polls.urgent = true; d.sure {
-		d.doubt, d.doubtedAt = Unchecked, d.turns.Now()
+		d.doubt, d.doubtedAt, d.onlyPaused = Unchecked, d.turns.Now(), false
 	}
 }
 

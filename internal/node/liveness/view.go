@@ -38,6 +38,7 @@ type opinions interface {
 	Generation() uint64
 	TimeKnown() bool
 	TimeDoubt() Doubt
+	TimeDoubtAlone() Doubt
 	AwaitsTime() bool
 }
 
