@@ -33,6 +33,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	}
 	reads := !job.Write && !s.wantsFence(c) && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Appends(c.Group, c.Method)
 	switch {
+	case s.keepsResend(g, c, job, refusal):
 	case !reads && (!s.mayWrite(g, c) || by.answerIfSpent(g, c, job)):
 	case refusal != nil:
 		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})

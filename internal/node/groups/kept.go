@@ -40,19 +40,33 @@ func (s *Server) pushToSealed(g *group, c *route.Call, p *copies.Push) {
 	s.replyAfterRead(g, c, core.Linearizable, a)
 }
 
-// keepLateResend comes before a local write is refused as too old. Its client will let go of it, and may have the last copy.
-func (s *Server) keepLateResend(g *group, c *route.Call, job *invoke.Job) {
-	if len(c.Receipts) == 0 || !g.Header.Requests.TooOld(g.Keys(), c.ID) || !s.wasWrite(c) {
-		return
+// keepsResend keeps a local write that has been sent again and can't run, since its client will let go of what may be the last copy.
+// It reports whether the call is put off for that. The job and the refusal are what the present code makes of the call.
+func (s *Server) keepsResend(g *group, c *route.Call, job *invoke.Job, refusal *route.Answer) bool {
+	var cause string
+	switch requests := &g.Header.Requests; {
+	case len(c.Receipts) == 0 || requests.Taken(g.Keys(), c.ID) || !s.wasWrite(c):
+		return false
+	case refusal == nil && !job.Write || refusal != nil && refusal.Err.Code == call.NotFound:
+		cause = "its method is no longer a write"
+	case refusal == nil && requests.TooOld(g.Keys(), c.ID) && !state.PinsRecords(g.Keys(), c.Receipts[0].Stream):
+		cause = "its site was out for so long that the group had to forget requests"
+	default:
+		return false
+	}
+	if !s.mayWrite(g, c) {
+		return true
 	}
 	d, w := g.Draft(), &state.Write{
-		ID: c.ID, Run: state.Run{Method: job.Method, Argument: job.Argument, Caller: c.Caller},
-		Record: state.Record{Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Node: c.Entry, FunctionVersion: job.Version},
+		ID: c.ID, Run: state.Run{Method: c.Method, Argument: c.Argument, Caller: c.Caller},
+		Record: state.Record{Digest: state.Digest(c.Method, c.Argument), Player: c.Player(), Node: c.Entry, FunctionVersion: job.Version},
 	}
-	if failure := d.KeepResend(c.Receipts, w, s.Health.Time().UnixMilli()); failure != nil {
+	failure := d.KeepResend(c.Receipts, w, "its client sent it again, but "+cause, s.Health.Time().UnixMilli())
+	if failure != nil {
 		s.logKept(g, w, failure)
-		s.write(g, d, nil)
+		s.write(g, d, func(bool) { s.serveNext(c) })
 	}
+	return failure != nil
 }
 
 // logKept takes the failure of a write that has just been kept, or nil.

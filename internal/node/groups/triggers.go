@@ -58,7 +58,6 @@ func (s requestTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) 
 	if c.Order.GivenUp && g.Header.Level == call.Causal && g.Header.Requests.TooOld(g.Keys(), c.ID) {
 		return s.answerUnlessInTurn(g, c, false)
 	}
-	s.keepLateResend(g, c, job)
 	return s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c, job.Write)
 }
 

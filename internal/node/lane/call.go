@@ -30,11 +30,18 @@ func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Repl
 	held := *req // so that only this rare path puts a request on the heap
 	l.resolve(&held, func(err *call.Error) {
 		if l.places.Give(place); err != nil {
-			l.refuse(&held, token, began, err, done)
+			l.refuse(&held, token, resend, began, err, done)
 		} else {
 			l.dispatch(&held, token, resend, began, done)
 		}
 	})
+}
+
+func (l *Lane) receiptsOf(resend *session.Resend) []session.Position {
+	if resend == nil || l.Links.Version() < version.Third {
+		return nil
+	}
+	return resend.Receipts()
 }
 
 func (l *Lane) watchesWrite(req *call.Request) bool {
@@ -80,9 +87,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 	} else {
 		c.ID = state.NewRequestID(l.Health.Time().UnixMilli(), l.Rand)
 	}
-	if resend != nil && l.Links.Version() >= version.Third {
-		c.Receipts = resend.Receipts()
-	}
+	c.Receipts = l.receiptsOf(resend)
 	// A later version of the function may have run a read's ID as a write.
 	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
 	// All of this node's clocks may have stood still, and only a caller's that doesn't lag would show that.

@@ -103,7 +103,7 @@ func TestAGroupThatHasOutlastedASiteKeepsAsManyResendsAsThatCouldHold(t *testing
 	r := rand.New(rand.NewPCG(9, 9))
 	resend := func(stream uint64) bool {
 		w := &Write{ID: NewRequestID(year2030, r), Run: Run{Method: "m", Argument: make([]byte, 1<<20)}}
-		return d.KeepResend([]StreamPosition{{Stream: stream, At: 1}}, w, year2030) != nil
+		return d.KeepResend([]StreamPosition{{Stream: stream, At: 1}}, w, "late", year2030) != nil
 	}
 	if resend(2) {
 		t.Error("a write is kept for a stream that lacks none")

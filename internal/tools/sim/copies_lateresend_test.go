@@ -18,4 +18,24 @@ var _ = copiesStories.tell(
 		g.retry(g.awaitKept(1, "sent it again")...)
 		g.mustHaveCounts(`{"lost":5,"n":11}`)
 	}, []string{"a late resend is only refused"}},
+
+	story{"a site loses its disk, and a deploy leaves its writes no method", causal, func(s *stage) {
+		g, back := s.cutOffPurse()
+		calls := [][2]string{{"bump", `{"key":"n","n":5}`}, {"move", nToBank}}
+		var receipts []string
+		for _, c := range calls {
+			receipts = append(receipts, session.ReceiptMark+g.writeLocally(c[0], c[1], c[0]).Session)
+		}
+		g.replaceBox(back)
+		s.deployExport("spent kv") // in which the first is a read, and the second is gone
+		for i, c := range calls {
+			if reply := g.callWith(receipts[i], s.c, c[0], c[1], c[0]); reply.Saved != 0 || (reply.Err != nil) != (i == 1) {
+				s.failf("%s gives %v, saved=%d", c[0], reply.Err, reply.Saved)
+			}
+		}
+		kept := g.awaitKept(2, "no longer a write")
+		s.deployExport("purse kv")
+		g.retry(kept...)
+		g.mustHaveCounts(`{"bank":6}`)
+	}, nil},
 )

@@ -6,6 +6,6 @@
 
 **Cause.** The change may have committed meanwhile, and a write on the old state would then be dropped or merged wrongly. The site can't find out.
 
-**Options.** The site could take writes all the same, to be kept for an operator if the change has committed. That would acknowledge writes to deleted groups. Not built.
+**No fix.** The owner commits a delete on the site's last message. If the cut follows that message, the site sees the same whether or not the delete commits. A write that it takes would in one case go to a group whose delete has been confirmed, which [was a bug](deleted-causal-group-still-takes-writes.md). More rounds only change which message is the last. So either the site refuses, or no group with a site is ever deleted.
 
 **Test.** `TestASiteThatIsCutOffBetweenTwoStreamsTakesLocalWrites` is expected to fail.

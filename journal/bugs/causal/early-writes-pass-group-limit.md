@@ -8,6 +8,8 @@
 
 **Fix.** In part. A site's early writes that have yet to commit may grow the group by a sixteenth of the room that its copy shows. Any more goes to the owner. So each site can still add up to 512 KiB to a group that is filled at that moment. To rule that out, leases would have to reserve room, which absent sites would then hold. That was not built.
 
+**What any full fix refuses.** An owner can't tell a far site that has just answered a write from one that has not. So while that site is out, the owner would have to refuse writes that fit the group. Or else no far site may answer early a write that adds a byte. We prefer the excess, which is bounded and loses nothing.
+
 **Test.** `TestAFarSiteLeavesALargeShareOfItsGroupsRoomToTheOwner`. For the rest, `TestASmallEarlyWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled` is expected to fail.
 
 **Cost.** A far write that adds much, or adds to a nearly full group, waits for the owner.

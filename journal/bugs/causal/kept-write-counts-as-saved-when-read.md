@@ -10,4 +10,6 @@
 
 **Test.** `TestFlushNamesAWriteWhoseMethodHasBecomeARead`, and in TypeScript "flush names a write whose method has become a read" and "no copy may answer a kept write as a read".
 
-**Cost.** None. The write is still lost, since no code can run it any more.
+**The write itself** was then still lost, since no code could run it. Now its group keeps the resend, [as it does one that is too old](long-absent-site-loses-resent-write.md), and an operator can retry it after a rollback. That goes for a method that was removed too. The story is "a site loses its disk, and a deploy leaves its writes no method".
+
+**Cost.** None.
