@@ -33,8 +33,6 @@ type link struct {
 	transfer *transfer
 	until    time.Duration // the end of a copy's lease
 	feedAt   time.Duration // of a copy that is behind
-	fedAt    time.Duration // when an answer last brought it an update
-	fedFrom  uint64        // the Seq at which that began
 }
 
 var noLink = &link{}

@@ -115,6 +115,7 @@ type Table struct {
 	// Every write would otherwise allocate these.
 	coder        wire.Coder
 	outgoing     update
+	justFed      justFed
 	key, record  []byte
 	spareHeaders reuse.Stack[state.Header]
 	spareDrafts  reuse.Stack[state.Draft]
