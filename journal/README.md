@@ -376,6 +376,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An `AddFor` was dropped, and its counter never ended](bugs/causal/addfor-lost-counter-stays.md)
 - [A far site confirmed a result that wasn't stored](bugs/causal/blind-run-goes-by-map-order.md)
 - [A very busy group refused a local write that was sent again](bugs/causal/busy-group-refuses-resent-local-write.md)
+- [An add that was carried over counted twice](bugs/causal/carried-add-counts-twice.md)
 - [Sixty causal writes jammed an edge's link](bugs/causal/causal-burst-jams-link.md)
 - [Presence traffic held strict calls in a domain that was cut off](bugs/causal/causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](bugs/causal/causal-limits.md)
@@ -398,8 +399,9 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
 - [Held reads kept no causal site](bugs/causal/held-reads-keep-no-causal-site.md)
 - [A kept write counted as saved once a deploy had made its method a read](bugs/causal/kept-write-counts-as-saved-when-read.md)
-- [A key that ended at a cut-off site shows again elsewhere](bugs/causal/key-ended-at-cut-off-site-shows-again.md)
+- [A key that had ended at a cut-off site showed again elsewhere](bugs/causal/key-ended-at-cut-off-site-shows-again.md)
 - [A late add brought back a count that was deleted](bugs/causal/late-add-brings-back-deleted-count.md)
+- [A late `AddFor` erased a saved put](bugs/causal/late-addfor-erases-saved-put.md)
 - [A late delete took a counter twice](bugs/causal/late-delete-takes-counter-twice.md)
 - [A late local answer made TypeScript keep a write that was saved](bugs/causal/late-local-answer-brings-write-back.md)
 - [A counter that was prolonged in a cut lost a saved add](bugs/causal/late-renewal-drops-saved-add.md)
@@ -407,23 +409,26 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One late write undid saved writes to other keys](bugs/causal/late-write-undoes-writes-to-other-keys.md)
 - [After a cut and a deploy, sites took minutes to agree](bugs/causal/late-writes-take-minutes-to-merge.md)
 - [One cut-off entry reversed two writes of a client](bugs/causal/local-write-jumps-the-line.md)
-- [A group that has outlasted a site refuses its write when that is sent again](bugs/causal/long-absent-site-loses-resent-write.md)
+- [A group that had outlasted a site lost its write when that was sent again](bugs/causal/long-absent-site-loses-resent-write.md)
 - [A long-absent site's writes wait for an operator](bugs/causal/long-absent-sites-writes-await-operator.md)
 - [A site that misses an update refuses its sessions once it is cut off](bugs/causal/missed-update-strands-sessions.md)
 - [One cut link held each causal call for 2 s](bugs/causal/one-cut-link-holds-causal-calls.md)
 - [Another call under a used ID was saved, and then dropped](bugs/causal/other-call-under-used-id-is-dropped.md)
+- [A cut-off site refused calls after a pause of a few seconds](bugs/causal/paused-cut-off-site-refuses-calls.md)
 - [A reader went back to a value that it had seen replaced](bugs/causal/reader-goes-back-beside-a-retried-put.md)
 - [A client goes back to a replaced value, with the owner in reach](bugs/causal/reader-goes-back-with-owner-in-reach.md)
 - [A refused delete left sites unable to take local writes](bugs/causal/refused-delete-closes-sites.md)
 - [A session wasn't told that its write had been set aside](bugs/causal/refused-write-goes-untold.md)
 - [`remove` discarded saved causal writes](bugs/causal/remove-discards-saved-causal-writes.md)
 - [A write's second run missed keys that had expired since its first](bugs/causal/rerun-misses-keys-that-expired-since.md)
+- [A second run read a value that its own site had replaced](bugs/causal/rerun-reads-replaced-retained-value.md)
+- [A second run saw a key from its future](bugs/causal/rerun-sees-key-from-its-future.md)
 - [A resend ran a kept write after its client's later ones](bugs/causal/resend-of-set-aside-write-lands-last.md)
 - [A resent local write was overwritten by an earlier one](bugs/causal/resent-write-loses-to-earlier-write.md)
 - [A site that restarted while cut off refused reads](bugs/causal/restarted-cut-off-site-refuses-reads.md)
 - [A site that restarted in a cut-off domain let its first calls hang](bugs/causal/restarted-site-forwards-instead-of-waiting.md)
 - [Writes waited out their timeouts at a site that had restarted while cut off](bugs/causal/restarted-site-in-cut-off-domain-hangs-calls.md)
-- [Retained values have no limit in bytes](bugs/causal/retained-values-have-no-limit.md)
+- [Retained values had no limit in bytes](bugs/causal/retained-values-have-no-limit.md)
 - [A retried add survived its own client's delete](bugs/causal/retried-add-survives-own-delete.md)
 - [After a hedged delete, the site's next delete destroyed adds that it never counted](bugs/causal/retried-take-loses-saved-adds.md)
 - [An entry said that a group was deleted, and then answered from its copy](bugs/causal/site-answers-after-its-404.md)
@@ -851,6 +856,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An ended admin token took the cluster back](bugs/security/ended-admin-token-takes-cluster-back.md)
 - [An ended join token was handed the authority](bugs/security/ended-join-token-gets-authority.md)
 - [A data folder that existed kept its mode](bugs/security/existing-folder-stays-open.md)
+- [False receipts use up the room for resent local writes](bugs/security/false-receipts-crowd-out-resends.md)
 - [A token that began past all dates was accepted](bugs/security/far-nbf-is-accepted.md)
 - [A guest's `crypto/rand` had only 64 bits](bugs/security/guest-randomness-has-64-bits.md)
 - [A node whose certificate had ended said that it was ready](bugs/security/locked-out-node-says-ready.md)

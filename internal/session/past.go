@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"tagalong/internal/wire"
@@ -46,23 +45,32 @@ type Past struct {
 	Parts []Past
 }
 
-// timeStream is no stream's ID. Its position is a time in Unix milliseconds: the client has seen keys end up to then, by a cut-off site's clock.
+// timeStream is no stream's ID. Its position is a Date: the client has seen keys end up to then, by a cut-off site's clock.
 // So the clients of earlier releases join it rightly.
-const timeStream = 0
+const (
+	timeStream = 0
+	milliBits  = 48
+)
 
-// SeeEnds adds such a time to a past that has none.
-func (p *Past) SeeEnds(until int64) {
-	p.Pending = append(p.Pending, Position{timeStream, uint64(until)})
+// Date is a time of the cluster, in Unix milliseconds, after so many accepted jumps.
+type Date struct {
+	Generation uint64
+	Milli      int64
+}
+
+// SeeEnds adds such a date to a past that has none.
+func (p *Past) SeeEnds(until Date) {
+	p.Pending = append(p.Pending, Position{timeStream, until.Generation<<milliBits | uint64(until.Milli)})
 }
 
 // EndsSeen gives it, or zero.
-func (p *Past) EndsSeen() int64 {
+func (p *Past) EndsSeen() Date {
 	for _, seen := range p.Pending {
 		if seen.Stream == timeStream {
-			return int64(min(seen.At, math.MaxInt64))
+			return Date{seen.At >> milliBits, int64(seen.At & (1<<milliBits - 1))}
 		}
 	}
-	return 0
+	return Date{}
 }
 
 // Code implements wire.Value.

@@ -38,7 +38,7 @@ func (r *replica) serveAlone(q *Request) {
 		r.forward(q, call.SessionBehind)
 		return
 	}
-	if now := k.Health.Time().UnixMilli(); now < q.Call.Past.EndsSeen() && view.Header.LacksEnds(&q.Call.Past, view, now) {
+	if now := k.Date(); now.Milli < q.Call.Past.EndsSeen().Milli && view.Header.LacksEnds(&q.Call.Past, view, now) {
 		r.await(q)
 		return
 	}
@@ -56,7 +56,7 @@ func (r *replica) serveAlone(q *Request) {
 	if pending := r.pending(); len(pending) > 0 && pending[0].Position <= shown.At && !mutant.On("token omits pending writes") {
 		a.Token.Past.Pending = []state.StreamPosition{shown}
 	}
-	if now := job.Now.UnixMilli(); view.Header.MayShowEnded(view, now) && k.Links.Version() >= version.Third {
+	if now := k.Date(); view.Header.MayShowEnded(view, now.Milli) && k.Health.TimeDoubtAlone() == "" && k.Links.Version() >= version.Third {
 		a.Token.Past.SeeEnds(now) // since no commit can
 	}
 	switch {

@@ -106,7 +106,7 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 	}
 	ends := a.Token.Past.EndsSeen()
 	r.latest.through, a.Version, a.Result, a.Token.Past = w.Position, w.Record.Version, w.Record.Result, r.Header.Past()
-	if a.Token.Past.Pending = []state.StreamPosition{r.last()}; ends != 0 {
+	if a.Token.Past.Pending = []state.StreamPosition{r.last()}; ends.Milli != 0 {
 		a.Token.Past.SeeEnds(ends)
 	}
 	return nil

@@ -123,7 +123,7 @@ func (s *Server) drained(stream *state.Stream, i int) bool {
 func (s *Server) meetsPast(g *group, c *route.Call) bool {
 	standing, lagging := g.Header.Judge(&c.Past, g.Group, g.Keys(), state.StreamPosition{})
 	if standing == state.Met {
-		return c.Past.EndsSeen() == 0 || s.meetsEnds(g, c)
+		return c.Past.EndsSeen().Milli == 0 || s.meetsEnds(g, c)
 	}
 	if standing == state.Lost {
 		a := s.answer(g)
@@ -147,7 +147,7 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 
 // meetsEnds is meetsPast for the keys that a session has seen end at a cut-off site. Once they are removed, the answer's token names that.
 func (s *Server) meetsEnds(g *group, c *route.Call) bool {
-	lacks := g.Header.LacksEnds(&c.Past, g.Keys(), s.Health.Time().UnixMilli())
+	lacks := g.Header.LacksEnds(&c.Past, g.Keys(), s.Date())
 	if lacks {
 		s.wait(g, c, forEnds)
 	}

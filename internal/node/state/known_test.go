@@ -63,3 +63,22 @@ func TestAnAddThatASkippedRunDeletedStaysDeleted(t *testing.T) {
 	g.converge(b, a)
 	knownbug.Shows(t, "skipped-delete-gives-adds-back", func() error { return g.differsFrom("absent") })
 }
+
+func TestFalseReceiptsLeaveRoomForATrueOne(t *testing.T) {
+	g := newCutGroup()
+	d := g.draft()
+	d.SealShort(&Stream{ID: g.site.stream})
+	resend := func(player string, bytes int) *Failure {
+		w := &Write{ID: g.newID(), Record: Record{Player: player}, Run: Run{Method: "m", Argument: make([]byte, bytes)}}
+		return d.KeepResend([]StreamPosition{{Stream: g.site.stream, At: 1}}, w, "late", g.now)
+	}
+	for range 20 {
+		resend("mallory", 1<<20)
+	}
+	knownbug.Shows(t, "false-receipts-crowd-out-resends", func() error {
+		if resend("ann", 10) == nil {
+			return errors.New("another player's write isn't kept")
+		}
+		return nil
+	})
+}

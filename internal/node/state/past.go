@@ -110,8 +110,8 @@ func (h *Header) Surviving(p *Past, keys Keys) Past {
 	return rest
 }
 
-// clocksDiffer is more, in milliseconds, than two nodes' times do unless one of them is in doubt.
-const clocksDiffer = 10_000
+// sweptWithin is how many milliseconds a call waits for the removal of keys that have ended by its node's clock too.
+const sweptWithin = 10_000
 
 // MayShowEnded reports whether a node whose clock is behind a time could show a key of this state that has ended by then.
 func (h *Header) MayShowEnded(keys Keys, by int64) bool {
@@ -119,8 +119,9 @@ func (h *Header) MayShowEnded(keys Keys, by int64) bool {
 }
 
 // LacksEnds reports whether a past may have seen keys end that this state has yet to remove.
-// Every clock has passed a time that is far behind now. One that is far ahead is from before the time was put back.
-func (h *Header) LacksEnds(p *Past, keys Keys, now int64) bool {
+// A date from before an accepted jump means nothing: the time may have been put back.
+func (h *Header) LacksEnds(p *Past, keys Keys, now session.Date) bool {
 	seen := p.EndsSeen()
-	return now-clocksDiffer < seen && seen < now+clocksDiffer && h.MayShowEnded(keys, seen) && !mutant.On("a token's time is ignored")
+	return seen.Generation >= now.Generation && seen.Milli > now.Milli-sweptWithin && h.MayShowEnded(keys, seen.Milli) &&
+		!mutant.On("a token's time is ignored")
 }
