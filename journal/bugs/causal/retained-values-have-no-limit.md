@@ -8,6 +8,6 @@
 
 **Fix.** A group retains 24 MiB at most, and a value of over 4 KiB only while it has under 8 MiB. It notes the latest end among those that it had no room for. A `local` write from before that end is [kept](../../decisions/bounded-and-causal/kept-writes.md) if it must run again, or if it puts a number and a number is missing. The newest values give way, since a cut-off site has seen only the oldest.
 
-**Test.** `TestRetainedValuesHaveALimitInBytes` and `TestAPutIsKeptIfThereWasNoRoomForACounterThatItMayProlong`.
+**Test.** `TestRetainedValuesHaveALimitInBytes` and `TestAPutIsKeptIfThereWasNoRoomForACounterThatItMayProlong`, and the story "a write must run again, after more has expired than its group retains".
 
 **Cost.** Past the limit, those writes wait for an operator, and their sessions get `session_lost`.
