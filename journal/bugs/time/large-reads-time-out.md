@@ -18,7 +18,7 @@ After the first three, 0.6 to 5% of calls still timed out where all edges have 2
 A log of each answer at both ends then showed one arriving whole, marked as a repeat.
 
 **What remains.** In 35 runs of the script, one call of about 130,000 timed out. That run had no such log, and 28 runs with one showed nothing, so the cause is unknown.
-With 16 owners and one small entry, on four cores that other work shared, 96 of 218 calls timed out before the last fix. After it 18 of 213 did, and 4 of 269 with less beside them. Those were not traced.
+With 16 owners and one small entry, on four cores that other work shared, 96 of 218 calls timed out before the last fix. After it 18 of 213 did, and 4 of 269 with less beside them. Those were not traced. Repeating held calls after any gap in their holder's frames made no difference that two runs could show, and was dropped.
 
 **Test.** `known-issues/large-reads-time-out`, expected to fail, though it seldom does.
 
