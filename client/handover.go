@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tagalong/internal/call"
 	"tagalong/internal/session"
 )
 
@@ -12,18 +13,19 @@ import (
 // Those tokens name the cut-off site, so no other call could be served with them.
 type handover struct {
 	tokens   map[string][]string // by request ID
+	mended   string              // the ID of the last repeat that has gone on after a loss
 	previous string              // the last repeat's token, which stands in for the site's runs so far
 }
 
 // sessionOf gives the text that hands the i-th write over.
 func (u *unsavedWrites) sessionOf(i int) string {
 	w := u.writes[i]
-	var own []string
-	if i > 0 {
-		own = strings.Split(w.session, ",")
+	own := strings.Split(w.session, ",")
+	if i == 0 || w.session == "" {
+		own = slices.DeleteFunc(own, demands)
 	}
 	if i < len(u.writes)-1 || w.session == "" { // a program might skip an empty text
-		own = append(own, w.markedReceipts()...)
+		own = append(w.markedReceipts(), own...)
 	}
 	for i, token := range own {
 		own[i] = url.PathEscape(w.request.ID) + "=" + token
@@ -59,14 +61,32 @@ func (h *handover) sessionFor(id, held string) string {
 	return joined(slices.Concat(h.tokens[id], []string{h.previous, held})...)
 }
 
-func (h *handover) note(reply *Reply) {
+// causesOf gives what a repeat that is local again depends on. The session that it carried may cover its own first run.
+func (h *handover) causesOf(sent *call.Request) string {
+	if tokens := h.tokens[sent.ID]; slices.ContainsFunc(tokens, demands) {
+		return strings.Join(tokens, ",")
+	}
+	return sent.Session
+}
+
+func (h *handover) noteAnswer(reply *Reply) {
 	if reply.Saved != 0 && h.has(reply.ID) {
 		h.previous = reply.Session
-	}
-	if reply.Saved != 0 || reply.Err != nil && reply.Err.Code == SessionLost {
 		delete(h.tokens, reply.ID)
 	}
 }
+
+// mend has a repeat go on without lost writes that it had seen, as a kept write does. It reports whether to send it again.
+func (h *handover) mend(id, remains string) bool {
+	if !h.has(id) || h.mended == id {
+		delete(h.tokens, id)
+		return false
+	}
+	h.tokens[id], h.mended, h.previous = append(slices.DeleteFunc(h.tokens[id], demands), remains), id, ""
+	return true
+}
+
+func demands(token string) bool { return !strings.HasPrefix(token, session.ReceiptMark) }
 
 func (w *unsavedWrite) markedReceipts() (tokens []string) {
 	for _, got := range w.receipts {

@@ -95,6 +95,9 @@ func (c *Client) start(op *operation) {
 		if op.request.ID == "" {
 			op.mintID()
 		}
+		if op.group.handover.has(op.request.ID) {
+			c.pool.methods.learn(&op.request, true)
+		}
 		c.started++
 		op.serial, op.losses = c.started, op.group.losses
 		if op.join(); op.finished || heldBack {
@@ -350,7 +353,6 @@ func (op *operation) take(a *attempt, reply Reply, from *connection) {
 		defer op.group.renewWatches(a.link)
 	}
 	op.noteSaved(a, got)
-	op.group.handover.note(&reply)
 	if a.watching && got.Err == nil {
 		op.takeResult(a, reply)
 		return
@@ -371,6 +373,7 @@ func (op *operation) take(a *attempt, reply Reply, from *connection) {
 	if got.Saved == SavedLocal {
 		c.keep(op, a, got, from)
 	}
+	op.group.handover.noteAnswer(&reply)
 	op.finish(reply, nil)
 }
 

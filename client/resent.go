@@ -60,7 +60,7 @@ func (g *group) takeResent(tokens []string) string {
 	for _, token := range tokens {
 		if g.session == "" && slices.Contains(tokens, session.ReceiptMark+token) {
 			g.resent, g.guessesSite = joined(g.resent, token), true
-		} else if !strings.HasPrefix(token, session.ReceiptMark) {
+		} else if demands(token) {
 			rest = append(rest, token)
 		}
 	}

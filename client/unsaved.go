@@ -78,7 +78,7 @@ func (c *Client) keep(op *operation, a *attempt, reply *call.Reply, from *connec
 	if i < 0 {
 		request := op.request
 		request.Timeout, request.Once = withTimeToCarry(resendWithin, &request), true
-		past := a.request.Session
+		past := g.handover.causesOf(&a.request)
 		if op.nonce != 0 && g.line.saved != "" {
 			past = merge(past, "", g.line.saved)
 		}
@@ -251,6 +251,8 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 	switch {
 	case op.resend != nil:
 		return false
+	case g.handover.mend(op.request.ID, remains):
+		return true
 	case g.resent != "":
 		g.takeInResent()
 		g.mendings++

@@ -469,6 +469,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
 - [One lost session failed every call in flight](bugs/clients/lost-session-fails-many-calls.md)
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)
+- [One lost write failed every repeat after it](bugs/clients/one-loss-fails-every-repeat.md)
 - [One loss failed two calls, in TypeScript and C#](bugs/clients/one-loss-fails-many-calls.md)
 - [After the phone's date was set, a hedged write failed as bad_request](bugs/clients/phone-clock-step-fails-hedged-write.md)
 - [Over plain HTTP, a redial kept a call from its third entry](bugs/clients/redial-keeps-call-from-third-entry.md)
@@ -478,12 +479,15 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A refused repeat left an earlier client's strict write free to land](bugs/clients/refused-strict-repeat-fences-nothing.md)
 - [Retries of refused watches used up a player's calls](bugs/clients/refused-watches-use-up-players-calls.md)
 - [A purchase that its function had refused ran before the next write](bugs/clients/refused-write-runs-before-next.md)
+- [A repeat was never sent once the one before had failed](bugs/clients/repeat-hangs-behind-refused-repeat.md)
 - [Writes that another client repeated lacked what was seen between them](bugs/clients/repeated-writes-lack-what-was-seen.md)
 - [A move or a minted name failed if its token ended just after a login](bugs/clients/request-fails-just-after-login.md)
 - [A request ID could arrive as another](bugs/clients/request-id-changes-on-the-way.md)
 - [After a reconnection, sending 300 local writes again never ended](bugs/clients/resending-local-writes-never-ends.md)
+- [An app that restarts amid its repeats can't finish them beyond the cut](bugs/clients/rest-of-repeats-waits-for-site.md)
 - [A Go client retried at an entry that its pool knew to be out](bugs/clients/retry-ignores-a-pools-notice.md)
 - [TypeScript's watches froze on a second dead socket](bugs/clients/second-dead-socket-is-excused.md)
+- [After a second restart, a player could not take its writes from a cut-off site](bugs/clients/second-restart-strands-repeats.md)
 - [A session that was stored after a flush could fit no site](bugs/clients/stored-session-fits-no-site.md)
 - [Added sessions piled up until the TypeScript client could not call the group](bugs/clients/typescript-added-sessions-wedge-group.md)
 - [The TypeScript client went back in time after a refusal](bugs/clients/typescript-goes-back-after-refusal.md)

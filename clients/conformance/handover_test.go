@@ -55,11 +55,8 @@ func storedSessionFitsItsSite(s *stage) {
 
 // repeatElsewhere closes a client with two local writes, and starts their repeats on the other side of the cut.
 func repeatElsewhere(c *city, p *phone, g group) (next *phone, second *command) {
-	unsaved, next := p.send("close").must(), c.attach(nil, "e4")
-	for write := range slices.Chunk(unsaved, 2) {
-		next.addSession(g, write[1])
-	}
-	first, second := next.startWith(g, "add", one, timeout, unsaved[0]), next.startWith(g, "add", one, timeout, unsaved[2])
+	next, ids := takeOver(c, p, g, "e4")
+	first, second := next.startWith(g, "add", one, timeout, ids[0]), next.startWith(g, "add", one, timeout, ids[1])
 	first.must()
 	return next, second
 }
@@ -111,4 +108,64 @@ func repeatUnderAnIDLikeAUUID(s *stage) {
 		p.call(g, "put", "new")
 		equal(s, id+" was settled", len(e.got(givenUp)) > 0, true)
 	}
+}
+
+// takeOver gives a client at a node that has the sessions of another's unsaved writes, and their IDs.
+func takeOver(c *city, p *phone, g group, node string) (next *phone, ids []string) {
+	unsaved, next := p.send("close").must(), c.attach(nil, node)
+	for write := range slices.Chunk(unsaved, 2) {
+		next.addSession(g, write[1])
+		ids = append(ids, write[0])
+	}
+	return next, ids
+}
+
+func repeatsAreHandedOverAgain(c *city) {
+	g, phones := cutOff(c, 1)
+	p := phones[0]
+	for range 3 {
+		writeLocally(p, g, "add", one)
+	}
+	for _, node := range []string{"e1", "e4"} {
+		var ids []string
+		p, ids = takeOver(c, p, g, node)
+		for _, id := range ids {
+			p.startWith(g, "add", one, timeout, id).must()
+		}
+	}
+	equal(c, "the count", p.call(g, "count", key).text, count(3))
+}
+
+func repeatsOutlastANeighboursWrite(c *city) {
+	g, phones := cutOff(c, 2)
+	for _, writer := range []int{0, 1, 0, 0, 0} {
+		writeLocally(phones[writer], g, "add", one)
+	}
+	phones[1].do("close")
+	next, ids := takeOver(c, phones[0], g, "e4")
+	c.Fault("kill", "e1")
+	c.Fault("wipe", "e1")
+	c.mend()
+	for _, id := range ids {
+		next.startWith(g, "add", one, timeout, id).must()
+	}
+	equal(c, "the count", next.call(g, "count", key).text, count(4))
+}
+
+func repeatBehindARefusedOne(s *stage) {
+	s.a.plays(keep)
+	p := s.attach(s.a)
+	p.call(g, "put", "refused")
+	p.call(g, "put", "second")
+	s.b.plays(func(a *attempt) {
+		if a.is("refused") && !givenUp(a) {
+			a.refuse(call.FunctionError)
+		} else {
+			save(a)
+		}
+	})
+	unsaved, next := p.send("close").must(), s.attach(s.b)
+	next.addSession(g, unsaved[1]+","+unsaved[3])
+	next.startWith(g, "put", "refused", timeout, unsaved[0]).fails("function_error")
+	next.startWith(g, "put", "second", timeout, unsaved[2]).must()
 }

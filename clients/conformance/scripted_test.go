@@ -47,6 +47,7 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("the repeat of a client's first call is settled too", repeatOfAFirstCall)
 		tell("a write in doubt is called off once its session is lost", doubtfulWriteMeetsALoss)
 		tell("an ID that only looks like a UUIDv7 counts as old", repeatUnderAnIDLikeAUUID)
+		tell("repeats go on behind one that is refused", repeatBehindARefusedOne)
 		tell("a refused write under a new ID holds up no other", refusalOfANewID)
 		tell("a group stays with its cut-off site from the next cell", siteIsKeptInTheNextCell)
 		tell("a flush leaves a session that the cut-off site serves", flushKeepsTheSite)

@@ -96,6 +96,7 @@ namespace Tagalong
 
         public async Task<T> Run<T>(Func<Delivery, T> wrap, CancellationToken token)
         {
+            if (HandedOver) Writes = true;
             // Even a refusal is work for the node. But a repeat needs its place in the line.
             if (began < Past.PausedUntil && !MayRepeatLocalWrite)
             {
@@ -272,6 +273,7 @@ namespace Tagalong
             if (!Finished && answer.Saved == Saved.Local && place != null) await place.Head();
             if (Finished) return answer;
             Past.Absorb(request, answer, link, connection, place == null ? new(Serial) : new(place.Serial, place.Follows, place.CallOff));
+            if (answer.Saved != Saved.None) Past.Handover.NoteSaved(Id, answer.Session);
             if (answer.Error is not { } error) return answer;
             if (ChangedNothing(error)) doubtful--;
             if (error.Code == ErrorCode.OutOfTurn)
@@ -283,6 +285,7 @@ namespace Tagalong
             }
             if (answer.SessionLost)
             {
+                if (Past.Handover.Mend(Id, answer.Session)) return null;
                 if (MayRepair(request.Session, mendings) || (!GivenUp && Past.Forgives(request.Session, answer))) return null;
                 if (!GivenUp) Past.Rewind(request.Session, answer);
                 return FailForLoss(error);

@@ -14,6 +14,8 @@ namespace Tagalong
         private readonly Dictionary<string, string> tokens = new();
         /// <summary>The last repeat's token, which stands in for the site's runs so far.</summary>
         private string previous = "";
+        /// <summary>The ID of the last repeat that has gone on after a loss.</summary>
+        private string mended = "";
 
         public static string TextOf(string id, string session) => string.Join(",", Session.Tokens(session).Select(token => $"{Uri.EscapeDataString(id)}={token}"));
 
@@ -34,10 +36,20 @@ namespace Tagalong
 
         public string SessionFor(string id, string held) => Has(id) ? Session.Join($"{tokens[id]},{previous}", held) : held;
 
-        public void Note(string id, Answer answer)
+        /// <summary>Gives what a repeat that is local again depends on. The session that it carried may cover its own first run.</summary>
+        public string CausesOf(Request sent) => tokens.TryGetValue(sent.Id, out var own) && own != Session.ReceiptsIn(own) ? own : sent.Session;
+
+        public void NoteSaved(string id, string token)
         {
-            if (answer.SessionLost) tokens.Remove(id);
-            else if (answer.Saved != Saved.None && tokens.Remove(id)) previous = answer.Session;
+            if (tokens.Remove(id)) previous = token;
+        }
+
+        /// <summary>Has a repeat go on without lost writes that it had seen, as a kept write does. Reports whether to send it again.</summary>
+        public bool Mend(string id, string remains)
+        {
+            if (!tokens.Remove(id, out var own) || mended == id) return false;
+            (tokens[id], mended, previous) = (Session.Join(Session.ReceiptsIn(own), remains), id, "");
+            return true;
         }
     }
 }

@@ -38,7 +38,7 @@ namespace Tagalong
             var write = Find(sent.Id);
             if (write == null)
             {
-                var session = Session.Join(sent.Session, origin.Follows);
+                var session = Session.Join(past.Handover.CausesOf(sent), origin.Follows);
                 write = new Write(sent with { Session = session, TimeoutMs = ResendWithinMs, FreshId = false, Order = null }, origin.Serial);
                 // Unordered writes may be answered in another order than their calls.
                 Writes.Insert(Writes.Count(other => other.Serial <= origin.Serial), write);
@@ -57,7 +57,7 @@ namespace Tagalong
         {
             // A program might skip an empty text.
             var receipts = write == Writes.Last() && write.Request.Session != "" ? "" : Session.Receipts(write.Receipts.Select(receipt => receipt.Token));
-            var own = Session.Join(write == Writes[0] ? "" : write.Request.Session, receipts);
+            var own = Session.Join(write == Writes[0] ? Session.ReceiptsIn(write.Request.Session) : write.Request.Session, receipts);
             return Session.Join(Handover.TextOf(write.Request.Id, own), Writes[0].Request.Session);
         }
 

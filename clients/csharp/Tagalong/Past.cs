@@ -122,7 +122,6 @@ namespace Tagalong
             if (!answer.FromEntry) return;
             var code = answer.Error?.Code;
             level = answer.Level ?? level;
-            Handover.Note(request.Id, answer);
             // The entry is tried the other way: without the tokens that were set aside, or with them.
             if (code == ErrorCode.SessionBehind && guessesSite && request.Session == SessionAt(link, Seen)) site = link == site ? null : link;
             if (code == ErrorCode.SessionBehind) Detour.Note(link);

@@ -15,6 +15,8 @@ namespace Tagalong
 
         public static string Receipts(IEnumerable<string> tokens) => string.Join(",", tokens.Select(token => $"~{token}"));
 
+        public static string ReceiptsIn(string session) => string.Join(",", Tokens(session).Where(token => token[0] == '~'));
+
         public static string[] Tokens(string session) => session.Split(',', StringSplitOptions.RemoveEmptyEntries);
     }
 }

@@ -127,6 +127,7 @@ export class Call<T> extends Operation implements Holder {
 
   override start(): void {
     const { pausedUntil } = this.past;
+    if (this.handedOver) this.context.writes.set(this.#kind, true);
     const writes = this.context.writes.get(this.#kind);
     // Even a refusal is work for the node. But a repeat needs its place in the line.
     if (!this.#place && this.#began < pausedUntil && !this.#mayRepeatLocalWrite) {
@@ -314,7 +315,10 @@ export class Call<T> extends Operation implements Holder {
     if (!this.finished && !(answer instanceof TagalongError) && answer.saved === "local") await this.#place?.head();
     if (this.finished) return answer;
     this.past.absorb(request, answer, link, connection, this.#place ?? { serial: this.#serial });
-    if (!(answer instanceof TagalongError)) return answer;
+    if (!(answer instanceof TagalongError)) {
+      if (answer.saved) this.past.handover.noteSaved(this.id, answer.session);
+      return answer;
+    }
     if (this.#changedNothing(answer)) this.#doubtful--;
     if (answer.code === "out_of_turn") {
       this.context.writes.set(this.#kind, true);
@@ -323,7 +327,7 @@ export class Call<T> extends Operation implements Holder {
       return again;
     }
     if (isSessionLost(answer)) {
-      if (this.mayRepair(request.session, mendings)) return again;
+      if (this.past.handover.mend(this.id, answer.session) || this.mayRepair(request.session, mendings)) return again;
       if (!this.#place?.givenUp && this.past.forgives(request.session, answer)) return again;
       if (!this.#place?.givenUp) this.past.rewind(request.session, answer);
       return this.#failForLoss(answer);

@@ -1,6 +1,5 @@
-import { isSessionLost, TagalongError } from "./error.js";
-import type { Answer } from "./records.js";
-import { advance, tokensOf } from "./session.js";
+import type { Request } from "./records.js";
+import { advance, receiptsIn, tokensOf } from "./session.js";
 
 /**
  * What a closed client's unsaved writes must carry when this one repeats them. In a session's text it is "ID=token".
@@ -11,6 +10,8 @@ export class Handover {
   readonly #tokens = new Map<string, string>();
   /** The last repeat's token, which stands in for the site's runs so far. */
   #previous = "";
+  /** The ID of the last repeat that has gone on after a loss. */
+  #mended = "";
 
   static textOf(id: string, session: string): string {
     return tokensOf(session)
@@ -37,9 +38,23 @@ export class Handover {
     return this.has(id) ? advance(`${this.#tokens.get(id)},${this.#previous}`, "", held) : held;
   }
 
-  note(id: string, answer: Answer): void {
-    if (isSessionLost(answer)) this.#tokens.delete(id);
-    else if (!(answer instanceof TagalongError) && answer.saved && this.#tokens.delete(id))
-      this.#previous = answer.session;
+  /** Gives what a repeat that is local again depends on. The session that it carried may cover its own first run. */
+  causesOf({ id, session }: Request): string {
+    const tokens = this.#tokens.get(id) ?? "";
+    return tokens === receiptsIn(tokens) ? session : tokens;
+  }
+
+  noteSaved(id: string, token: string): void {
+    if (this.#tokens.delete(id)) this.#previous = token;
+  }
+
+  /** Has a repeat go on without lost writes that it had seen, as a kept write does. Reports whether to send it again. */
+  mend(id: string, remains: string): boolean {
+    const tokens = this.#tokens.get(id);
+    this.#tokens.delete(id);
+    if (tokens === undefined || this.#mended === id) return false;
+    this.#tokens.set(id, advance(receiptsIn(tokens), "", remains));
+    [this.#mended, this.#previous] = [id, ""];
+    return true;
   }
 }

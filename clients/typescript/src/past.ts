@@ -5,7 +5,7 @@ import { Handover } from "./handover.js";
 import { Line } from "./line.js";
 import type { Link } from "./link.js";
 import type { Answer, Consistency, GroupName, Request } from "./records.js";
-import { advance, tokensOf } from "./session.js";
+import { advance, receiptsIn, tokensOf } from "./session.js";
 import type { Tokens } from "./tokens.js";
 
 const resendWithinMs = 1000;
@@ -136,7 +136,7 @@ export class Past {
     const [first, last] = [this.unsaved[0], this.unsaved[this.unsaved.length - 1]];
     // A program might skip an empty text.
     const receipts = write === last && write.request.session ? [] : markedReceipts(write);
-    const own = [write === first ? "" : write.request.session, ...receipts];
+    const own = [write === first ? receiptsIn(write.request.session) : write.request.session, ...receipts];
     return advance(Handover.textOf(write.request.id, own.join(",")), "", first?.request.session ?? "");
   }
 
@@ -178,7 +178,6 @@ export class Past {
     if (answer instanceof TagalongError && !(answer instanceof Refusal)) return;
     const [code, saved] = answer instanceof Refusal ? [answer.code] : [undefined, answer.saved];
     this.#consistency = answer.consistency ?? this.#consistency;
-    this.handover.note(request.id, answer);
     if (code === "session_behind") {
       // The entry is tried the other way: without the tokens that were set aside, or with them.
       if (this.#guessesSite && request.session === this.sessionAt(link))
@@ -232,7 +231,7 @@ export class Past {
   }
 
   #keep(sent: Request, { serial, follows = "" }: Origin): UnsavedWrite {
-    const session = advance(sent.session, "", follows);
+    const session = advance(this.handover.causesOf(sent), "", follows);
     const request = { ...sent, session, timeoutMs: resendWithinMs, freshId: false, order: undefined };
     const write = { request, serial, receipts: [], heldBy: new WeakMap() };
     // Unordered writes may be answered in another order than their calls.

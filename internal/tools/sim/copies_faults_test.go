@@ -15,7 +15,7 @@ var _ = copiesStories.tell([]story{
 	{"a site loses its disk, and its buddy does as soon as all looks well", causal, func(s *stage) {
 		s.openFar(s.g.Group, s.c)
 		mute := s.drop(s.c, anyone, wire.Call)
-		s.do(s.c, s.earlyPut())
+		s.do(s.c, withNoID(s.put()))
 		s.c.replaceDisk(newDisk())
 		mute()
 		holders := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool {

@@ -137,7 +137,7 @@ func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
 		s.pass(time.Second)
 		s.drop(s.c, anyone, wire.Call) // so the owner's commit can't stand in
 		player := s.newClient(s.c)
-		if reply := outcome(s.world, func(then func(call.Reply)) { player.attempt(s.put(), s.c, time.Second, then) }); reply.Saved != call.SavedYes {
+		if reply := outcome(s.world, func(then func(call.Reply)) { player.attempt(withNoID(s.put()), s.c, time.Second, then) }); reply.Saved != call.SavedYes {
 			s.failf("the write is saved as %v: %v", reply.Saved, reply.Err)
 		}
 	})
@@ -150,7 +150,7 @@ func TestAWriteGoesToTheNextBuddyAsSoonAsTheFirstIsOverdue(t *testing.T) {
 		s.drop(s.c, anyone, wire.Call)
 		s.drop(s.c, s.d, wire.Hold)
 		var reply *call.Reply
-		s.stranger().attempt(s.put(), s.c, time.Second, func(got call.Reply) { reply = &got })
+		s.stranger().attempt(withNoID(s.put()), s.c, time.Second, func(got call.Reply) { reply = &got })
 		waited := time.Duration(0)
 		for ; reply == nil; waited += ms { // other calls give the site its turns
 			s.stranger().attempt(s.dump(), s.c, time.Second, func(call.Reply) {})

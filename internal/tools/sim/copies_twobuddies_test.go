@@ -11,7 +11,7 @@ var _ = copiesStories.tell(story{"a causal group of five voters loses a site's d
 	s.openFar(s.g.Group, s.c)
 	other := pick(s.rand, s.owner, s.a, s.d, s.b)
 	s.drop(anyone, s.owner, wire.Call) // so that nothing commits
-	reply := s.replyTo(s.c, s.earlyPut())
+	reply := s.replyTo(s.c, withNoID(s.put()))
 	if reply.Saved != call.SavedYes {
 		s.failf("the put gives %v, saved=%d", reply.Err, reply.Saved)
 	}

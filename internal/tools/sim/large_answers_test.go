@@ -69,13 +69,13 @@ func TestASitePendingLogsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
 		s.slowRadio()
 		s.pass(5 * time.Second)
 		for _, s.g = range groups {
-			s.do(s.c, s.put())
+			s.do(s.c, withNoID(s.put()))
 		}
 		s.pass(time.Second)
 		s.slowCalls, s.slowTime = 1, 40*ms
 		lift, answered := s.hold(s.c, s.owner, wire.Call), 0
 		for _, s.g = range groups {
-			s.stranger().attempt(s.putLarge(), s.c, 10*time.Second, func(reply call.Reply) {
+			s.stranger().attempt(withNoID(s.putLarge()), s.c, 10*time.Second, func(reply call.Reply) {
 				if reply.Err == nil {
 					answered++
 				}

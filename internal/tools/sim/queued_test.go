@@ -16,7 +16,7 @@ func TestWritesBehindASlowOneAtASiteWaitForNoTick(t *testing.T) {
 		s.slowCalls, s.slowTime = 1, ms
 		answered := 0
 		for range writes {
-			s.stranger().attempt(s.put(), s.c, 3*time.Second, func(reply call.Reply) {
+			s.stranger().attempt(withNoID(s.put()), s.c, 3*time.Second, func(reply call.Reply) {
 				if reply.Err == nil && reply.Node == s.c.Name {
 					answered++
 				}

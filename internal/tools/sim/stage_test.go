@@ -167,9 +167,8 @@ func (s *stage) put() *request {
 	return &request{group: s.g, id: s.timedID(0), method: "put", arg: argument{Key: strconv.Itoa(n), Value: new("x"), Tag: n}}
 }
 
-// earlyPut has no ID, so a far site may answer it.
-func (s *stage) earlyPut() *request {
-	r := s.put()
+// withNoID lets a far site answer a request early.
+func withNoID(r *request) *request {
 	r.id = ""
 	return r
 }

@@ -77,7 +77,7 @@ var _ = watchesStories.tell(
 		s.openFar(s.g.Group, s.d)
 		seen, writer := s.replyTo(s.owner, s.dump()), s.stranger()
 		s.drop(anyone, s.owner, wire.Call)
-		write := s.earlyPut()
+		write := withNoID(s.put())
 		s.as(writer, s.d, write)
 		for range 2 {
 			s.watchAs(call.Caller{}, s.owner, "dump", seen.Version-1, seen.Session)
