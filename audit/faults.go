@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -220,13 +221,18 @@ func (r *run) mustWork(p promise, groups []group, entries []string, when string)
 	})
 }
 
-// use writes to a group and reads it. It returns the call that failed, or else the read.
-func (c *client) use(g group) *call {
+// sureWrite is one that its function never refuses.
+func (c *client) sureWrite(g group) call {
 	w := c.write(g)
 	if w.Method == "spend" {
 		w.Method = "grant"
 	}
-	if done := c.insist(w, takeoverLimit); !done.ok() {
+	return w
+}
+
+// use writes to a group and reads it. It returns the call that failed, or else the read.
+func (c *client) use(g group) *call {
+	if done := c.insist(c.sureWrite(g), takeoverLimit); !done.ok() {
 		return done
 	}
 	return c.insist(c.read(g), takeoverLimit)
@@ -242,6 +248,8 @@ func (r *run) split() error {
 		voters       []string
 		major, minor *client
 		won, lost    *call
+		beyond       []string // the nodes on minor's side
+		worksBeyond  atomic.Bool
 	}
 	cut := r.some()
 	var attempts []*attempt
@@ -254,21 +262,24 @@ func (r *run) split() error {
 		if 2*len(slices.DeleteFunc(slices.Clone(l.Replicas), func(n string) bool { return !slices.Contains(cut, n) })) > len(l.Replicas) {
 			major, minor = minor, major
 		}
-		a := &attempt{group: g, voters: l.Replicas, major: r.newClient(pick(r.random, major)), minor: r.newClient(pick(r.random, minor))}
+		a := &attempt{group: g, voters: l.Replicas, beyond: minor, major: r.newClient(pick(r.random, major)), minor: r.newClient(pick(r.random, minor))}
 		a.major.do(a.major.read(g), time.Second) // the directory may end up on the other side
 		attempts = append(attempts, a)
 	}
 	err := r.during("partition", cut, func() error {
 		each(attempts, func(a *attempt) {
-			a.lost, a.won = a.minor.do(a.minor.write(a.group), time.Second), a.major.use(a.group)
+			a.lost, a.won = a.minor.do(a.minor.sureWrite(a.group), time.Second), a.major.use(a.group)
+			if !a.won.ok() && !a.lost.ok() { // minor had one second, and perhaps no route
+				each(a.beyond, func(entry string) { a.worksBeyond.CompareAndSwap(false, r.newClient(entry).use(a.group).ok()) })
+			}
 		})
 		return r.linger(6 * time.Second)()
 	})
 	each(attempts, func(a *attempt) {
-		// The other side can work only if the voters changed just before the cut.
+		// The other side can work only if the voters changed just before the cut, as the read above can make them.
 		l, _ := r.cluster.inspect(a.major.entry, a.name)
 		changed := !slices.Equal(slices.Sorted(slices.Values(l.Replicas)), slices.Sorted(slices.Values(a.voters)))
-		r.try(majorityWorks, a.won.ok() || changed && a.lost.ok(), "with voters %v and %v cut off: %v", a.voters, cut, a.won)
+		r.try(majorityWorks, a.won.ok() || changed && (a.lost.ok() || a.worksBeyond.Load()), "with voters %v, later %v, and %v cut off: %v", a.voters, l.Replicas, cut, a.won)
 		r.try(oneOwner, !a.lost.ok() || changed, "with voters %v and %v cut off: %v", a.voters, cut, a.lost)
 	})
 	return err

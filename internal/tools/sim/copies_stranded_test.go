@@ -29,7 +29,7 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 					speak = s.drop(e3, anyone, wire.Call)
 				}
 				for range 5 {
-					s.mustWriteAt(e3, progressWithin)
+					s.stranger().must(withNoID(s.put()), e3, progressWithin)
 				}
 				s.after(0, speak)
 				s.removeTogether(e1, e2)
