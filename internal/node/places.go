@@ -37,7 +37,23 @@ func (p places) FirstVoters(group state.Group) []state.VoterID {
 		}
 		return p.voters(regionals)
 	}
-	return p.voters(p.planner().BirthFor(p.catalog.Deadline(group.Public().Function)))
+	nodes := p.planner().BirthFor(p.catalog.Deadline(group.Public().Function))
+	if len(nodes) == 3 && slices.Contains(nodes, p.mesh.Self) && p.awaitsStranger(nodes) {
+		return nil
+	}
+	return p.voters(nodes)
+}
+
+// awaitsStranger reports whether this node has restarted, and has yet to find out if some node is up. If that one is out, this one
+// may be unable to vote beside it, and a group of three that never had a quorum can't be moved.
+func (p places) awaitsStranger(nodes []member.ID) (awaits bool) {
+	for _, id := range nodes {
+		if l := p.lane(); !l.Guard.VouchedBy(id) && !l.Health.HeardLately(id) && l.Health.Up(id) {
+			l.Health.Probe(id)
+			awaits = true
+		}
+	}
+	return awaits
 }
 
 func (p places) Guess(group state.Group) []member.ID {

@@ -52,7 +52,7 @@ func (r *Replica) Reconfigure(nodes []member.ID, reason string, urgent bool, don
 		}
 	}
 	c.besideOutage = !c.amongVoters && slices.ContainsFunc(witnesses(&r.Header).Voters, t.absent)
-	c.grows = len(nodes) == maxVoters && len(config.Voters) < maxVoters && !mutant.On("booted voters first hear of a move to five")
+	c.grows = len(nodes) == maxVoters && len(config.Voters) < maxVoters
 	c.since, c.progressAt = t.ask(), t.Now()
 	r.lead.change = c
 	t.changes.Add(1)

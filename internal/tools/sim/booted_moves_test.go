@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"testing"
 	"time"
 
+	"tagalong/internal/tools/city"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -20,6 +23,15 @@ func (s *stage) moveToFiveAfterTwoBoots() {
 	s.drop(s.c, anyone, wire.Call)
 	s.voter(s.g, s.b, s.owner, s.d, s.byName["r1"], s.byName["r2"])
 	s.pass(time.Second)
+}
+
+// Before version 7 a survey takes every learner for a gap.
+func TestAMoveAfterTwoBootsNeedsNoDirectoryAtVersion6(t *testing.T) {
+	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
+		s.settleAt(version.Second)
+		s.moveToFiveAfterTwoBoots()
+		s.mustWriteAt(s.b, failOverWithin)
+	})
 }
 
 func (s *stage) amidMove(m *machine) bool {
@@ -47,7 +59,7 @@ var _ = disksStories.tell(
 	story{"a group moves to five voters after two boots, without the directory", strict, func(s *stage) {
 		s.moveToFiveAfterTwoBoots()
 		s.mustWriteAt(s.b, failOverWithin)
-	}, []string{"booted voters first hear of a move to five"}},
+	}, nil},
 
 	story{"two voters boot amid a move to five, without the directory", strict, func(s *stage) {
 		s.keepsMemory, s.blind = false, false

@@ -19,4 +19,4 @@ It also doesn't help voters that stay. The patch has a story for those, with a b
 
 **Fix for boots amid the move.** A learner now answers a survey with the last config that it has held or was enlisted under. To any later config it is a voter that lags, and no gap. A voter that has left and is a learner again has a number as high as the config that it left, so it still is one. That takes a last field of cluster version 7.
 
-**Tests.** The stories "a group moves to five voters after two boots, without the directory" and "two voters boot amid a move to five, without the directory", with their mutants.
+**Tests.** `TestAMoveAfterTwoBootsNeedsNoDirectoryAtVersion6`, and the story "two voters boot amid a move to five, without the directory", with its mutant.

@@ -6,6 +6,10 @@
 
 **Cause.** The disk may have gone back at that boot, and have forgotten votes that only this peer has counted.
 
+A group can also be born so: its entry goes out before the first write has left, and the other first voters restart, having never shared a group. None of them can then attest for another.
+
+**Not chosen.** Excusing strangers for a replica that has voted since the boot. A deposed owner's late update would count as that.
+
 **To try.** Have a node ask every member of its metro to vouch after each unclean start, or have a change of voters replace any voter that is down.
 
-**Test.** `TestANodeThatHasBootedExcusesANewVoterThatItHasNeverHeardFrom` is expected to fail.
+**Tests.** `TestANodeThatHasBootedExcusesANewVoterThatItHasNeverHeardFrom` and `TestARestartedNodeVotesInAGroupThatWasBornAmongStrangers` are expected to fail.
