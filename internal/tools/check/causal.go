@@ -22,6 +22,7 @@ type causalWrite struct {
 	shared   bool         // several clients sent it
 	cosent   []past       // what those after the first knew when they did
 	next     []succession // in a careful group
+	localCas siteRun      // see swaps.go
 }
 
 // narrow leaves in a shared write's past only what all its senders so far knew, since any one's run may be the one that counts.
@@ -159,10 +160,6 @@ func (c *causalCheck) classify(r *request) *causalWrite {
 			return nil
 		}
 	}
-	if r.rival && !c.careful || r.verb == cas && reruns || slices.ContainsFunc(r.attempts, wasKept) {
-		w.doubtAt = math.MinInt64
-		return w
-	}
 	savedAt := never
 	for _, op := range r.attempts {
 		if op.Code == "" && !op.Local {
@@ -176,6 +173,11 @@ func (c *causalCheck) classify(r *request) *causalWrite {
 				w.doubtAt = min(w.doubtAt, loss.Start-slack)
 			}
 		}
+	}
+	if r.rival && !c.careful || r.verb == cas && reruns || slices.ContainsFunc(r.attempts, wasKept) {
+		w.localCas = w.siteRun()
+		w.doubtAt = math.MinInt64
+		return w
 	}
 	w.required = savedAt != never || r.fate == done && w.doubtAt == never
 	return w
@@ -254,7 +256,7 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	slices.SortFunc(views, func(a, b view) int { return compareKeys(a.key, b.key) })
 	for _, v := range views {
 		if !v.key.counter {
-			source, wrong := v.checkValue(append(v.known(knew, v.until), v.fragile...))
+			source, wrong := v.checkValue(append(v.replacing(knew), v.fragile...))
 			if wrong != nil {
 				return wrong
 			}
@@ -275,7 +277,7 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 		case v.key.counter:
 			found = v.checkCount(learned, s, a.alone)
 		case a.verb == getAll:
-			_, found = v.checkValue(v.known(learned, v.until))
+			_, found = v.checkValue(v.replacing(learned))
 		}
 		if found != nil {
 			return found

@@ -18,6 +18,7 @@ type causalKey struct {
 	lasts   history.Time            // see sample
 	writes  []*causalWrite          // by start
 	byValue map[cell][]*causalWrite // of a register, by start
+	swapped map[cell][]*causalWrite // by their old values; see swaps.go
 	takes   []*causalWrite
 	newest  *causalWrite // the last to be placed, which nothing can have replaced, if no other gives its value
 	begun   []totals     // of a counter: the sums of writes[:i]
@@ -38,7 +39,7 @@ type link struct {
 }
 
 func newCausalKey(k key, initial cell, lasts history.Time) *causalKey {
-	return &causalKey{key: k, initial: initial, lasts: lasts, byValue: map[cell][]*causalWrite{}, chains: map[int32][]link{}, doubtAt: never}
+	return &causalKey{key: k, initial: initial, lasts: lasts, byValue: map[cell][]*causalWrite{}, swapped: map[cell][]*causalWrite{}, chains: map[int32][]link{}, doubtAt: never}
 }
 
 // expect takes in a write before the replay, since with unsure clocks a read may seem to end before its source began.
@@ -46,6 +47,9 @@ func (h *causalKey) expect(w *causalWrite) {
 	h.writes, h.doubtAt = append(h.writes, w), min(h.doubtAt, w.doubtAt)
 	if w.verb == take {
 		h.takes = append(h.takes, w)
+	}
+	if w.localCas == swappedThere {
+		h.swapped[w.old] = append(h.swapped[w.old], w)
 	}
 	if !h.key.counter {
 		h.byValue[w.new] = append(h.byValue[w.new], w)
@@ -62,7 +66,7 @@ func (h *causalKey) place(w *causalWrite) {
 		next.certain = next.certain.plus(w.n)
 	}
 	h.chains[w.past.own.chain] = append(chain, next)
-	if h.newest = nil; len(h.byValue[w.new]) == 1 && w.new != h.initial && w.new.set {
+	if h.newest = nil; len(h.byValue[w.new]) == 1 && w.new != h.initial && w.new.set && w.localCas != refusedThere {
 		h.newest = w
 	}
 }
@@ -140,7 +144,7 @@ func latestFirst(a, b *causalWrite) int {
 
 // mayShow reports whether a write had begun, and none of the known ones had replaced it.
 func (v view) mayShow(w *causalWrite, known []*causalWrite) bool {
-	return w.start <= v.until && (w.doubtAt <= v.until || !slices.ContainsFunc(known, w.precedes))
+	return w.start <= v.until && (w.doubtAt <= v.until || !slices.ContainsFunc(known, w.precedes)) && (w.localCas != refusedThere || v.mayHaveSwapped(w))
 }
 
 // expired reports whether the view shows an absence that a write's expiry can explain.
@@ -225,7 +229,7 @@ func (h *causalKey) checkFinal(ctx context.Context) *Finding {
 		}
 	}
 	if !h.key.counter {
-		_, wrong := v.checkValue(last)
+		_, wrong := v.checkValue(append(last, h.swapped[v.seen]...))
 		return wrong
 	}
 	if len(h.takes) > 0 {

@@ -8,7 +8,6 @@ import (
 )
 
 func TestATakeRemovesWhatItSawAndNoMore(t *testing.T) {
-	choice := regexp.MustCompile(`«(.*)\|(.*)»`)
 	for _, c := range []struct {
 		name   string
 		level  call.Level
@@ -42,11 +41,18 @@ func TestATakeRemovesWhatItSawAndNoMore(t *testing.T) {
 			2 2 3 take {"key":"k"} {"count":5} v=2
 			1 4 5 add {"key":"k","n":1} {"count":«1|6»} v=3`},
 	} {
-		for side, passes := range map[string]bool{"$1": true, "$2": false} {
-			report := Records(t.Context(), parse(t, "kv/g", c.level, choice.ReplaceAllString(c.script, side)), Options{MinAnswered: -1})
-			if report.Passed() != passes {
-				t.Errorf("%s: history %s gave %v", c.name, side, report)
-			}
+		judgeBoth(t, c.name, c.level, c.script)
+	}
+}
+
+// judgeBoth demands that a script passes with the first side of its «right|wrong», and fails with the second.
+func judgeBoth(t *testing.T, name string, level call.Level, script string) {
+	t.Helper()
+	choice := regexp.MustCompile(`«(.*)\|(.*)»`)
+	for side, passes := range map[string]bool{"$1": true, "$2": false} {
+		report := Records(t.Context(), parse(t, "kv/g", level, choice.ReplaceAllString(script, side)), Options{MinAnswered: -1})
+		if report.Passed() != passes {
+			t.Errorf("%s: history %s gave %v", name, side, report)
 		}
 	}
 }

@@ -17,7 +17,16 @@ A history says which functions have no local writes. The replay reads that from 
 
 We considered inferring the same from a history in which nothing was answered `local`. But a client library's unseen attempt may have been, so that could raise a false alarm.
 
-It demands less in one place. With local writes, a `cas` or a take that was answered `local` is taken to have an unknown result, since the run that counts may be [another](../../bugs/causal/write-builds-on-a-skipped-run.md).
+It demands less in one place. With local writes, a `cas` or a take that was answered `local` has no sure result, since the run that counts may be [another](../../bugs/causal/write-builds-on-a-skipped-run.md).
+That is so even if it was sent once: its site may have passed it to the owner as the cut began, and a history doesn't show that. At first we judged nothing of such a call. But every run sees all that its client knew:
+
+| a `local` call | must | may, since the owner's run can differ |
+| --- | --- | --- |
+| a `cas` that swapped | leave no old value that its client knew of, unless its disk is lost | leave another value, or an old one that its client didn't know of |
+| a `cas` that was refused | never show, if nobody wrote its old value or its client knew that to be replaced | show otherwise |
+| a take | remove the adds that its client knew of, and none that began after its answer | remove any of the others, or none |
+
+`TestALocalCasIsHeldToWhatAnyRunOfItCanDo` and `TestATakeRemovesWhatItSawAndNoMore` have histories for both columns.
 
 ## Evidence
 
