@@ -33,7 +33,13 @@ func changeLines(t *testing.T, output string) (lines []changeLine) {
 }
 
 // awaitFeed waits until the checker finds a function's feed to agree with a dump of each group, and gives that feed.
-func awaitFeed(t *testing.T, c *localtest.Cluster, function string, groups ...string) (lines []changeLine) {
+func awaitFeed(t *testing.T, c *localtest.Cluster, function string, groups ...string) []changeLine {
+	t.Helper()
+	return awaitFeedGiven(t, c, nil, function, groups...)
+}
+
+// awaitFeedGiven also tells the checker what has happened to the cluster.
+func awaitFeedGiven(t *testing.T, c *localtest.Cluster, events []history.Record, function string, groups ...string) (lines []changeLine) {
 	t.Helper()
 	var dumps []history.Record
 	for _, group := range groups {
@@ -46,7 +52,7 @@ func awaitFeed(t *testing.T, c *localtest.Cluster, function string, groups ...st
 		dumps = append(dumps, history.Record{Dump: dump})
 	}
 	localtest.Eventually(t, func() error {
-		records := dumps
+		records := slices.Concat(events, dumps)
 		lines = changeLines(t, c.Must("changes", function))
 		for _, line := range lines {
 			records = append(records, history.Record{Change: &history.Change{Function: function, Change: line.Change}})
@@ -222,11 +228,12 @@ func feedFollowsARestore(t *testing.T, c *localtest.Cluster) {
 	if lines := changeLines(t, spare.Must("changes", "satchel", "--from", cursor)); !lines[0].Gap || lines[0].Group != "" || lines[1].Method != "$import" {
 		t.Errorf("the old cluster's cursor gives %+v, and then %s", lines[0], lines[1].Method)
 	}
+	restored := []history.Record{{Restore: &history.Restore{}}}
 	for _, level := range levels { // the first cluster may have had groups of these names
 		name := "newer-" + level
 		spare.Create("e1", "satchel/"+name, level)
 		spare.MustCall("e1", "satchel/"+name, "find", "")
-		lines := slices.DeleteFunc(awaitFeed(t, spare, "satchel", name), func(line changeLine) bool { return line.Group != name })
+		lines := slices.DeleteFunc(awaitFeedGiven(t, spare, restored, "satchel", name), func(line changeLine) bool { return line.Group != name })
 		if first := lines[0]; !first.Reset || first.Gap || first.Version < 1<<40 {
 			t.Errorf("a restored cluster begins a new group with %+v", first)
 		}

@@ -51,6 +51,7 @@ func Records(ctx context.Context, records []history.Record, options Options) Rep
 type circumstances struct {
 	clockError history.Time
 	losses     []history.DiskLoss
+	restored   bool
 	noLocal    []string     // the functions with no local writes
 	wasted     atomic.Int64 // nanoseconds, on groups that did not pass
 }
@@ -69,6 +70,7 @@ func (c *circumstances) note(record history.Record) {
 	if record.Function != nil && record.Function.NoLocalWrites {
 		c.noLocal = append(c.noLocal, record.Function.Name)
 	}
+	c.restored = c.restored || record.Restore != nil
 	if record.DiskLoss != nil {
 		c.losses = append(c.losses, *record.DiskLoss)
 	}

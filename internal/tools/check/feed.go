@@ -55,7 +55,7 @@ func (g *group) firstChanges() (firsts changes, _ *Finding) {
 		case repeat:
 		case c.Version <= last:
 			return nil, violation(Feed, fmt.Sprintf("the feed first has version %d after version %d", c.Version, last))
-		case c.Version != last+1 && !c.Gap && c.Method != "$import" && (last != 0 || !beginsHigh(c)):
+		case c.Version != last+1 && !c.Gap && c.Method != "$import" && (last != 0 || !g.beginsHigh(c)):
 			return nil, violation(Feed, fmt.Sprintf("the feed goes from version %d to %d, and marks no gap", last, c.Version))
 		default:
 			firsts, last = append(firsts, c), c.Version
@@ -65,7 +65,9 @@ func (g *group) firstChanges() (firsts changes, _ *Finding) {
 }
 
 // beginsHigh is true of a new group's first change in a cluster that has had a restore.
-func beginsHigh(c *history.Change) bool { return c.Reset && len(c.Keys) == 0 && c.Version >= 1<<40 }
+func (g *group) beginsHigh(c *history.Change) bool {
+	return g.restored && c.Reset && len(c.Keys) == 0 && c.Version >= 1<<40
+}
 
 // alike allows for two owners that each begin a copy of one state.
 func alike(a, b service.Change) bool {

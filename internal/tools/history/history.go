@@ -22,6 +22,7 @@ type Record struct {
 	Group    *Group    `json:"group,omitempty"`
 	Op       *Op       `json:"op,omitempty"`
 	DiskLoss *DiskLoss `json:"disk_loss,omitempty"`
+	Restore  *Restore  `json:"restore,omitempty"`
 	Change   *Change   `json:"change,omitempty"`
 	Dump     *Dump     `json:"dump,omitempty"`
 }
@@ -111,3 +112,6 @@ type DiskLoss struct {
 	Start Time `json:"start"`
 	End   Time `json:"end"`
 }
+
+// Restore says that the cluster has had a restore, after which a new group's feed begins at a high version.
+type Restore struct{}
