@@ -49,6 +49,7 @@ func Run(seed uint64, trace io.Writer) Result { return runOn(seed, trace, false)
 func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(rng)
+	p.upgradeFrom = earlierVersionOf(seed)
 	switch {
 	case seed >= ClocksFrom:
 		p = planWrongClocks(rng)

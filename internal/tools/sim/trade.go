@@ -15,6 +15,7 @@ import (
 	"tagalong/internal/node"
 	"tagalong/internal/outbound"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // TradeFrom is the first of the seeds with traders (trader.go), whose requests and batches of messages meet the faults. Every function has a feed too.
@@ -38,6 +39,7 @@ func (p plan) withTraders(rng *rand.Rand) plan {
 		p = p.withTrustedDisks()
 	}
 	p.trades, p.fed, p.kinds, p.pause = true, true, p.kinds[:rng.IntN(2)], max(p.pause, 50*time.Millisecond)
+	p.upgradeFrom = max(p.upgradeFrom, version.Second) // no earlier one can serve them
 	for range 1 + rng.IntN(3) {
 		level := pick(rng, call.Strict, call.Strict, call.Bounded, call.Causal, call.Causal)
 		if p.twoBadDisks {
@@ -67,6 +69,9 @@ func (f *follower) openTrade() *trade {
 		t.sometime("retry what has failed", func(at *node.Node, done func(*call.Error)) {
 			at.Review(g.Group, service.Review{Action: service.RetryFailed}, func(_ service.Reviewed, err *call.Error) { done(err) })
 		})
+	}
+	if slices.Contains(t.faults, "upgrade") { // which by itself seldom gets as far as the finish
+		t.after(t.upTo(t.length/2), t.nemesis.pursueUpgrade)
 	}
 	return t
 }

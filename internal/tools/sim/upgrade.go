@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,15 +17,19 @@ import (
 
 // releases are the one that founds the cluster, and the next. A plan with upgrades ends at this release, and any other begins with it.
 func (p *plan) releases() (old, next version.Range) {
-	switch old, next = version.Supported(), version.Supported(); {
-	case !slices.Contains(p.faults, "upgrade"):
+	old, next = version.Supported(), version.Supported()
+	if slices.Contains(p.faults, "upgrade") {
+		old.Latest = cmp.Or(p.upgradeFrom, old.Oldest)
+	} else {
 		next.Latest++
-	case p.trades: // whom no earlier version can serve
-		old.Latest = version.Second
-	default:
-		old.Latest = old.Oldest
 	}
 	return old, next
+}
+
+// earlierVersionOf draws one that this release can upgrade, apart from all else that the seed decides.
+func earlierVersionOf(seed uint64) version.Cluster {
+	r := version.Supported()
+	return r.Oldest + version.Cluster(rand.New(rand.NewPCG(seed, 3)).Uint64N(uint64(r.Latest-r.Oldest)))
 }
 
 // format is zero for an empty disk.
@@ -84,8 +90,21 @@ func (n *nemesis) upgrade(m *machine) func() {
 	return nil
 }
 
+// pursueUpgrade plays an operator who gives every machine the next release, and tries to finish for as long as the faults last.
+func (n *nemesis) pursueUpgrade() {
+	if _, next := n.releases(); n.now < n.until && n.stats["upgrades finished"] == 0 {
+		for _, m := range n.machines {
+			n.after(n.upTo(min(300*time.Millisecond, n.until-n.now)), func() { m.install(next) })
+		}
+		n.after(400*time.Millisecond, func() {
+			n.finishUpgrade()
+			n.pursueUpgrade()
+		})
+	}
+}
+
 func (n *nemesis) finishUpgrade() {
-	_, next := n.releases()
+	old, next := n.releases()
 	var behind []string
 	for _, m := range n.machines {
 		if m.Versions != next {
@@ -97,6 +116,7 @@ func (n *nemesis) finishUpgrade() {
 			at.RaiseVersion(next.Latest, behind, func(err *call.Error) {
 				if done(err); err == nil {
 					n.stats["upgrades finished"]++
+					n.stats[fmt.Sprint("upgrades from version ", old.Latest)]++
 				}
 			})
 		})
