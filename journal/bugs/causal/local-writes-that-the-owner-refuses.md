@@ -1,0 +1,11 @@
+# A `local` write may be refused when its cut ends
+
+**Found by** a review (by a model) of what the manual doesn't promise. Both cases need local writes. In both the write is [kept](../../decisions/bounded-and-causal/kept-writes.md) for an operator, and the sessions that saw it get `session_lost` once.
+
+**A cut-off site takes a used ID.** Another call has used the ID beyond the cut, so the second should get 409. It is answered `local`, and only its resend gets 409.
+No fix exists: the site sees the same whether or not the first call was made, and if it wasn't, the site must take the write.
+`TestACutOffSiteRefusesAnotherCallUnderAUsedID` is expected to fail.
+
+**A write is refused on its second run.** It spends what an earlier call gave it at the site, but that call's [run at the owner counts](write-builds-on-a-skipped-run.md), and gave nothing.
+No fix exists: the site can't tell that the earlier call has run elsewhere, so it must take both. The owner can then only set the second aside, or apply a write that its function refuses, which once made coins from nothing.
+`TestALocalWriteOnASoundDiskTakesEffect` is expected to fail.
