@@ -409,6 +409,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One late write undid saved writes to other keys](bugs/causal/late-write-undoes-writes-to-other-keys.md)
 - [After a cut and a deploy, sites took minutes to agree](bugs/causal/late-writes-take-minutes-to-merge.md)
 - [One cut-off entry reversed two writes of a client](bugs/causal/local-write-jumps-the-line.md)
+- [A `local` write may be refused when its cut ends](bugs/causal/local-writes-that-the-owner-refuses.md)
 - [A group that had outlasted a site lost its write when that was sent again](bugs/causal/long-absent-site-loses-resent-write.md)
 - [A long-absent site's writes wait for an operator](bugs/causal/long-absent-sites-writes-await-operator.md)
 - [A site that misses an update refuses its sessions once it is cut off](bugs/causal/missed-update-strands-sessions.md)
@@ -608,6 +609,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A kill during a node's first sync counted as a crash of its machine](bugs/disks/kill-during-start-loses-excuse.md)
 - [A machine that is put back with its memory can lose a write](bugs/disks/machine-put-back-with-its-memory.md)
 - [A clean stop beside an outage stops a group, if the third voter is slow](bugs/disks/missed-roll-call-stops-group.md)
+- [Volumes that go back together can lose a write](bugs/disks/most-volumes-go-back-unseen.md)
 - [A move just after two boots needed the directory](bugs/disks/move-after-boots-needs-directory.md)
 - [A move stopped a group whose voter had restarted beside an outage](bugs/disks/move-after-restart-stops-group.md)
 - [A group was lost with the two edges that it was moving to](bugs/disks/move-to-dying-edges-loses-group.md)
@@ -991,6 +993,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The console showed old figures as live, and its reads moved groups](bugs/tools/console-shows-old-figures.md)
 - [`dev` missed a save outside the function's folder](bugs/tools/dev-misses-imported-files.md)
 - [`dev` missed a save in a linked folder](bugs/tools/dev-misses-saves-in-linked-folder.md)
+- [A final read at a lagging site looked like a loss](bugs/tools/final-read-at-lagging-site.md)
 - [The example game hid offers, and staked twice](bugs/tools/game-hides-offers.md)
 - [`guesttest` fired a timer that a migration had cancelled](bugs/tools/guesttest-fires-timer-that-migration-cancelled.md)
 - [A command exited 0 when its output was lost](bugs/tools/list-exits-0-on-full-disk.md)

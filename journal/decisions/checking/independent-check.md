@@ -244,6 +244,7 @@ with both builds copied first, two runs each gave 111 and 114 against 113 and 11
 
 Seed 951 had once given three 429s at a cut-off site, in a run whose record is gone. At 1762d9c it passed in `crowded`, `default`, `instant`, `minimal` and `far`, and seed 908 passed in `busy`, without the race detector.
 Each ran once, on a machine with about twice as much work as cores. With the race detector, seed 908 left five calls unanswered, four of them [in bulk](../../bugs/serving/bulk-call-outlasts-timeout.md).
+That bug, and [an entry that ignored timeouts](../../bugs/serving/cut-off-entry-ignores-timeouts.md) once its places were taken, could each explain the first 35. Both are mended. Since then, 70 s of seed 908 in `busy` left none of 97,112 calls hanging, on a machine with over ten times as much work as cores. That was one run, without the race detector.
 
 A sweep of 1,144,471 seeds at `cac2e36` (`-from 5000000`, and on from each further 100,000) found no wrong answer and no lost write. Two seeds failed for want of tidiness or speed. In 6212711 a very late birth left an empty seat behind, and in 8205310 a retry slept after a wrong clock. Both have since been mended.
 

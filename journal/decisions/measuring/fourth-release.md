@@ -51,7 +51,7 @@ Each cell has seeds 46201, 46203 and 46205. In the first round the host stole 54
 | its takeovers | 6, 14 | **895, 46** |
 | its largest edge's peak memory, MiB | 353, 387 | **483, 523** |
 
-The figures in bold are worse, and we did not trace why.
+The figures in bold are worse, and we did not trace why. Those runs passed their checks, and [a later one on a single core](../overload/crowd-in-an-outage.md) showed no wrong answer or stuck group either. Its edge peaked at about 750 of its 2,048 MiB.
 
 `commute` on the sparse `far-32`, with the district's load for 25 s and seed 46202, ran once for each. The old build was 97.01% on time at 822 µs a call and 805 MiB, and the new 99.25% at 503 µs and 1,036 MiB. But the host stole 4.4% from the old and nothing from the new.
 

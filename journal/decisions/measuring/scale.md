@@ -78,7 +78,7 @@ Two of them were still playing when the machines had to go back, so again **ther
 | the merged check said | what we found |
 | --- | --- |
 | 661 teams' totals are wrong | All are above the sum of the recorded writes, none below: the two parts' writes are missing. 7,027 teams and 1.28 million other totals are right |
-| 18 groups break a promise, and 2 are undecided | We checked the 18 again, with what the two parts had written so far, and without the final reads, which were made while generators were still writing. 16 pass and one is undecided. One read still shows an unrecorded write, in the last seconds before the records end |
+| 18 groups break a promise, and 2 are undecided | We checked the 18 again, with what the two parts had written so far, and without the final reads, which were made while generators were still writing. 16 pass and one is undecided. One read still shows an unrecorded write, in the last seconds before the records end. A call is recorded only once it has ended, and through a buffer, so a record that is cut short lacks its last writes while others' reads show them. That fits, though we can't show it |
 | One inventory has no quorum at the end | Two regionals were destroyed together and two restarted while those were down. The simulator shows [four ways](../old-disks/old-disks.md#a-restart-beside-a-destroyed-node) in which that stops a group, two of them bugs. We don't know which it was |
 
 ## 8. What held

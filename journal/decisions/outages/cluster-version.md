@@ -58,6 +58,9 @@ The bytes should have been recorded with the version. No release lies between th
 Each row is one run, and none has a run without the upgrade beside it, so the fall is not known from these. An earlier measurement gave 1.3 points.
 In the first two the upgrade outlasted the game, so its last steps had no load. In the first, one domain's restart and gate took 74 s, for a cause that is not known. Three cores are too few for these 18 nodes.
 
+We later looked for a hang behind those 74 s, and found none. That run had no failed call, and passed its check. A gate also waits for functions to compile, and for the repair of the dead edge's groups, and what this one awaited wasn't recorded.
+`TestEachDomainIsSoonAtFullStrengthAfterARestartBesideADeadEdge` restarts a simulated city of that size, with six groups. Each of 800 restarts, in 100 takes, took under 2 s.
+
 The gate awaited every edge of the restarted domain, so the documented steps stopped for good at a domain with a dead box. `status --was-out` mends that.
 
 Two changes are patches in `experiments/restarts/`, against 5683a311, since their gains have not been measured:

@@ -94,7 +94,9 @@ The moves that seemed to stall for seconds [were miscounted](../../bugs/tools/mo
 - At this size `park` fills all twelve cores. A third of its calls enter at another node than their owner, since a group that is on time doesn't move.
 - With nine nodes on one core, `overload` had 93% of its peak in time at twice the capacity, and 16% at five times. Edges with no queue of their own refuse nothing, and take the core.
   That run had 16 false verdicts and 308 takeovers.
-- One edge alone was [timed later](excess-at-one-edge.md) at twice its capacity. Pinned to a core under `hotspot`, it sent all its clients away, with 9,655 takeovers and no fault. We did not trace why.
+- One edge alone was [timed later](excess-at-one-edge.md) at twice its capacity. Pinned to a core under `hotspot`, it sent all its clients away, with 9,655 takeovers and no fault. We did not trace that run, but [others like it](../slow-nodes/work-with-no-fault.md) came from diverting to neighbours that were no better off.
+  To look for harm, we later played `hotspot` for 15 s with all of `far-6` on one busy core. It had 206 takeovers and 2,682 moves, and failed, since it answered only 30% of calls. The rest got `overloaded` or, 1% of them, `timeout`.
+  No answer among 412,488 operations was wrong, every group gave a final read, and full strength was back 4.5 s after the end.
 
 ## Against the build before lanes
 
