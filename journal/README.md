@@ -681,6 +681,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [Held reads used up a player's new groups](bugs/membership/calls-in-flight-block-players-births.md)
 - [After a clean removal beside an outage, `status` said that a group was under strength](bugs/membership/clean-remove-beside-outage-leaves-under-strength.md)
+- [Two clean removals beside one outage block an unused name](bugs/membership/clean-removes-block-unused-name.md)
 - [Two clean removals beside one outage made lists and backups partial](bugs/membership/clean-removes-spoil-lists-beside-one-outage.md)
 - [A deleted group passed for one that is lost, and failed a drain](bugs/membership/deleted-group-passes-for-lost.md)
 - [The root stayed in one metro after a regional's reboot](bugs/membership/directory-stays-in-one-metro.md)

@@ -28,3 +28,12 @@ func TestAThirdDrainEndsBesideAnOutage(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAnUnusedNameIsBornAfterTwoCleanRemovalsBesideAnOutage(t *testing.T) {
+	t.Parallel()
+	mustShow(t, "clean-removes-block-unused-name", "can't be born where it was minted for", story{kind: strict, play: func(s *stage) {
+		s.removeBesideOutage(2)
+		s.mustWriteAt(s.b, failOverWithin)
+		s.reinstate(s.allOf(member.Edge)...)
+	}})
+}
