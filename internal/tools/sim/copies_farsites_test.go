@@ -53,10 +53,21 @@ func (s *stage) carefulFarAt(sites ...*machine) aside {
 	return s.farAt(sites...)
 }
 
+// These stories hold whether or not a caller's ID is answered early.
+func init() {
+	for _, s := range allStories() {
+		switch s.name {
+		case "another call comes under a used ID to a far site", "new calls follow a deploy while a far site is out", "a far site hears of a deploy before the owner",
+			"an ID that no lease covers comes to a far site in a cut, and is repeated after a deploy":
+			copiesStories.tell(story{s.name + ", after the upgrade", causal, s.play, nil})
+		}
+	}
+}
+
 // The rules have the numbers of docs/protocol.md.
 var _ = copiesStories.tell(
 	// 5
-	story{"another call comes under a used ID to a far site", causal, func(s *stage) {
+	story{"another call comes under a used ID to a far site", causalAtSecond, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.mustWork(g.callWith("", s.owner, "put", putCause, idOf("used")).Err)
 		s.mustGet(call.Conflict, g.callWith("", s.c, "put", putEffect, idOf("used")))

@@ -94,15 +94,15 @@ var _ = copiesStories.tell([]story{
 	{"a buddy misses a write, and gets the next", causal, func(s *stage) {
 		s.openFar(s.g.Group, s.c)
 		s.drop(s.c, anyone, wire.Call)
-		s.delay(s.c, anyone, wire.Hold, func() { s.begin(s.c, s.put()) })
-		s.do(s.c, s.put())
+		s.delay(s.c, anyone, wire.Hold, func() { s.begin(s.c, withNoID(s.put())) })
+		s.do(s.c, withNoID(s.put()))
 	}, []string{"buddy holds past a gap"}},
 
 	{"a site is wiped while only its buddy has a write", causal, func(s *stage) {
 		s.openFar(s.g.Group, s.c)
 		s.drop(anyone, s.owner, wire.Call)
 		player := s.newClient(s.c)
-		s.as(player, s.c, s.put())
+		s.as(player, s.c, withNoID(s.put()))
 		s.c.replaceDisk(newDisk())
 		s.c.start()
 		s.pass(500 * ms)
@@ -121,7 +121,7 @@ var _ = copiesStories.tell([]story{
 		s.pass(400 * ms)
 		aside{s, s.g.Group}.export() // which has the stream sealed
 		s.pass(200 * ms)
-		s.do(s.c, s.put())
+		s.do(s.c, withNoID(s.put()))
 	}, []string{"buddy holds for a retired site"}},
 
 	{"two owners give one stream number to two sites of one node", causal, func(s *stage) {

@@ -16,8 +16,7 @@ func overfill(t *testing.T, atOwner, atSite int) (err error) {
 	playOnce(t, causal, func(s *stage) {
 		g := s.farAt(s.c)
 		put := func(at *machine, key string, bytes int) *call.Error {
-			req := invoking(g.Group, "put", `{"key":"`+key+`","value":"`+strings.Repeat("x", bytes)+`"}`, s.timedID(0))
-			req.FreshID = true
+			req := invoking(g.Group, "put", `{"key":"`+key+`","value":"`+strings.Repeat("x", bytes)+`"}`, "")
 			return s.callAt(at, req).Err
 		}
 		for i := range 8 {

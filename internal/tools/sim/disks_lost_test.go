@@ -103,15 +103,15 @@ var _ = disksStories.tell(
 		s.beCareful()
 		s.openFar(s.g.Group, s.c)
 		player := s.newClient(s.c)
-		s.as(player, s.c, s.put())
+		s.as(player, s.c, withNoID(s.put()))
 		s.pass(time.Second)
 		s.isolate(s.c)
-		if reply := s.answer(player, s.c, s.put()); reply.Err == nil || !reply.Err.MaybeApplied {
+		if reply := s.answer(player, s.c, withNoID(s.put())); reply.Err == nil || !reply.Err.MaybeApplied {
 			s.failf("a write that the site had taken gets %v", reply.Err)
 		}
 		s.mustGet("", s.answer(player, s.c, s.dump()))
 		s.pass(2 * time.Second)
-		reply := s.answer(player, s.c, s.put())
+		reply := s.answer(player, s.c, withNoID(s.put()))
 		if s.mustGet(call.NoQuorum, reply); reply.Err.MaybeApplied {
 			s.failf("a site that knows that it is cut off can't say that it applied nothing")
 		}
