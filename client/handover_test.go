@@ -36,3 +36,40 @@ func TestAThirdClientTakesOverTheRestOfTheRepeats(t *testing.T) {
 	}
 	knownbug.Shows(t, "rest-of-repeats-waits-for-site", func() error { return repeat(1) })
 }
+
+// settlesRepeats has so many repeats fail in a row, and reports whether the last is called off before the next write.
+func (r *rig) settlesRepeats(p *client.Client, level call.Level, count int) error {
+	r.a.Script(func(req call.Request, done func(call.Reply)) {
+		switch {
+		case req.Order.CallOff:
+			done(call.Reply{Level: level})
+		case string(req.Argument) == "repeat":
+			done(refusal(call.NoQuorum, level))
+		default:
+			done(call.Reply{Level: level, Saved: call.SavedYes})
+		}
+	})
+	r.call(p, put("start"))
+	repeat := put("repeat")
+	for range count {
+		repeat.ID, repeat.Once = newID(), true
+		<-begin(p, repeat)
+	}
+	r.call(p, put("next"))
+	if !slices.ContainsFunc(r.a.Received(), func(c call.Request) bool { return c.ID == repeat.ID && c.Order.CallOff }) {
+		return errors.New("the next write has run, and an earlier client's attempt still may")
+	}
+	return nil
+}
+
+func TestARepeatIsSettledAfterManyOthersHaveBeen(t *testing.T) {
+	r := start(t, client.Config{})
+	if err := r.settlesRepeats(r.player(r.a), call.Strict, 70); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACausalRepeatIsSettledWithNoSessionAdded(t *testing.T) {
+	r := start(t, client.Config{})
+	knownbug.Shows(t, "late-write-passes-after-64-failures", func() error { return r.settlesRepeats(r.player(r.a), call.Causal, 1) })
+}

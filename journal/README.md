@@ -468,6 +468,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The Go client dropped sound sockets on a slow link](bugs/clients/go-uploads-fail-on-slow-link.md)
 - [A write in doubt ran after its session was lost](bugs/clients/hedged-write-runs-after-session-lost.md)
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
+- [A delayed write can still land last, after many failures or in a causal group](bugs/clients/late-write-passes-after-64-failures.md)
 - [One lost session failed every call in flight](bugs/clients/lost-session-fails-many-calls.md)
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)
 - [One lost write failed every repeat after it](bugs/clients/one-loss-fails-every-repeat.md)
@@ -681,7 +682,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [Held reads used up a player's new groups](bugs/membership/calls-in-flight-block-players-births.md)
 - [After a clean removal beside an outage, `status` said that a group was under strength](bugs/membership/clean-remove-beside-outage-leaves-under-strength.md)
-- [Two clean removals beside one outage block an unused name](bugs/membership/clean-removes-block-unused-name.md)
+- [Two clean removals beside one outage refuse a name's first call](bugs/membership/clean-removes-block-unused-name.md)
 - [Two clean removals beside one outage made lists and backups partial](bugs/membership/clean-removes-spoil-lists-beside-one-outage.md)
 - [A deleted group passed for one that is lost, and failed a drain](bugs/membership/deleted-group-passes-for-lost.md)
 - [The root stayed in one metro after a regional's reboot](bugs/membership/directory-stays-in-one-metro.md)

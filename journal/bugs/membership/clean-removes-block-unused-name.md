@@ -1,11 +1,11 @@
-# Two clean removals beside one outage block an unused name
+# Two clean removals beside one outage refuse a name's first call
 
-**Found by** an independent tester (a model), trying to break [the fix for lists](clean-removes-spoil-lists-beside-one-outage.md). The fourth release has it too. It is open.
+**Open. Found by** an independent tester (a model), trying to break the fix of [clean-removes-spoil-lists-beside-one-outage](clean-removes-spoil-lists-beside-one-outage.md).
 
-**How it shows.** One of a minted name's five nodes is out, and two others are drained and removed. The name's first call gets 503 until the first is back.
+**How it shows.** One of an unused minted name's five nodes is out, and two others are drained and removed. The name's first call gets `no_quorum` until the first is back.
 
-**Cause.** The name has lapsed, and is born elsewhere only once every surviving first voter has answered a roll call.
+**Cause.** A birth elsewhere needs the word of every surviving node of that name. Only lists count a disk that was closed for good.
 
-**To try.** Closed disks and the survivors that answer are a majority, so no group has committed there. But the silent node may hold a voter of the old birth, which it must give up first, as for [a third removal](remove-waits-for-dead-edge.md). Nobody has tried that.
+**Not fixed.** A quorum of answers and closed disks could do, if those that answer can't begin the group afterwards. That has not been tried.
 
-**Test.** `TestAnUnusedNameIsBornAfterTwoCleanRemovalsBesideAnOutage` is expected to fail.
+**Test.** `known-issues/clean-removes-block-unused-name` is expected to fail.

@@ -13,5 +13,7 @@ tagalong replay commute --dir district --size lanternfield --players 106000 --ra
 | fcd8e256, with about half of the fixes | 99.60, 99.81, 99.79 | 1.2, 0.1, 0.0 | |
 | 1ba3f3f8, again | 98.50, 99.78, 99.80 | 0.8, 0.0, 0.0 | 646, 516, 525 |
 | dd896cab | 99.78, 99.27, 99.65 | 0.0, 0.0, 0.1 | 567, 540, 544 |
+| 1ba3f3f8, a third time | 98.55, 99.48, 99.80 | 0.4, 0.8, 0.1 | 639, 610, 562 |
+| 58a08d53 | 98.56, 99.65, 98.84 | 2.2, 0.3, 0.0 | 662, 614, 574 |
 
-Every call was answered, and every check passed. In the two pairs with nothing stolen, dd896cab took about 4% more CPU, and had 0.15 and 0.5 points fewer on time. That was not traced.
+Every call was answered, and every check passed. In the two pairs with nothing stolen, dd896cab took about 4% more CPU, and had 0.15 and 0.5 points fewer on time. That was not traced. 58a08d53 took 1 to 4% more CPU. Its last run had a point fewer on time, by queueing, which was not traced either.
