@@ -113,6 +113,11 @@ func (a *Admin) ListDeleted(ctx context.Context, function, cursor string) (group
 	return a.list(ctx, function, url.Values{"cursor": {cursor}, "deleted": {"true"}})
 }
 
+// ListRevived is List for the living groups that a restore has revived.
+func (a *Admin) ListRevived(ctx context.Context, function, cursor string) (groups []string, next string, _ error) {
+	return a.list(ctx, function, url.Values{"cursor": {cursor}, "revived": {"true"}})
+}
+
 func (a *Admin) list(ctx context.Context, function string, query url.Values) (groups []string, next string, _ error) {
 	page, err := exchange[schema.GroupPage](ctx, a.web, http.MethodGet, join(a.url+"/v1/groups", function)+"?"+query.Encode(), nil)
 	return page.Groups, page.Next, err

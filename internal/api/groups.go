@@ -94,9 +94,17 @@ func (s *Server) listGroups(x *exchange) *call.Error {
 	if err := checkFunction(x.names[0]); err != nil {
 		return err
 	}
-	cursor, deleted := x.URL.Query().Get("cursor"), x.URL.Query().Get("deleted") == "true"
+	query, which := x.URL.Query(), service.LivingGroups
+	switch deleted, revived := query.Get("deleted") == "true", query.Get("revived") == "true"; {
+	case deleted && revived:
+		return call.Errorf(call.BadRequest, `give "deleted" or "revived", not both`)
+	case deleted:
+		which = service.DeletedGroups
+	case revived:
+		which = service.RevivedGroups
+	}
 	return x.send(Ask(x.Context(), s, func(n service.Node, done func(schema.GroupPage, *call.Error)) {
-		n.List(x.names[0], cursor, deleted, func(names []string, next string, err *call.Error) {
+		n.List(x.names[0], query.Get("cursor"), which, func(names []string, next string, err *call.Error) {
 			done(schema.GroupPage{Groups: orEmpty(names), Next: next}, err)
 		})
 	}))

@@ -103,6 +103,7 @@ paths:
         - $ref: "#/components/parameters/function"
         - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: "The last page's next."}
         - {name: deleted, in: query, schema: {type: boolean}, description: List the deleted groups that had sent or taken messages.}
+        - {name: revived, in: query, schema: {type: boolean}, description: List the living groups that a restore has revived.}
       responses:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/GroupPage"}}}}
         default: {$ref: "#/components/responses/Problem"}

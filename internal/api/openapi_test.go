@@ -81,6 +81,8 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	check(len(remains) > 0, err)
 	_, _, err = admin.ListDeleted(ctx, "f", "")
 	check(true, err)
+	_, _, err = admin.ListRevived(ctx, "f", "")
+	check(true, err)
 	check(true, admin.Import(ctx, "f", "h", archive))
 	check(true, admin.ImportUnlessOvertaken(ctx, "f", "h", 7, archive))
 	check(true, admin.HoldMessages(ctx, "f", "h", time.Second))

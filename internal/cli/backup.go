@@ -160,6 +160,7 @@ func printRestored(cmd *cobra.Command, result operate.Restored) {
 	}
 	printGroups(cmd, result.Revived, "had ended or been deleted since the backup. They are back")
 	printGroups(cmd, result.Deleted, "have been deleted since the backup. They stay deleted")
+	printGroups(cmd, result.EndedAgain, "that an earlier restore had revived aren't in this backup. They have ended again")
 }
 
 func printGroups(cmd *cobra.Command, groups []call.Group, what string) {

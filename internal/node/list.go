@@ -15,6 +15,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -24,7 +25,7 @@ const (
 )
 
 // List implements service.Node. If a group may be missing, it gives all that it knows of, and then an error in place of the end.
-func (n *Node) List(function, after string, deleted bool, done func([]string, string, *call.Error)) {
+func (n *Node) List(function, after string, which service.Listing, done func([]string, string, *call.Error)) {
 	waiting := parseRecall(after)
 	if waiting != nil {
 		after = ""
@@ -39,8 +40,15 @@ func (n *Node) List(function, after string, deleted bool, done func([]string, st
 		return
 	}
 	method := directory.List
-	if deleted {
+	switch which {
+	case service.DeletedGroups:
 		method = directory.ListDeleted
+	case service.RevivedGroups:
+		if err := n.needs(version.Third, "listing revived groups"); err != nil {
+			done(nil, "", err)
+			return
+		}
+		method = directory.ListRevived
 	}
 	read := func(hiding []member.Member, err *call.Error) {
 		if err != nil {
@@ -57,7 +65,7 @@ func (n *Node) List(function, after string, deleted bool, done func([]string, st
 		})
 	}
 	n.anyLane().Invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
-		if err != nil || after != "" || deleted {
+		if err != nil || after != "" || which != service.LivingGroups {
 			read(nil, err)
 			return
 		}

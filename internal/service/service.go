@@ -33,8 +33,7 @@ type Node interface {
 	// Delete ends a group for good: later calls to its name are NotFound.
 	Delete(group call.Group, done func(*call.Error))
 	// List gives a page of a function's groups in no useful order. The first cursor and the one after the last page are empty.
-	// With deleted, it gives the deleted groups that had sent or taken messages.
-	List(function, cursor string, deleted bool, done func(names []string, next string, err *call.Error))
+	List(function, cursor string, which Listing, done func(names []string, next string, err *call.Error))
 	// Remains gives an archive of a deleted group's message counts. It is a Conflict for a group that lives.
 	Remains(group call.Group, done func(archive []byte, err *call.Error))
 	// Export gives the first part of an archive of a group's state at one linearizable point.
@@ -83,6 +82,16 @@ type Node interface {
 const (
 	ApproachLasts = 2 * time.Minute
 	MaxBlobBytes  = 1 << 20
+)
+
+// Listing says which of a function's groups a list gives.
+type Listing int
+
+// The listings.
+const (
+	LivingGroups  Listing = iota
+	DeletedGroups         // that had sent or taken messages
+	RevivedGroups         // that live
 )
 
 // GroupInfo says where a group is, and why.

@@ -284,7 +284,7 @@ func (n inner) Delete(group call.Group, done func(*call.Error)) {
 
 func (n inner) Remains(group call.Group, done func([]byte, *call.Error)) { n.Export(group, done) }
 
-func (n inner) List(_, _ string, _ bool, done func([]string, string, *call.Error)) {
+func (n inner) List(_, _ string, _ service.Listing, done func([]string, string, *call.Error)) {
 	var names []string
 	for group := range n.groups {
 		names = append(names, group.Name)

@@ -97,6 +97,7 @@ const (
 	List    = "list"    // Group is the function's name and a slash; From is where to start; groups at Entry's level are left out
 
 	ListDeleted = "list deleted" // List, of the deleted groups that had mail
+	ListRevived = "list revived" // List, of the living groups that are past their first generation
 	Remains     = "remains"      // gives a deleted group's archive, and a Conflict for one that lives
 )
 
@@ -167,6 +168,8 @@ func (r Rules) run(keys function.State, method string, req *Request, now time.Ti
 		return list(keys, entryKeys, req, req.lists)
 	case ListDeleted:
 		return list(keys, remainsKeys, req, func([]byte) bool { return true })
+	case ListRevived:
+		return list(keys, entryKeys, req, livesAgain)
 	}
 	var entry Entry
 	stored, exists := keys.Get(key)

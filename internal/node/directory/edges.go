@@ -11,7 +11,7 @@ import (
 // EdgeMayAsk reports whether the root or a shard runs one of these methods for an edge. Of the platform's own groups, it may record only a shard's birth.
 func EdgeMayAsk(of state.Group, method string, argument []byte) bool {
 	switch method {
-	case Get, List, ListDeleted, Remains:
+	case Get, List, ListDeleted, ListRevived, Remains:
 		return true
 	case Birth, Publish:
 		var req Request

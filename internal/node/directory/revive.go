@@ -33,3 +33,8 @@ func revived(keys function.State, group state.Group) bool {
 	stored, _ := keys.Get(entryKeys + string(group))
 	return wire.Decode(stored, &entry) == nil && entry.Config.Generation() > 0 && !mutant.On("a revived name is forgotten")
 }
+
+func livesAgain(stored []byte) bool {
+	var entry Entry
+	return wire.Decode(stored, &entry) == nil && entry.Config.Generation() > 0 && !entry.Deleted()
+}

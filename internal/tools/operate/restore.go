@@ -26,10 +26,12 @@ type Restored struct {
 	Summary
 	Emptied int `json:"emptied"` // groups that are newer than the backup
 	Kept    int `json:"kept"`    // groups of other functions, which have had nothing to do with the backup's
-	// Revived are the backup's groups that had ended or been deleted since, and are back.
+	// Revived are the backup's groups that had ended or been deleted since, and are back, by this run or an earlier one.
 	Revived []call.Group `json:"revived,omitempty"`
 	// Deleted are those that stay deleted.
 	Deleted []call.Group `json:"deleted,omitempty"`
+	// EndedAgain are groups with a life span that an earlier restore had revived, and that this backup lacks.
+	EndedAgain []call.Group `json:"ended_again,omitempty"`
 	// MayHaveRun counts the backup's messages that a kept or deleted group may have taken since. Their senders keep them as failed.
 	MayHaveRun int `json:"may_have_run,omitempty"`
 	// KeptLogin says that the cluster's login service or origins differ from the backup's, and have stayed.
@@ -64,7 +66,7 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 		failures: failures{cluster: c},
 		Cluster:  c, RestoreOptions: options, name: rand.Text(), file: file, backup: backup,
 		held: map[call.Group]bool{}, emptied: map[call.Group]bool{}, undeployed: map[string]error{}, mortal: map[string]bool{},
-		result: Restored{Summary: backup.summary},
+		revived: map[call.Group]bool{}, result: Restored{Summary: backup.summary},
 	}
 	if options.Unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
@@ -81,8 +83,10 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	for _, f := range r.result.Failed {
 		r.result.Groups -= int64(min(backup.groups[f.Group], 1))
 	}
-	r.result.Revived = slices.DeleteFunc(r.result.Revived, r.has)
-	slices.SortFunc(r.result.Revived, byName)
+	for _, g := range r.result.Deleted {
+		delete(r.revived, g)
+	}
+	r.result.Revived = slices.SortedFunc(maps.Keys(r.revived), byName) // with those that failed, which may be back all the same
 	r.result.Deleted = slices.DeleteFunc(r.result.Deleted, r.has)
 	slices.SortFunc(r.result.Deleted, byName)
 	r.result.Groups -= int64(len(r.result.Deleted))
@@ -132,6 +136,7 @@ type restore struct {
 	undeployed map[string]error         // functions that can't be turned back
 	mortal     map[string]bool          // functions whose groups may end, and mustn't be left out unasked
 	revives    bool                     // it may bring those back
+	revived    map[call.Group]bool      // since the backup, or it has tried to
 	standIns   map[string]function.Code // samples that hold the place of a function's first version
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
 	dropsTraces bool
@@ -201,6 +206,9 @@ func (r *restore) run(ctx context.Context) error {
 	}
 	if r.onlyHoldsAreLeft() { // so messages have run, which another import would undo
 		r.result.OnlyReleased = true
+		if _, err := r.findRevived(ctx); err != nil {
+			return err
+		}
 		groups, err := r.allGroups(ctx)
 		if err != nil {
 			return err
@@ -249,7 +257,11 @@ func (r *restore) putBack(ctx context.Context, deploys []deployStep) error {
 		return err
 	}
 	if r.Overwrite {
-		if err := r.emptyNewer(ctx); err != nil {
+		ended, err := r.findRevived(ctx)
+		if err != nil {
+			return err
+		}
+		if err := r.emptyNewer(ctx, ended); err != nil {
 			return err
 		}
 	}

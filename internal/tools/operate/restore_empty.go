@@ -66,8 +66,9 @@ func (r *restore) askAboutLinked(ctx context.Context) error {
 }
 
 // emptyNewer empties the groups that are known to be newer than the backup, or to hold what it gives back. Deleting them would end their names too.
-func (r *restore) emptyNewer(ctx context.Context) error {
-	var newer, others []call.Group
+// Those that had ended, and live only by an earlier restore, end again.
+func (r *restore) emptyNewer(ctx context.Context, ended map[call.Group]bool) error {
+	var newer, over, others []call.Group
 	for g := range r.held {
 		switch {
 		case !r.ours(g):
@@ -77,6 +78,8 @@ func (r *restore) emptyNewer(ctx context.Context) error {
 		case r.backup.groups[g] != 0, r.backup.deleted[g] != nil, r.has(g):
 		case r.has(call.Group{Function: g.Function, Name: everyOther}):
 			r.add(g, errUnlisted)
+		case ended[g]:
+			over = append(over, g)
 		default:
 			newer = append(newer, g)
 		}
@@ -90,6 +93,9 @@ func (r *restore) emptyNewer(ctx context.Context) error {
 		}
 	}
 	if err := r.spareAllBut(ctx, turnedBack); err != nil {
+		return err
+	}
+	if err := r.endAgain(ctx, over); err != nil {
 		return err
 	}
 	return r.empty(ctx, newer)
@@ -152,13 +158,15 @@ func (r *restore) empty(ctx context.Context, groups []call.Group) error {
 	for _, g := range groups {
 		r.emptied[g] = true
 	}
-	err := r.each(ctx, groups, func(ctx context.Context, a *client.Admin, g call.Group) error {
-		info, err := a.Inspect(ctx, g.Function, g.Name)
-		if err == nil {
-			err = a.Import(ctx, g.Function, g.Name, r.exact(g, &archives.Archive{Level: info.Consistency}).Bytes())
-		}
-		return unlessGone(err)
-	})
+	err := r.each(ctx, groups, r.importNothing)
 	r.result.Emptied += len(slices.DeleteFunc(groups, r.has))
 	return err
+}
+
+func (r *restore) importNothing(ctx context.Context, a *client.Admin, g call.Group) error {
+	info, err := a.Inspect(ctx, g.Function, g.Name)
+	if err == nil {
+		err = a.Import(ctx, g.Function, g.Name, r.exact(g, &archives.Archive{Level: info.Consistency}).Bytes())
+	}
+	return unlessGone(err)
 }

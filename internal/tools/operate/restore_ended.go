@@ -123,6 +123,6 @@ func (r *restore) findMortal(ctx context.Context) (listed, unlisted []call.Group
 }
 
 // mayEnd reports whether a group's function has had a life span.
-func (c *contents) mayEnd(g call.Group) bool {
-	return slices.ContainsFunc(c.Functions, func(d client.Deployment) bool { return d.Name == g.Function && d.Manifest.Lifespan != 0 })
+func mayEnd(functions []client.Deployment, g call.Group) bool {
+	return slices.ContainsFunc(functions, func(d client.Deployment) bool { return d.Name == g.Function && d.Manifest.Lifespan != 0 })
 }

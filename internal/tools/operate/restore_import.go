@@ -61,7 +61,7 @@ func (im *importer) put(ctx context.Context, g call.Group, state []byte) error {
 	}
 	im.noteUnsure(archive.Doubt(g, im.gone, time.Now().UnixMilli()))
 	item, way := client.BulkItem{Group: g, Archive: archive.Bytes()}, im.quiet
-	if (archive.Info().Busy || im.backup.mayEnd(g)) && !im.held[g] {
+	if (archive.Info().Busy || mayEnd(im.backup.Functions, g)) && !im.held[g] {
 		im.held[g], way = true, im.busy
 	}
 	if kept := im.keptReceivers(ctx, archive); len(kept) > 0 {

@@ -30,7 +30,7 @@ func (r *restore) reviveEnded(ctx context.Context) error {
 			if err != nil {
 				return r.note(ctx, g, err)
 			}
-			r.held[g], r.result.Revived = true, append(r.result.Revived, g)
+			r.held[g], r.revived[g] = true, true
 			start(g, func(ctx context.Context, a *client.Admin, g call.Group) error {
 				return a.Revive(ctx, g.Function, g.Name, saved.Level)
 			})

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -195,7 +196,7 @@ var _ = disksStories.tell(story{"a node takes its voter of a minted group, and h
 	_ = outcome(s.world, func(done func(*call.Error)) {
 		question := s.delay(s.c, s.a, wire.Query, func() {
 			s.c.operate(func(n *node.Node, done func(*call.Error)) {
-				n.List(s.g.Function, "", false, func(_ []string, _ string, err *call.Error) { done(err) })
+				n.List(s.g.Function, "", service.LivingGroups, func(_ []string, _ string, err *call.Error) { done(err) })
 			}, done)
 		})
 		s.pass(50 * ms) // in which all others answer

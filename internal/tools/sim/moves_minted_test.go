@@ -13,6 +13,7 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/wire"
 )
@@ -52,7 +53,7 @@ func (s *stage) hush(machines ...*machine) (lift func()) {
 func (s *stage) list(at *machine) (names []string, err *call.Error) {
 	for cursor, more := "", true; more && err == nil; more = cursor != "" {
 		err = s.command(at, func(n *node.Node, done func(*call.Error)) {
-			n.List(s.g.Function, cursor, false, func(page []string, next string, err *call.Error) {
+			n.List(s.g.Function, cursor, service.LivingGroups, func(page []string, next string, err *call.Error) {
 				names, cursor = append(names, page...), next
 				done(err)
 			})
