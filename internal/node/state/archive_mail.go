@@ -51,10 +51,7 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	if a.Exact {
 		return
 	}
-	if a.Source == group && header.Config.Generation() > 0 { // it may be an earlier generation's, and so the group's own
-		a.Born = header.Born
-	}
-	if a.Source == group && a.Born == header.Born {
+	if a.Source == group && (a.Born == header.Born || a.mayPredateRevival(header)) {
 		a.Keys = slices.DeleteFunc(a.Keys, isReceipt)
 		return
 	}
@@ -80,6 +77,11 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 			a.Keys[i] = readdressed(ch, a.Source, group)
 		}
 	}
+}
+
+// mayPredateRevival is true of an archive under a revived group's name. Nothing tells an earlier generation's from another cluster's.
+func (a *Archive) mayPredateRevival(h *Header) bool {
+	return h.Config.Generation() > 0 && bornAs(a.Source, h.Born)
 }
 
 // readdressed has a group's mail to itself, such as an endpoint's response, follow it to another name.
@@ -128,7 +130,7 @@ func (d *Draft) importMessage(from *Archive, ch Change, now int64) {
 	// A restore raises the epoch, and begins each channel anew.
 	sameHistory := sameGroup && (!d.Header.Restored || own.Era != 0 && own.Era <= from.Epoch+1)
 	switch _, held := sameMessage(d, &message); {
-	case from.Exact, !sameGroup && !message.Unsure && message.Number > own.Own:
+	case from.Exact, !sameGroup && !from.mayPredateRevival(&d.Header) && !message.Unsure && message.Number > own.Own:
 		d.store(ch.Key, ch.Value)
 		d.Header.recheck(now)
 	case !sameHistory && (held == nil || held.Imported != message.Imported):

@@ -56,7 +56,7 @@ func newMarket(t *testing.T, seed uint64, all *reached) *market {
 
 func (m *market) group(g call.Group) *state.Draft {
 	if m.groups[g] == nil {
-		m.groups[g] = state.NewDraft(state.Header{Level: call.Strict, Born: m.Uint64()}, noKeys{})
+		m.groups[g] = state.NewDraft(state.Header{Level: call.Strict, Born: state.NewBorn(state.GroupOf(g), m.Rand)}, noKeys{})
 		m.groups[g].SetLife(state.Life{Began: m.now})
 	}
 	return m.groups[g]
@@ -377,5 +377,27 @@ func TestARevivedGroupSendsNoMessageOfItsOwnExportAgain(t *testing.T) {
 	m.group(g).Raise(state.Barrier{Imported: true})
 	if m.put(g, export); state.NextReceiver(m.group(g), "") != "" || !state.HasMessages(m.group(g)) {
 		t.Error("the message isn't kept as one that may have run")
+	}
+}
+
+func TestARevivedGroupKeepsTheMessageOfAnotherClustersExport(t *testing.T) {
+	home, other, g := newMarket(t, 0, new(reached)), newMarket(t, 1, new(reached)), numbered(1)
+	send := func(m *market, coin string) {
+		m.group(g).Send(state.OutboxMessage{To: state.GroupOf(numbered(0)), Method: "take", Argument: []byte(coin)}, m.now)
+	}
+	home.calm = true
+	home.group(g)
+	home.revive(g)
+	home.put(g, &archives.Archive{Level: call.Strict, Exact: true})
+	home.group(g).Raise(state.Barrier{Imported: true})
+	send(home, "0")
+	home.postAll(g)
+
+	saved := home.archive(g)
+	saved.Exact, other.now = true, home.now+1000
+	other.put(g, saved)
+	send(other, "1")
+	if home.put(g, other.archive(g)); !state.HasMessages(home.group(g)) {
+		t.Error("the message is neither sent nor kept")
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A revived group has a new `Born`, so its own export passed for another cluster's, whose messages are sent.
 
-**Fix.** A revived group takes any export under its name for its own, and keeps such a message as "may have run".
+**Fix.** A revived group sends no message of an export under its name, and keeps it as "may have run". The first form of this [lost a message](revived-group-drops-imported-message.md).
 
 **Test.** `TestARevivedGroupSendsNoMessageOfItsOwnExportAgain`. The 3,000 seeds then passed.
 
