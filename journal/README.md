@@ -305,6 +305,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An import under another name swallowed a message](bugs/backups/import-swallows-waiting-message.md)
 - [An import under another name sent the group's own messages to the old name](bugs/backups/import-under-new-name-misdirects-response.md)
 - [A restore that was interrupted and run again at once made later restores hang](bugs/backups/interrupted-restore-blocks-all-restores.md)
+- [An interrupted restore named no revived group](bugs/backups/interrupted-restore-names-no-revived-group.md)
 - [A receiver that a restore kept could run a message again](bugs/backups/kept-receiver-runs-a-message-again.md)
 - [A sender that a restore kept dropped a message that it had undone](bugs/backups/kept-sender-drops-undone-message.md)
 - [A kept write hid a restore from its Go client](bugs/backups/kept-write-hides-a-restore.md)
@@ -314,6 +315,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Finishing a restore that was all but over emptied groups that it had kept](bugs/backups/late-interrupted-restore-empties-live-function.md)
 - [A finished restore's batch erased later writes](bugs/backups/late-restore-batch-erases-writes.md)
 - [A stopped restore's delete could pass the next restore's barrier](bugs/backups/late-restore-delete-passes-barrier.md)
+- [A second restore left an ended group alive and empty](bugs/backups/later-backup-leaves-ended-group-alive.md)
 - [A message from before a restore ran at a node that hadn't heard of it](bugs/backups/letter-passes-unheard-barrier.md)
 - [Beside one lost group, a restore made every function's backups partial](bugs/backups/lost-group-spoils-backups-after-restore.md)
 - [A new cluster's samples made it refuse an earlier release's backup](bugs/backups/new-samples-block-old-backup.md)
@@ -357,6 +359,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a restore, a message that had run came back too](bugs/backups/restored-sendor-runs-and-comes-back.md)
 - [A retry dropped a kept write that an import had brought back](bugs/backups/retry-after-import-drops-kept-write.md)
 - [A message that came back made a restore empty its sender](bugs/backups/returned-message-empties-unlinked-group.md)
+- [A revived group dropped a message of another cluster's export](bugs/backups/revived-group-drops-imported-message.md)
 - [An import into a revived group sent an old message again](bugs/backups/revived-group-sends-exported-message-again.md)
 - [A running backup cut a restore's holds short](bugs/backups/running-backup-spoils-restore.md)
 - [A second restore emptied a group that the first had kept](bugs/backups/second-restore-empties-partly-kept-function.md)
