@@ -251,7 +251,7 @@ func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(func
 	if job.yields && job.Write {
 		iv.witnessed(job) // which asks now, so that a long run needn't be made twice
 	}
-	job.Doubt = cmp.Or(job.Doubt, iv.Health.TimeDoubt())
+	job.Doubt = cmp.Or(job.Doubt, iv.timeDoubt(job))
 	keys, thaw := iv.freeze(job, slot)
 	if watch, ok := job.values.Keys.(*state.EndWatch); ok && !mutant.On("a copy's slow read overlooks an ended key") {
 		watch.Keys = d.Fork(keys)

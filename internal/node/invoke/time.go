@@ -43,16 +43,21 @@ func (iv *Invoker) Untimely(doubt liveness.Doubt) *route.Answer {
 	return a
 }
 
+// timeDoubt says why the node's time won't do for a job just now, if it won't.
+func (iv *Invoker) timeDoubt(job *Job) liveness.Doubt {
+	if job.Alone {
+		return iv.Health.TimeDoubtAlone()
+	}
+	return iv.Health.TimeDoubt()
+}
+
 // gate drops an outcome if it must, and then sets the job's Dropped. It reports false if it can't tell yet.
 func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 	observed := outcome.Observed != 0
 	if job.Reruns != nil || !observed && job.wake == 0 && !job.mortal || mutant.On("a call runs by an unchecked clock") {
 		return true
 	}
-	doubt := cmp.Or(iv.Health.TimeDoubt(), job.Doubt)
-	if job.Alone {
-		doubt = cmp.Or(iv.Health.TimeDoubtAlone(), job.Doubt)
-	}
+	doubt := cmp.Or(iv.timeDoubt(job), job.Doubt)
 	if job.generation != iv.Health.Generation() && !mutant.On("a run outlasts an accepted jump") {
 		doubt = cmp.Or(doubt, liveness.Unchecked)
 	}

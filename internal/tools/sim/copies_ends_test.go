@@ -70,5 +70,7 @@ var _ = copiesStories.tell(
 			s.failf("the key has outlived the pause")
 		}
 		g.writeLocally("open", `{"n":1,"lat":5000}`, "")
+		s.slowCalls, s.slowTime = 1, 20*ms
+		g.writeLocally("open", `{"n":1,"lat":5000}`, "")
 	}, []string{"a short pause stops a cut-off site"}},
 )
