@@ -84,11 +84,15 @@ func (d *Draft) applyBackdated(b *backdated, ran, now int64) {
 		if then.Apply(b.effects, ran); overwrite < 0 { // for the write's Origin: another site may have run it too
 			d.counted = append(d.counted, then.counted...)
 		}
-		for i := 1; overwrite >= 0 && i < len(b.found); i++ { // these began where the first would have gone on
-			later := d.replay(b.key, b.found[i].stored, func(then *Draft) { then.Apply(b.effects, ran) })
-			then.carry(b.key, later.item, b.effects[overwrite].Seen.Stream)
-			d.release(b.found[i].name())
+		if overwrite < 0 || len(b.found) < 2 {
+			return
 		}
+		var later []item // these began where the first would have gone on
+		for _, next := range b.found[1:] {
+			later = append(later, d.replay(b.key, next.stored, func(then *Draft) { then.Apply(b.effects, ran) }).item)
+			d.release(next.name())
+		}
+		then.carry(b.key, b.effects[overwrite].Seen.Stream, later...)
 	})
 	switch live = d.open(b.key); {
 	case !left.existed:
@@ -101,6 +105,6 @@ func (d *Draft) applyBackdated(b *backdated, ran, now int64) {
 	case b.present == nil:
 		d.save(live, left.item)
 	default:
-		d.carry(b.key, left.item, b.effects[overwrite].Seen.Stream)
+		d.carry(b.key, b.effects[overwrite].Seen.Stream, left.item)
 	}
 }

@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
 
 // A late put may make one counter of several that followed each other under a key. Each has its own running totals, and other sites'
 // writes name those. So a share is carried over whole, under an alias of its stream. See journal/bugs/causal/carried-add-counts-twice.md.
@@ -17,48 +21,75 @@ func (s *share) holds(version uint64) bool { return s.cut < version && version <
 
 // holding finds the share that has an add of a stream past its cut.
 func (t *tally) holding(stream, version uint64) *share {
-	return t.find(stream, func(s *share) bool { return s.holds(version) })
-}
-
-// find gives a share that fits, of a stream or else of its aliases.
-func (t *tally) find(stream uint64, fits func(*share) bool) *share {
-	if s := t.shareOf(stream); s != nil && fits(s) {
+	if s := t.shareOf(stream); s != nil && s.holds(version) {
 		return s
 	}
 	for i := range t.shares {
-		if s := &t.shares[i]; s.origin() == stream && fits(s) {
+		if s := &t.shares[i]; s.origin() == stream && s.holds(version) {
 			return s
 		}
 	}
 	return nil
 }
 
-// carry adds to a counter what other streams than one have added to another, which a put has made the same counter.
-func (d *Draft) carry(key string, from item, own uint64) {
-	theirs, old := decodeTally(from.tally), d.open(key)
-	theirs.dropShares(func(s share) bool { return s.stream == own })
+// firstAlias is the index at which the aliases begin. They may be thousands, so they come last and in order.
+func (t *tally) firstAlias() int { return t.searchAlias(settled + 1) }
+
+func (t *tally) searchAlias(alias uint64) int {
+	return sort.Search(len(t.shares), func(i int) bool { return t.shares[i].stream >= alias })
+}
+
+// aliasIndex is a tally's aliases, in the order of their last adds.
+type aliasIndex []share
+
+func (t *tally) indexAliases() aliasIndex {
+	all := slices.Clone(t.shares[t.firstAlias():])
+	slices.SortFunc(all, func(a, b share) int { return cmp.Compare(a.last, b.last) })
+	return all
+}
+
+// earlier finds the lowest alias that is an earlier state of a share.
+func (all aliasIndex) earlier(s *share) (found *share) {
+	for i := sort.Search(len(all), func(i int) bool { return all[i].last > s.cut }); i < len(all) && s.holds(all[i].last); i++ {
+		if then := &all[i]; then.aliasOf == s.origin() && (found == nil || then.stream < found.stream) {
+			found = then
+		}
+	}
+	return found
+}
+
+// carry adds to a counter what other streams than one have added to others, which a put has made the same counter.
+func (d *Draft) carry(key string, own uint64, others ...item) {
+	old := d.open(key)
 	count, err := old.count()
 	if !old.existed || err != nil {
 		return
 	}
-	next := old.item
-	if len(theirs.shares) > 0 {
-		t := decodeTally(old.tally)
+	t, firstEnd := decodeTally(old.tally), old.firstEnd
+	had := len(t.shares)
+	for _, from := range others {
+		theirs := decodeTally(from.tally)
+		theirs.dropShares(func(s share) bool { return s.stream == own })
 		for _, s := range theirs.shares {
 			t.adopt(s, theirs)
 		}
-		next = counter(count.plus(theirs.sum()), old.Expires, t)
+		count = count.plus(theirs.sum())
+		if from.firstEnd != 0 && (firstEnd == 0 || from.firstEnd < firstEnd) {
+			firstEnd = from.firstEnd
+		}
 	}
-	if next.firstEnd = old.firstEnd; from.firstEnd != 0 && (old.firstEnd == 0 || from.firstEnd < old.firstEnd) {
-		next.firstEnd = from.firstEnd
+	next := old.item
+	if len(t.shares) > had {
+		next = counter(count, old.Expires, t)
 	}
+	next.firstEnd = firstEnd
 	d.save(old, next)
 }
 
 func (t *tally) adopt(s share, from *tally) {
 	alias := uint64(settled + 1)
-	for _, other := range t.shares {
-		alias = max(alias, other.stream+1)
+	if n := len(t.shares); n > 0 {
+		alias = max(alias, t.shares[n-1].stream+1)
 	}
 	for _, e := range from.echoes {
 		if e.stream == s.stream {

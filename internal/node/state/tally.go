@@ -80,7 +80,13 @@ func decodeTally(stored []byte) *tally {
 }
 
 func (t *tally) shareOf(stream uint64) *share {
-	if i := slices.IndexFunc(t.shares, func(s share) bool { return s.stream == stream }); i >= 0 {
+	var i int
+	if stream > settled {
+		i = t.searchAlias(stream)
+	} else {
+		i = slices.IndexFunc(t.shares, func(s share) bool { return s.stream == stream || s.stream > settled })
+	}
+	if 0 <= i && i < len(t.shares) && t.shares[i].stream == stream {
 		return &t.shares[i]
 	}
 	return nil
@@ -127,9 +133,13 @@ func (t *tally) extractSeen(seen function.Seen) []echo {
 		return shown
 	})
 	copied := decodeTally(seen.Tally)
+	aliases := copied.indexAliases()
 	for i := range t.shares {
 		s := &t.shares[i]
-		then := copied.find(s.origin(), func(then *share) bool { return s.holds(then.last) || mutant.On("stale delete gives adds back") })
+		then := copied.shareOf(s.origin())
+		if then == nil || !s.holds(then.last) && !mutant.On("stale delete gives adds back") {
+			then = aliases.earlier(s)
+		}
 		if s.origin() == settled || s.origin() == seen.Stream && !mutant.On("delete spares its site's pending adds") {
 			then = s
 		}
@@ -168,7 +178,7 @@ func (t *tally) without(seen function.Seen) *tally {
 // count puts an add into a stream's share, by the write that the draft is about to make. See sum for the gap.
 func (d *Draft) count(t *tally, stream uint64, n wide) (total wide, gap uint64) {
 	if t.shareOf(stream) == nil {
-		t.shares = append(t.shares, share{stream: stream, cut: d.Header.Version})
+		t.shares = slices.Insert(t.shares, t.firstAlias(), share{stream: stream, cut: d.Header.Version})
 	}
 	s := t.shareOf(stream)
 	gap = d.Header.Version + 1 - max(s.last, s.cut)
@@ -203,11 +213,16 @@ func (d *Draft) settle(t *tally) {
 			before = min(before, stream.Seen)
 		}
 	}
+	if !slices.ContainsFunc(t.shares, oldShare) {
+		return
+	}
+	var sum wide
 	for _, s := range t.shares {
 		if oldShare(s) {
 			n, _ := t.left(s)
-			d.count(t, settled, n)
+			sum = sum.plus(n)
 		}
 	}
+	d.count(t, settled, sum)
 	t.dropShares(oldShare)
 }
