@@ -380,6 +380,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A far site confirmed a result that wasn't stored](bugs/causal/blind-run-goes-by-map-order.md)
 - [A very busy group refused a local write that was sent again](bugs/causal/busy-group-refuses-resent-local-write.md)
 - [An add that was carried over counted twice](bugs/causal/carried-add-counts-twice.md)
+- [A late put over many expired counters stalled its owner](bugs/causal/carried-counters-stall-owner.md)
 - [Sixty causal writes jammed an edge's link](bugs/causal/causal-burst-jams-link.md)
 - [Presence traffic held strict calls in a domain that was cut off](bugs/causal/causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](bugs/causal/causal-limits.md)
@@ -400,6 +401,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Early writes take a group past its limit](bugs/causal/early-writes-pass-group-limit.md)
 - [A far site applied a second call under a used ID](bugs/causal/far-site-applies-two-calls-under-one-id.md)
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
+- [A counter that was renewed in time is lost if there is no room to retain it](bugs/causal/full-retention-loses-renewed-counter.md)
 - [Held reads kept no causal site](bugs/causal/held-reads-keep-no-causal-site.md)
 - [A kept write counted as saved once a deploy had made its method a read](bugs/causal/kept-write-counts-as-saved-when-read.md)
 - [A key that had ended at a cut-off site showed again elsewhere](bugs/causal/key-ended-at-cut-off-site-shows-again.md)
@@ -419,6 +421,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One cut link held each causal call for 2 s](bugs/causal/one-cut-link-holds-causal-calls.md)
 - [Another call under a used ID was saved, and then dropped](bugs/causal/other-call-under-used-id-is-dropped.md)
 - [A cut-off site refused calls after a pause of a few seconds](bugs/causal/paused-cut-off-site-refuses-calls.md)
+- [A cut-off site refused slow calls after a short pause](bugs/causal/paused-site-refuses-slow-calls.md)
 - [A reader went back to a value that it had seen replaced](bugs/causal/reader-goes-back-beside-a-retried-put.md)
 - [A client goes back to a replaced value, with the owner in reach](bugs/causal/reader-goes-back-with-owner-in-reach.md)
 - [A refused delete left sites unable to take local writes](bugs/causal/refused-delete-closes-sites.md)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 )
 
 func (g cutGroup) mustBeSmall(t *testing.T) {
@@ -56,4 +57,31 @@ func TestAPutIsKeptIfThereWasNoRoomForACounterThatItMayProlong(t *testing.T) {
 	if d := g.draft(); !d.LacksValuesFor(&Stream{}, &number) || d.LacksValuesFor(&Stream{}, &text) {
 		t.Error("a put is to be kept if, and only if, it is of a number")
 	}
+}
+
+func TestATimelyRenewalSavesACounterThatThereWasNoRoomFor(t *testing.T) {
+	renewAfter := func(expired int) error {
+		g := newCutGroup(addFor(1, 3000))
+		g.atOwner(addTo(100, 3000))
+		w := g.atSite(prolong(1, 0))
+		w.Run.Local = true
+		g.sweepAt(2000)
+		g.change(func(d *Draft) {
+			for _, width := range []int{1000, 1} { // the short keys take the last of the room
+				for i := range expired {
+					d.retain(&retained{key: fmt.Sprintf("%s%0*d", valueKeys, width, i), stored: counter(wide{n: 1}, 2000, nil).encode()})
+				}
+			}
+		})
+		if g.sweepAt(4000); g.draft().LacksValuesFor(&Stream{}, w) {
+			g.atOwner(prolong(countIn(g.keys, "k"), 0)) // as an operator's retry does
+		} else {
+			g.converge(g.site)
+		}
+		return g.differsFrom("101 until 90000")
+	}
+	if err := renewAfter(10); err != nil {
+		t.Fatalf("with room: %v", err)
+	}
+	knownbug.Shows(t, "full-retention-loses-renewed-counter", func() error { return renewAfter(13_000) })
 }
