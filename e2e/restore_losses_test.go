@@ -154,7 +154,7 @@ func TestImportsAndPatchesUndoNothingUnseen(t *testing.T) {
 		story{"a late import is refused", lateImportIsRefused},
 		story{"an undone request isn't answered as saved", undoneRequestIsRefused},
 		story{"a patch takes no keys of an undone migration", patchTakesNoUndoneForm},
-		story{"an import gets a hook that has been dropped", importGetsDroppedHook},
+		story{"an import asks about a hook that has been dropped", importAsksAboutDroppedHook},
 	)
 }
 
@@ -207,7 +207,7 @@ func patchTakesNoUndoneForm(t *testing.T, c *localtest.Cluster) {
 	wantFailure(t, c.Run("patch", "wallet/ann", migrated, "--if-version", fmt.Sprint(version)), "has a migration")
 }
 
-func importGetsDroppedHook(t *testing.T, c *localtest.Cluster) {
+func importAsksAboutDroppedHook(t *testing.T, c *localtest.Cluster) {
 	file := filepath.Join(t.TempDir(), "export")
 	deploy := func(key, hook string) {
 		c.Must("deploy", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, read, write } from "tagalong";
@@ -226,11 +226,22 @@ func importGetsDroppedHook(t *testing.T, c *localtest.Cluster) {
 	c.Must("export", "bag/ann", file+"2")
 	deploy("new", hook(`if (call.count("old") > 100) throw new Error("too rich");`))
 	deploy("new", "")
-	c.Must("import", "bag/ann", file)
+	c.Must("import", "bag/ann", file, "--unsure", "migrate")
 	wantWallet(t, c, "bag/ann", "100")
+	wantFailure(t, c.Run("import", "bag/ann", file+"2"), "migration of version 2")
+	wantWallet(t, c, "bag/ann", "100")
+	c.Must("import", "bag/ann", file+"2", "--unsure", "keep")
+	wantWallet(t, c, "bag/ann", "0")
 
-	c.Must("import", "bag/ann", file+"2")
+	c.Must("import", "bag/ann", file+"2", "--unsure", "migrate")
 	wantFailure(t, c.Run("call", "bag/ann", "show"), "too rich")
 	deploy("new", hook(""))
+	wantWallet(t, c, "bag/ann", "200")
+
+	deploy("old", "deadlineMs: 90,") // withdraws the hooks
+	c.Must("import", "bag/ann", file, "--unsure", "keep")
+	wantWallet(t, c, "bag/ann", "100")
+	deploy("old", "") // a rollback leaves nothing to ask
+	c.Must("import", "bag/ann", file+"2")
 	wantWallet(t, c, "bag/ann", "200")
 }

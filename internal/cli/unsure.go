@@ -10,7 +10,7 @@ import (
 
 func unsureFlag(cmd *cobra.Command) *operate.Unsure {
 	answer := new(operate.Unsure)
-	cmd.Flags().Func("unsure", "for state from the first release that may have been migrated already: `migrate|keep` it", func(text string) error {
+	cmd.Flags().Func("unsure", "for state that may or may not need a migration: `migrate|keep` it", func(text string) error {
 		if *answer = operate.Unsure(text); *answer != operate.Migrate && *answer != operate.Keep {
 			return errors.New("give migrate or keep")
 		}

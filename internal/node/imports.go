@@ -79,6 +79,11 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			done(call.Errorf(call.Conflict, "the archive has yet to get a migration that was postponed, and %q lacks it here: first deploy the code that wrote the archive, and then the code with that migration", group.Function))
 			return
 		}
+		if hook := part.DroppedMigration(n.catalog.Versions(group.Function)); hook != nil && !part.Migrate && n.barrier == 0 && n.catalog.Version() >= version.Third {
+			done(call.Errorf(call.Conflict, "the archive has not had the migration of version %d, which a later deploy has dropped: "+
+				"use `tagalong import --unsure migrate` if the current code needs it, and `--unsure keep` if it was withdrawn", hook.Version))
+			return
+		}
 		d := n.catalog.Current(group.Function)
 		if d != nil && d.Manifest.Level != part.Level && n.barrier == 0 && n.mayBeFunctionsLevel(group.Function, part) {
 			options.Create = 0

@@ -42,7 +42,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	}
 	if c.Restores {
 		d.Raise(state.Barrier{Version: c.Began, Imported: part.Next == ""})
-	} else if part.Next == "" && !part.HandedOver {
+	} else if part.Next == "" && part.Migrate {
 		s.oweDroppedHook(g, d)
 	}
 	var result []byte
@@ -60,7 +60,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 
 // oweDroppedHook gives imported keys the last migration that they have missed. They had no chance of it while it was deployed.
 func (s *Server) oweDroppedHook(g *group, d *state.Draft) {
-	if hook := s.Invoker.Skipped(g.Group, &d.Header); hook != nil && d.Header.FunctionVersion != 0 && s.Catalog.Version() >= version.Third {
+	if hook := s.Invoker.Skipped(g.Group, &d.Header); hook != nil && d.Header.FunctionVersion != 0 {
 		d.Postpone(state.Postponement{Version: hook.Version})
 	}
 }

@@ -36,6 +36,8 @@ type Archive struct {
 	HandedOver bool
 	// Postponed says that the state has yet to get a migration, even if a later version has dropped that.
 	Postponed bool
+	// Migrate is the operator's word that the state is to get its DroppedMigration. It needs version.Third.
+	Migrate bool
 	// Undone is as in Header.
 	Undone bool
 	// Lasting says that the function has a life span, which has not begun for this group. It is false before version.Third.
@@ -82,7 +84,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
 	lacking, named := a.Unheard != "", a.Source != ""
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone, &a.Mortal); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone, &a.Mortal, &a.Migrate); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
@@ -224,6 +226,16 @@ func (a *Archive) WriterAmong(versions []function.Deployment) (version uint64) {
 		}
 	}
 	return version
+}
+
+// DroppedMigration gives the last migration that the state has missed and doesn't owe, or nil.
+// Only an operator knows whether it was dropped because it had done its work, or because it was bad.
+func (a *Archive) DroppedMigration(versions []function.Deployment) *function.Deployment {
+	writer := a.WriterAmong(versions)
+	if writer == 0 || a.HandedOver || a.Postponed || a.Undone || versions[len(versions)-1].Migrates() {
+		return nil
+	}
+	return function.MigrationSince(versions, writer)
 }
 
 // LacksMigrationAmong reports whether the group would miss a postponed migration under a function's versions.

@@ -27,7 +27,7 @@ func importableMail(ch Change) bool {
 
 // Needs is the least version of a cluster that can take the archive.
 func (a *Archive) Needs() version.Cluster {
-	if a.Fenced {
+	if a.Fenced || a.Migrate {
 		return version.Third
 	}
 	for _, ch := range a.Keys {

@@ -13,6 +13,7 @@ import (
 
 // Unsure is the operator's word on state from the first release that may or may not have been migrated.
 // That release's archives don't say which version wrote them, and a migration leaves no trace: see journal/decisions/messages-and-backups/first-backups.md.
+// To an import it also says whether to run a migration that has been dropped.
 type Unsure string
 
 // The answers.
@@ -63,7 +64,7 @@ func (c *contents) mayMigrateAgain(g call.Group, archive *archives.Archive) bool
 // AskWriter settles the writer of an archive that is to be imported. It may be from any cluster, so the numbers in its records prove nothing.
 func (c *Cluster) AskWriter(ctx context.Context, archive *archives.Archive, name string, unsure Unsure) error {
 	if !archive.NamesNoWriter() {
-		return nil
+		return c.settleDroppedMigration(ctx, archive, name, unsure)
 	}
 	all, err := c.Functions(ctx)
 	versions := versionsOf(all, name)
@@ -72,5 +73,26 @@ func (c *Cluster) AskWriter(ctx context.Context, archive *archives.Archive, name
 	}
 	unsure.settle(archive, versions)
 	archive.HandedOver = true // a writer that was only guessed doesn't vouch for the level
+	return err
+}
+
+// settleDroppedMigration puts the answer in an archive that a node would refuse without one.
+func (c *Cluster) settleDroppedMigration(ctx context.Context, archive *archives.Archive, name string, unsure Unsure) error {
+	if unsure == Unasked {
+		return nil
+	}
+	all, err := c.Functions(ctx)
+	var versions []function.Deployment
+	for _, d := range versionsOf(all, name) {
+		versions = function.Append(versions, d)
+	}
+	switch {
+	case archive.DroppedMigration(versions) == nil:
+	case unsure == Migrate:
+		archive.Migrate = true
+	default:
+		latest := versions[len(versions)-1]
+		archive.Writer, archive.WriterVersion = latest.Code, latest.Version
+	}
 	return err
 }
