@@ -13,7 +13,7 @@ type Subscription struct {
 	Freshness      time.Duration
 	// A site names its stream, by Nonce and Holders until it has an ID, and says what it has Seen.
 	Stream *state.Stream
-	Read   LastRead // zero before version.Third
+	Read   Reads // empty before version.Third
 }
 
 // Code implements wire.Value.
@@ -21,9 +21,9 @@ func (s *Subscription) Code(c *wire.Coder) {
 	s.Position.Code(c)
 	s.Base.Code(c)
 	wire.Int(c, &s.Freshness)
-	streams, read := s.Stream != nil, s.Read != LastRead{}
+	streams, read := s.Stream != nil, len(s.Read) > 0
 	if wire.Flags(c, &streams, &read); read {
-		s.Read.Code(c)
+		wire.Slice(c, &s.Read)
 	}
 	if streams { // which takes all that follows
 		if c.Reads() {

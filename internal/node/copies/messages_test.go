@@ -2,6 +2,7 @@ package copies
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"tagalong/internal/node/state"
@@ -18,9 +19,9 @@ func FuzzASubscriptionIsReadAsItWasWritten(f *testing.F) {
 		if wire.Decode(data, &written) != nil {
 			return
 		}
-		written.Read = LastRead{at, version}
+		written.Read = Reads{{From: at, To: at, Version: version}, {To: at}}
 		data = wire.Encode(&written)
-		if err := wire.Decode(data, &read); err != nil || read.Read != written.Read || !bytes.Equal(wire.Encode(&read), data) {
+		if err := wire.Decode(data, &read); err != nil || !slices.Equal(read.Read, written.Read) || !bytes.Equal(wire.Encode(&read), data) {
 			t.Fatalf("%+v is read as %+v, %v", written, read, err)
 		}
 	})

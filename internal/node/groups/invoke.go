@@ -37,7 +37,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	case !reads && (!s.mayWrite(g, c) || by.answerIfSpent(g, c, job)):
 	case refusal != nil:
 		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})
-	case job.Doubtful && !job.Outdated && s.awaitsSkip(g, c):
+	case job.Doubtful && !job.Outdated && s.awaitsSkip(g, c, job):
 	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration") && !s.migrate(g, c, job):
 	case reads && c.UsedID && g.Header.Level == call.Causal && s.Invoker.MayHaveWritten(job) && s.awaitsEarlyAnswer(g, c, job.Version):
 	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch:

@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/copies"
+	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
@@ -37,9 +38,9 @@ func (g *group) unheardSince(migration *function.Deployment) []state.Stream {
 	return slices.DeleteFunc(state.Streams(g.Keys()), func(each state.Stream) bool { return each.Lease.Floor >= migration.Version })
 }
 
-// awaitsSkip reports whether a call must not yet run on keys that lack a dropped migration. A site that doesn't answer
-// may have been called under it, so the group then owes it.
-func (s *Server) awaitsSkip(g *group, c *route.Call) bool {
+// awaitsSkip reports whether a call on keys that lack a dropped migration waits to hear if a site was called under that.
+// Silence is no sign of a call, so a write then skips the migration. A read need not decide, and gets the old code if it can.
+func (s *Server) awaitsSkip(g *group, c *route.Call, job *invoke.Job) bool {
 	skipped := s.unnotedSkip(g)
 	if skipped == nil || g.Header.Postponed || g.Header.Level != call.Causal {
 		return false
@@ -51,23 +52,24 @@ func (s *Server) awaitsSkip(g *group, c *route.Call) bool {
 	if holder := s.awaitedHolder(streams); c.Entry != 0 && s.Now()-c.Arrived < min(c.Timeout/4, closeWithin/2) && s.Health.Up(holder) {
 		s.urgeSites(g, streams)
 		s.wait(g, c, forHolder.at(s.Links.Name(holder)))
-	} else if s.mayWrite(g, c) {
-		s.postpone(g, state.Postponement{})
-		s.serveNext(c)
+		return true
 	}
-	return true
+	if !job.Write {
+		s.Invoker.Revert(c, job, &g.Header)
+	}
+	return false
 }
 
 // noteRead has a group owe the migration that a site's read went without. It reports whether the site's renewal may go on.
-func (s *Server) noteRead(g *group, c *route.Call, read copies.LastRead) bool {
-	if read.At == 0 || g.Header.Level != call.Causal || state.MigrationPending(&g.Header, g.Keys()) {
+func (s *Server) noteRead(g *group, c *route.Call, reads copies.Reads) bool {
+	if len(reads) == 0 || g.Header.Level != call.Causal || state.MigrationPending(&g.Header, g.Keys()) {
 		return true
 	}
 	header := g.Header
 	if uint64(header.SkippedTo) > header.FunctionVersion && len(state.Streams(g.Keys())) == 0 {
 		header.SkippedTo = 0 // no later code has written the group, here or at a site
 	}
-	if !s.Invoker.ReadWithout(g.Group, &header, read.At, read.Version) {
+	if !s.Invoker.ReadWithout(g.Group, &header, reads) {
 		return true
 	}
 	if !s.mayWrite(g, c) {

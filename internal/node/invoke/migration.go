@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
+	"tagalong/internal/wire"
 )
 
 func migrationArgument(from, to uint64) []byte {
@@ -91,15 +92,28 @@ func (iv *Invoker) EndMigration(group state.Group, d *state.Draft, ran uint64) {
 	endMigration(iv.versionsOf(group), d, ran, iv.Catalog.Version() >= version.Third)
 }
 
-// ReadWithout reports whether a state lacks a migration that had been deployed when a site read it under an earlier version.
-func (iv *Invoker) ReadWithout(group state.Group, header *state.Header, at int64, under uint64) bool {
-	return readWithout(iv.versionsOf(group), header, at, under)
+// Burst is a site's reads in close succession.
+type Burst struct {
+	From, To int64  // Unix milliseconds
+	Version  uint64 // of the function
 }
 
-func readWithout(versions []function.Deployment, header *state.Header, at int64, under uint64) bool {
+// Code implements wire.Value.
+func (b *Burst) Code(c *wire.Coder) {
+	wire.Int(c, &b.From)
+	wire.Int(c, &b.To)
+	wire.Uint(c, &b.Version)
+}
+
+// ReadWithout reports whether a state lacks a migration that was current when a site read it under an earlier version.
+func (iv *Invoker) ReadWithout(group state.Group, header *state.Header, reads []Burst) bool {
+	return slices.ContainsFunc(reads, func(b Burst) bool { return readWithout(iv.versionsOf(group), header, b) })
+}
+
+func readWithout(versions []function.Deployment, header *state.Header, b Burst) bool {
 	latest := uint64(len(versions))
-	return writtenByOther(header, latest) && slices.ContainsFunc(versions[min(max(header.Form(), under), latest):], func(d function.Deployment) bool {
-		return d.At != 0 && d.At <= at && d.Migrates()
+	return writtenByOther(header, latest) && slices.ContainsFunc(versions[min(max(header.Form(), b.Version), latest):], func(d function.Deployment) bool {
+		return d.At != 0 && d.At <= b.To && (d.Version == latest || b.From <= versions[d.Version].At) && d.Migrates()
 	})
 }
 

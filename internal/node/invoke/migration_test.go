@@ -74,10 +74,10 @@ func TestAReadAtACutOffSiteOwesItsHooksInAnyHistoryOfFiveDeploys(t *testing.T) {
 	visit = func(h history) {
 		for lastRead := slices.Max(h.forms); lastRead <= uint64(len(h.versions)); lastRead++ {
 			d := state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{})
-			if readWithout(h.versions, &d.Header, 1, 1) {
+			if readWithout(h.versions, &d.Header, Burst{1, 1, 1}) {
 				t.Fatalf("%sa read from before every hook owes one", h.told)
 			}
-			if readWithout(h.versions, &d.Header, int64(lastRead), 1) {
+			if readWithout(h.versions, &d.Header, Burst{1, int64(lastRead), 1}) {
 				d.Postpone(state.Postponement{})
 			}
 			h.migrate(t, d)

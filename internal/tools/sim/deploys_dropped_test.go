@@ -88,11 +88,51 @@ var _ = deploysStories.tell(
 		g.mustEndNew(1, 3)
 	}, nil},
 
-	story{"a cut-off site with a stream is read while a hook comes and goes, and the owner is then written", causal, func(s *stage) {
+	story{"a cut-off site with a stream is read while a hook comes and goes, and the owner is then read", causal, func(s *stage) {
 		g, back := s.readBeyondHook(true, 0)
-		g.add(s.owner)
+		g.mustRun(s.owner, "count", `{}`, 1, nil)
+		back()
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"a bad hook comes and goes with no call, while a site is out", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		back := s.isolate(s.c)
+		s.pass(pick(s.rand, 0, 6*time.Second))
+		s.deployWall(pick(s.rand, "moving wall", "failing wall"), 1)
+		if s.deployWall("old wall", 2); s.chance(0.5) {
+			g.mustRun(s.owner, "count", `{}`, 1, nil)
+		}
+		g.mustRun(s.owner, "add", `{}`, 3, nil)
 		back()
 		g.mustEndNew(2, 3)
+	}, nil},
+
+	story{"a bad hook comes and goes between two reads at a cut-off site", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		back := s.isolate(s.c)
+		s.pass(6 * time.Second)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		s.pass(2 * time.Second)
+		s.deployWall(pick(s.rand, "moving wall", "failing wall"), 1)
+		s.deployWall("old wall", 2)
+		s.pass(2 * time.Second)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		back()
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"a cut-off site is read under a hook, and again after that is dropped", causal, func(s *stage) {
+		g, back := s.readBeyondHook(s.chance(0.5), 6*time.Second)
+		for range 3 {
+			s.pass(2 * time.Second)
+			g.mustRun(s.c, "count", `{}`, 1, s.c)
+		}
+		if s.pass(2 * time.Second); s.chance(0.5) {
+			s.restart(s.c)
+		}
+		back()
+		g.mustEndNew(1, 3)
 	}, nil},
 
 	story{"a failing hook is deployed amid a site's reads, and dropped", causal, func(s *stage) {
@@ -127,16 +167,33 @@ var _ = deploysStories.tell(
 	}, nil},
 )
 
-func TestAReadAtACutOffSiteWithNoStreamOutlastsALaterWrite(t *testing.T) {
+func TestAReadAtACutOffSiteOutlastsALaterWrite(t *testing.T) {
 	t.Parallel()
 	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
-		g, back := s.readBeyondHook(false, 0)
+		g, back := s.readBeyondHook(s.chance(0.5), 0)
 		g.add(s.owner)
 		back()
-		s.pass(10 * time.Second)
-		if got := s.callAt(s.owner, invoking(g.Group, "count", `{}`, "")).Result; !strings.Contains(string(got), `"count":2`) {
-			return fmt.Errorf("the new code finds %s", got)
-		}
-		return nil
+		return g.endsWith(2)
 	})
+}
+
+func TestAReadAtACutOffSiteOutlastsManyLaterOnes(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g, back := s.readBeyondHook(true, 0)
+		for range 130 {
+			s.pass(1100 * ms)
+			g.mustRun(s.c, "count", `{}`, 1, s.c)
+		}
+		back()
+		return g.endsWith(1)
+	})
+}
+
+func (g aside) endsWith(count int) error {
+	g.pass(10 * time.Second)
+	if got := g.callAt(g.owner, invoking(g.Group, "count", `{}`, "")).Result; !strings.Contains(string(got), fmt.Sprint(`"count":`, count)) {
+		return fmt.Errorf("the new code finds %s", got)
+	}
+	return nil
 }

@@ -147,7 +147,7 @@ var _ = deploysStories.tell(
 		g.mustCount(2)
 	}, nil},
 
-	story{"a migration is dropped, and its group called, while a cut-off site holds the old code's writes", causal, func(s *stage) {
+	story{"a group skips a dropped migration while a cut-off site holds the old code's writes", causal, func(s *stage) {
 		g := s.oldWallAt(s.c)
 		back := s.isolate(s.c)
 		s.pass(6 * time.Second)
@@ -155,9 +155,9 @@ var _ = deploysStories.tell(
 		g.mustRun(s.c, "add", `{}`, 1, s.c)
 		s.deployWall("moving wall", 1)
 		s.deployWall("new wall", 1)
-		g.add(s.owner)
+		g.mustRun(s.owner, "add", `{}`, 3, nil)
 		back()
-		g.mustEndNew(4, 3)
+		g.mustCount(3)
 	}, nil},
 
 	story{"a deploy shuts players out of a shared watch, while its migration is postponed", causal, func(s *stage) {

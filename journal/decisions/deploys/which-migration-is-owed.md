@@ -22,7 +22,7 @@ A rollback is known by its code's hash. A revert that is built with any other ch
 Its owner and its sites must agree on that, or they write two forms.
 
 - Each site reports the earliest version of its pending writes. Once all are past the hook, the owner stores the version that the group has skipped to. To raise the header's writer instead would need no new format, but a read would then change a later hook's `from`.
-- A call at the owner waits for those reports. If a site with a stream is silent, the group owes the hook.
-- So it does if any site reports a read from after the hook's deploy. That goes by the cluster's time: to count every unreported read would run a withdrawn hook on groups last read just before it.
+- A call at the owner waits for those reports. If a site with a stream is silent, reads get the old code, and the first write skips the hook. To owe it [ran withdrawn hooks](../../bugs/deploys/withdrawn-hook-runs-on-idle-group.md).
+- The group owes the hook if a site reports a read from while that was current. That goes by the cluster's time: to count every unreported read would run a withdrawn hook on groups last read just before it.
 - A cut-off site that hasn't seen that can't tell a skip from a postponement, and runs the old code.
 - If a site brings a write from before the hook, the group owes the hook after all. If later code has written it meanwhile, the owner runs the write's call under that code.
