@@ -16,16 +16,23 @@ import (
 // boundPollEvery is for the nodes that are out, which may come back before the old bound has passed.
 const boundPollEvery = 5 * time.Second
 
+// errOvertaken ends a deploy for good: one that came while it waited is the later of the two, and must stand.
+var errOvertaken = errors.New("this command has given up")
+
 // outwaitBound repeats a request for as long as it is refused because a node that is out may go by a longer bound.
 func (c *Cluster) outwaitBound(ctx context.Context, request func(*client.Admin) error) func(*client.Admin) error {
+	waited := false
 	return func(a *client.Admin) error {
-		for first := true; ; first = false {
+		for ; ; waited = true {
 			err := request(a)
+			if waited && client.CodeOf(err) == client.Conflict {
+				return fmt.Errorf("%w, so %w", err, errOvertaken)
+			}
 			refusal, ok := errors.AsType[*client.Error](err)
 			if !ok || refusal.Code != client.NoQuorum || refusal.RetryAfter == 0 || refusal.MaybeApplied {
 				return err
 			}
-			if first && c.OnWait != nil {
+			if !waited && c.OnWait != nil {
 				c.OnWait(refusal.Detail)
 			}
 			select {

@@ -196,7 +196,7 @@ func (c *Cluster) Rollback(ctx context.Context, name string, version uint64) (de
 
 // asNextVersion tells each attempt at a deploy the version that it is to become, so that one which was given up can't undo a later deploy.
 func (c *Cluster) asNextVersion(ctx context.Context, name string, attempt func(next uint64) error) (err error) {
-	for tried := uint64(0); tried == 0 || client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome); {
+	for tried := uint64(0); tried == 0 || client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, errOvertaken); {
 		all, unread := c.Functions(ctx)
 		next := uint64(len(versionsOf(all, name))) + 1
 		if unread != nil || next == tried { // or the conflict was with a rival's deploy
