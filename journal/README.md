@@ -562,6 +562,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [`upgrade finish` exited 0 at an old node that was cut off](bugs/deploys/finish-at-old-node-exits-0.md)
 - [`upgrade finish` barred a node that answered, and didn't name it](bugs/deploys/finish-bars-node-that-answers.md)
 - [A node that couldn't load a function kept its groups](bugs/deploys/full-disk-strands-groups-after-deploy.md)
+- [An import ran the bad hook whose damage it was to repair](bugs/deploys/import-reruns-withdrawn-hook.md)
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
 - [A rollback that had been given up undid a later deploy](bugs/deploys/late-rollback-undoes-later-deploy.md)
 - [A change of level is refused while one first seat is out (open)](bugs/deploys/level-change-waits-for-every-first-seat.md)
@@ -592,7 +593,9 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A group that always had a message on its way never ended](bugs/deploys/ticking-sender-never-ends.md)
 - [`--unsure keep` skipped a migration that can't have run](bugs/deploys/unsure-keep-skips-later-migration.md)
 - [Clean stops far apart, or by the second release, stopped a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)
+- [A deploy that had waited out a bound replaced a later hotfix](bugs/deploys/waiting-deploy-undoes-later-deploy.md)
 - [A minted group that was only watched never ended](bugs/deploys/watched-minted-group-never-ends.md)
+- [A dead site made a withdrawn hook run on a group that nobody had called](bugs/deploys/withdrawn-hook-runs-on-idle-group.md)
 
 ### Disks
 
