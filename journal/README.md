@@ -982,6 +982,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A late delete of a key with a lifetime was lost](bugs/time/late-delete-of-expiring-key-is-lost.md)
 - [A node that booted alone with a wrong clock refused good tokens](bugs/time/lone-node-refuses-good-tokens.md)
 - [A call that outlasted a jump back stopped its group](bugs/time/long-call-keeps-group-in-old-time.md)
+- [A cut-off site's add was counted in the next counter](bugs/time/moved-end-counts-add-in-next-round.md)
 - [After a long cut, a node's time stayed seconds ahead of the others'](bugs/time/node-stays-ahead-after-a-cut.md)
 - [A restart beside an absent regional put a node's time an hour ahead](bugs/time/old-clock-correction-expires-keys.md)
 - [After a restart of every node, one clock ended keys everywhere](bugs/time/one-clock-ends-keys-after-restart.md)
@@ -995,6 +996,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A timer or a retry slept after a clock that was ahead](bugs/time/timer-sleeps-after-wrong-clock.md)
 - [A timer starved behind a repeating one](bugs/time/timer-starves-behind-repeating-timer.md)
 - [A timer rang ten seconds late behind keys that had ended](bugs/time/timer-waits-behind-ended-keys.md)
+- [An owner that has just woken counts an add to an ended counter](bugs/time/woken-owner-counts-ended-add.md)
 - [Wrong clocks on most regionals removed keys for good](bugs/time/wrong-clocks-end-keys.md)
 
 ### Tools

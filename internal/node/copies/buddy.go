@@ -152,7 +152,7 @@ func (k *Keeper) onHold(from frames.Sender, h *hold) {
 	}
 	for _, w := range h.Writes {
 		if (w.Position == sp.last+1 || mutant.On("buddy holds past a gap") && w.Position > sp.last) && k.pendingLogBytes.Total() < k.limits.PendingLogBytes {
-			sp.append(w, false)
+			sp.append(w, false, nil)
 		}
 	}
 	if len(h.Writes) > 0 {

@@ -60,21 +60,25 @@ type pendingLog struct {
 
 type pendingWrite struct {
 	state.Write
-	at     time.Duration
-	offset int  // the bytes of those before it, from some start
-	dated  bool // it is a local write that has set an end by the site's time
+	at      time.Duration
+	offset  int      // the bytes of those before it, from some start
+	newEnds []uint32 // of a local write: which of its effects have set an end by the site's time
 }
 
 // storedWrite is a logged write on disk.
 type storedWrite struct {
 	streamID
-	own bool
+	own     bool
+	newEnds []uint32
 	state.Write
 }
 
 func (w *storedWrite) Code(c *wire.Coder) {
 	w.streamID.Code(c)
-	wire.Flags(c, &w.own)
+	dated := w.Run.Local && len(w.newEnds) > 0 // so only from version.Third on
+	if wire.Flags(c, &w.own, &dated); dated {
+		wire.Each(c, &w.newEnds, wire.Uint)
+	}
 	w.Write.Code(c)
 }
 
@@ -94,8 +98,8 @@ func (k *Keeper) openPendingLogs() {
 		if mutant.On("restart forgets pending writes") {
 			return true
 		}
-		sp.keep(w.Write)
-		if then := k.Health.LastRunsTime(); w.own && w.Run.Local && !then.IsZero() && !mutant.On("a restarted site trusts its last run's time") {
+		sp.keep(w.Write, w.newEnds)
+		if then := k.Health.LastRunsTime(); !then.IsZero() && !mutant.On("a restarted site trusts its last run's time") {
 			sp.doubtEnds(then)
 		}
 		sp.synced, sp.inherited = sp.last, w.own
@@ -127,26 +131,26 @@ func (sp *pendingLog) list() {
 	}
 }
 
-func (sp *pendingLog) keep(w state.Write) {
+func (sp *pendingLog) keep(w state.Write, newEnds []uint32) {
 	offset := 0
 	if len(sp.writes) > 0 {
 		offset = sp.writes[0].offset + sp.bytes
 	}
-	sp.writes, sp.last = append(sp.writes, pendingWrite{Write: w, at: sp.keeper.Now(), offset: offset}), w.Position
+	sp.writes, sp.last = append(sp.writes, pendingWrite{Write: w, at: sp.keeper.Now(), offset: offset, newEnds: newEnds}), w.Position
 	sp.bytes += w.Size()
 	sp.keeper.pendingLogBytes.Add(w.Size())
 }
 
-func (sp *pendingLog) append(w state.Write, own bool) {
+func (sp *pendingLog) append(w state.Write, own bool, newEnds []uint32) {
 	w.Compact()
-	sp.keep(w)
+	sp.keep(w, newEnds)
 	sp.list()
-	sp.store(w, own)
+	sp.store(&sp.writes[len(sp.writes)-1], own)
 }
 
-func (sp *pendingLog) store(w state.Write, own bool) {
+func (sp *pendingLog) store(w *pendingWrite, own bool) {
 	k := sp.keeper
-	k.stored = storedWrite{sp.streamID, own, w}
+	k.stored = storedWrite{sp.streamID, own, w.newEnds, w.Write}
 	k.record, k.stored = k.coder.Append(k.record[:0], &k.stored), storedWrite{}
 	k.Disk.Set(sp.key(w.Position), k.record)
 	sp.written = k.DirtyLazily()

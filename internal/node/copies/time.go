@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
 )
 
 // A cut-off site's time may lag: it may have been frozen, or the cluster's may have run ahead. So a local write that sets an end
@@ -26,12 +27,29 @@ type unchecked struct {
 // date changes only if the time leaves the monotonic clock.
 func (k *Keeper) date(now time.Time) int64 { return now.Add(-k.Now()).UnixMilli() }
 
-func hasEnd(e function.Effect) bool { return e.At != 0 }
+func isAdd(e function.Effect) bool { return e.Op == function.Add || e.Op == function.AddFor }
 
-// doubtEnds follows the logging of a local write that has used the time, which by the same reckoning is now.
+// newEnds gives the indexes of the effects that set an end. An add to a counter that had one only names it.
+func newEnds(effects []function.Effect, before state.Keys) (indexes []uint32) {
+	for i, e := range effects {
+		if e.At == 0 {
+			continue
+		}
+		if isAdd(e) && !mutant.On("a leap moves an end that an add had only found") {
+			if old, _ := (state.Values{Keys: before}).Entry(e.Key); old.Expires == e.At {
+				continue
+			}
+		}
+		indexes = append(indexes, uint32(i))
+	}
+	return indexes
+}
+
+func (w *pendingWrite) dated() bool { return len(w.newEnds) > 0 }
+
+// doubtEnds follows the logging of a write. Now is by the reckoning of its ends.
 func (sp *pendingLog) doubtEnds(now time.Time) {
-	w := &sp.writes[len(sp.writes)-1]
-	if w.dated = slices.ContainsFunc(w.Effects, hasEnd); w.dated && sp.uncheckedFrom == 0 {
+	if w := &sp.writes[len(sp.writes)-1]; w.dated() && sp.uncheckedFrom == 0 {
 		sp.unchecked = unchecked{w.Position, sp.keeper.date(now), w.at}
 	}
 }
@@ -49,11 +67,10 @@ func (sp *pendingLog) followLeap() {
 	if leap < leastLeap {
 		return
 	}
-	writes := sp.after(sp.uncheckedFrom - 1)
+	writes, moved := sp.after(sp.uncheckedFrom-1), map[string]int64{}
 	for i := range writes {
-		if w := &writes[i]; w.dated {
-			w.Effects = endsMovedOn(w.Effects, leap)
-			sp.store(w.Write, true)
+		if w := &writes[i]; w.moveEnds(leap, moved) {
+			sp.store(w, true)
 		}
 	}
 	if sp.datedBy += leap; sp.site != nil {
@@ -61,14 +78,25 @@ func (sp *pendingLog) followLeap() {
 	}
 }
 
-func endsMovedOn(effects []function.Effect, by int64) []function.Effect {
-	effects = slices.Clone(effects)
-	for i, e := range effects {
-		if hasEnd(e) {
+// moveEnds puts off the write's new ends. Moved has each key's last such end, as it was: an add names its counter by that, so it follows.
+func (w *pendingWrite) moveEnds(by int64, moved map[string]int64) (changed bool) {
+	effects := slices.Clone(w.Effects)
+	for i, e := range w.Effects {
+		_, sets := slices.BinarySearch(w.newEnds, uint32(i))
+		follows := isAdd(e) && moved[e.Key] != 0 && !mutant.On("an add stays behind when its counter's end is moved")
+		if follows && !mutant.On("a moved end passes an add that came after it") {
+			effects[i].Seen.Now += by
+		}
+		if sets || follows && e.At == moved[e.Key] {
 			effects[i].At = min(e.At, math.MaxInt64-by) + by
 		}
+		if sets && e.Op != function.SetTimer {
+			moved[e.Key] = e.At
+		}
+		changed = changed || sets || follows
 	}
-	return effects
+	w.Effects = effects
+	return changed
 }
 
 // checkEnds lets the writes go that were made before the time was last checked.
@@ -82,7 +110,7 @@ func (sp *pendingLog) checkEnds() {
 	}
 	checkedAt, writes := k.Health.CheckedAt(sp.cutUntil), sp.after(sp.uncheckedFrom-1)
 	sp.uncheckedFrom = 0
-	if i := slices.IndexFunc(writes, func(w pendingWrite) bool { return w.dated && w.at >= checkedAt }); i >= 0 {
+	if i := slices.IndexFunc(writes, func(w pendingWrite) bool { return w.dated() && w.at >= checkedAt }); i >= 0 {
 		sp.uncheckedFrom = writes[i].Position
 	}
 }

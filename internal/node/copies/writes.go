@@ -95,13 +95,17 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 	}}
 	w.Run.Blind, w.Run.Local = ran.outcome.Blind, ran.when == alone && r.keeper.Links.Version() >= version.Third
 	latest, _ := r.viewFor(true)
+	var dated []uint32
+	if ran.when == alone && ran.outcome.Observed != 0 {
+		dated = newEnds(w.Effects, latest)
+	}
 	before := latest.Header
 	latest.Merge(&w, 0)
 	if err := cmp.Or(invoke.CheckSize(r.group, &before, &latest.Header), r.checkShare(ran.when, &latest.Header), invoke.CheckSends(r.group, &r.Header, r, w.Effects)); err != nil {
 		r.latest = view{}
 		return err
 	}
-	if sp.append(w, true); ran.when == alone && ran.outcome.Observed != 0 {
+	if sp.append(w, true, dated); len(dated) > 0 {
 		sp.doubtEnds(r.keeper.Health.Time())
 	}
 	ends := a.Token.Past.EndsSeen()

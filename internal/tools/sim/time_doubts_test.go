@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -335,6 +337,23 @@ func TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo(t *testing.T) {
 		s.freeze(s.c, func() { s.pass(frozenFor) }, false)
 		if late := s.c.tokensAreLate(); late > time.Second {
 			return fmt.Errorf("a token would outlive its end by %v", late)
+		}
+		return nil
+	})
+}
+
+// The frozen nodes' time is then the cluster's, though they hear a regional that ran on.
+func TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether(t *testing.T) {
+	showsAt(t, strict, "frozen-node-takes-ended-tokens", func(s *stage) error {
+		regionals, edges := s.allOf(member.Regional), s.allOf(member.Edge)
+		frozen := slices.Concat(regionals[1:], edges[1:])
+		s.freezeTogether(frozen)
+		s.pass(5 * time.Second)
+		defer setClocks(s.machines, 0)
+		for _, m := range frozen {
+			if late := m.tokensAreLate(); !m.timeOfTokens().IsZero() && late > service.ClockReach+timesAgreeWithin {
+				return fmt.Errorf("at %s, which has heard its peers, a token would outlive its end by %v", m.Name, late)
+			}
 		}
 		return nil
 	})

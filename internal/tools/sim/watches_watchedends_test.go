@@ -12,6 +12,8 @@ import (
 
 func init() {
 	functions["sign"] = native{level: call.Causal, methods: map[string]method{
+		"score":  {true, addPoints},
+		"points": {false, points},
 		"show": {true, func(c *invocation) object {
 			c.emit(function.Effect{Op: function.Put, Key: c.arg.Key, Value: []byte("x"), At: c.now() + c.arg.Lat})
 			return object{}

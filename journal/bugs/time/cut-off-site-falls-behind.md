@@ -6,7 +6,7 @@
 
 **Cause.** The site has no witness, and the write stores a date.
 
-**Fix** (`copies/time.go`). A local write that sets an end stays at its site until a poll has heard the regionals. Whenever the site's time leaps meanwhile, the write's keys and timers are moved on by as much. No other node has seen the write, so the protocol is the same. After a restart of its process, the site measures the leap by its machine's uptime.
+**Fix** (`copies/time.go`). A local write that sets an end stays at its site until a poll has heard the regionals. Whenever the site's time leaps meanwhile, the write's keys and timers are moved on by as much, but [not an end that an add only found](moved-end-counts-add-in-next-round.md). No other node has seen the write, so the protocol is the same. After a restart of its process, the site measures the leap by its machine's uptime.
 
 On real processes, a key of 20 s that was set after a freeze of 30 s was gone after 8 s. It is now there after 15 s, and gone after 25.
 

@@ -16,4 +16,4 @@ The caller's time is no evidence against the caller.
 
 The seeds with wrong clocks showed one more case. If most regionals and most edges are frozen together, theirs is the cluster's time, and tokens go by it until most regionals' dates are set. To go by the others would let a minority of wrong clocks refuse every player.
 
-**Test.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail.
+**Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass.

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/knownbug"
+	"tagalong/internal/wire"
+)
+
+func points(c *invocation) object { return object{"count": c.count("points")} }
+
+func addPoints(c *invocation) object {
+	const key = "points"
+	if c.arg.Lat == 0 {
+		return object{"count": c.add(key, c.arg.N)}
+	}
+	old, _ := c.State.Entry(key)
+	c.emit(function.Effect{Op: function.AddFor, Key: key, N: c.arg.N, At: cmp.Or(old.Expires, c.endOf(c.arg.Lat))})
+	return object{"count": c.count(key) + c.arg.N}
+}
+
+// score is AddFor or, with no lifetime, Add.
+func (s *stage) score(at *machine, sign call.Group, n int, lifetime time.Duration, want int) {
+	add := invoking(sign, "score", fmt.Sprintf(`{"n":%d,"lat":%d}`, n, lifetime.Milliseconds()), "")
+	add.Sent = untold
+	s.expect(at.Name, add, fmt.Sprintf(`{"count":%d}`, want))
+}
+
+func (s *stage) healsWithPoints(sign call.Group, want int) {
+	s.heal()
+	s.pass(6 * time.Second)
+	for _, m := range []*machine{s.owner, s.c} {
+		s.expect(m.Name, invoking(sign, "points", "{}", ""), fmt.Sprintf(`{"count":%d}`, want))
+	}
+	setClocks(s.machines, 0)
+}
+
+// healProbesFirst gives cut-off nodes the time before they can push a write, or take a group over.
+func (s *stage) healProbesFirst(inside []*machine) {
+	var others []wire.Kind
+	for kind := wire.Call; kind < 64; kind++ {
+		others = append(others, kind)
+	}
+	s.heal()
+	for _, m := range inside {
+		s.drop(m, anyone, others...)
+	}
+	s.pass(3 * time.Second)
+}
+
+var _ = timeStories.tell(
+	story{"a cut-off site adds to its owner's counter, and is frozen past its end", causal, func(s *stage) {
+		sign, next := s.signAt(s.c), s.rand.IntN(2)
+		s.score(s.c, sign, 1, 20*time.Second, 1)
+		s.pass(3 * time.Second)
+		inside := s.cutOffSite()
+		s.score(s.c, sign, 500, 20*time.Second, 501)
+		if s.chance(0.5) {
+			s.keepsMemory = true
+			s.restart(s.c)
+		}
+		if s.freezeTogether(inside); next > 0 {
+			s.score(s.owner, sign, next, time.Hour, next)
+		}
+		s.healProbesFirst(inside)
+		s.healsWithPoints(sign, next)
+	}, []string{"a leap moves an end that an add had only found"}},
+
+	story{"a cut-off site begins a counter after a freeze, and adds to it", causal, func(s *stage) {
+		sign := s.signAt(s.c)
+		s.freezeTogether(s.cutOffSite())
+		s.score(s.c, sign, 1, 20*time.Second, 1)
+		s.score(s.c, sign, 20, 20*time.Second, 21)
+		s.score(s.c, sign, 300, 0, 321)
+		if s.chance(0.5) {
+			s.keepsMemory = true
+			s.restart(s.c)
+		}
+		s.healsWithPoints(sign, 321)
+	}, []string{"an add stays behind when its counter's end is moved"}},
+
+	story{"a site begins two counters in turn after a freeze, and has the time before its owner has them", causal, func(s *stage) {
+		sign := s.signAt(s.c)
+		rejoin := s.isolate(s.c)
+		s.pass(3 * time.Second)
+		s.freezeTogether([]*machine{s.c})
+		s.score(s.c, sign, 1, time.Second, 1)
+		s.pass(2 * time.Second)
+		s.score(s.c, sign, 20, time.Minute, 20)
+		s.drop(s.c, anyone, wire.Call, wire.Hold)
+		rejoin()
+		s.pass(6 * time.Second)
+		s.expect(s.c.Name, invoking(sign, "points", "{}", ""), `{"count":20}`)
+		s.healsWithPoints(sign, 20)
+	}, []string{"a moved end passes an add that came after it"}},
+)
+
+// A woken node takes the group over only in some takes.
+func TestAnOwnerThatHasJustWokenDropsAnAddToAnEndedCounter(t *testing.T) {
+	knownbug.Shows(t, "woken-owner-counts-ended-add", func() (broken error) {
+		told := story{kind: causal, play: func(s *stage) {
+			sign := s.signAt(s.c)
+			s.score(s.c, sign, 1, 20*time.Second, 1)
+			s.pass(3 * time.Second)
+			s.isolate(s.c, s.d)
+			s.pass(3 * time.Second)
+			s.score(s.c, sign, 500, 20*time.Second, 501)
+			s.keepsMemory = true
+			s.restart(s.c)
+			s.freezeTogether([]*machine{s.c, s.d})
+			s.score(s.owner, sign, 1, time.Hour, 1)
+			s.heal()
+			s.pass(6 * time.Second)
+			if got := s.callAt(s.owner, invoking(sign, "points", "{}", "")).Result; strings.Contains(string(got), "501") {
+				broken = fmt.Errorf("a counter that got 1 gives %s", got)
+			}
+			setClocks(s.machines, 0)
+		}}
+		for seed := uint64(1); seed <= 100 && broken == nil; seed++ {
+			if failure := told.take(seed); failure != "" {
+				t.Fatal(failure)
+			}
+		}
+		return broken
+	})
+}
