@@ -72,6 +72,17 @@ var _ = outboxStories.tell(story{
 		}
 	},
 }, story{
+	name: "a pot with a spent name is paid without the regionals", kind: strict, catches: []string{"only the directory clears a message"},
+	play: func(s *stage) {
+		p := s.openPot()
+		p.spendName()
+		s.expect(s.c.Name, invoking(p.pot, "add", `{"key":"other","n":1}`, "find"), `{"count":1}`)
+		defer s.cutEdges()()
+		p.pay()
+		s.pass(10 * time.Second)
+		p.mustHaveRun()
+	},
+}, story{
 	name: "a pot with a spent name takes a payment, and is forgotten before its payer hears that", kind: strict,
 	catches: []string{"any message comes back from a forgotten group", "a message leaves while it counts as unposted"},
 	play: func(s *stage) {

@@ -12,4 +12,4 @@ To compare the time of sending with the name's end would have rested on clocks. 
 
 **Test.** The stories "a payment is sent to a pot that is forgotten", "a pot with a spent name takes a payment, and is forgotten before its payer hears that" and "a payer is restored with a payment that a forgotten pot has taken since". It was not run on real processes, where forgetting takes hours.
 
-**Cost.** Such a message to a group that lives on under the horizon takes a read of the directory and one more write, and waits while that shard is out of reach. [An older message](sendor-outwaits-its-receiver.md) is still kept.
+**Cost.** Such a message to a group that lives on under the horizon takes a read of the directory and one more write, and [at first waited](sendor-to-overdue-group-needs-regionals.md) while that shard was out of reach. [An older message](sendor-outwaits-its-receiver.md) is still kept.

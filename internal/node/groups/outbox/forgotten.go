@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
 )
@@ -23,9 +24,19 @@ func (o *Outbox) lookUp(p *posting) {
 			p.finish(nil)
 		case err.Code == call.RequestExpired:
 			o.meetForgotten(p, err)
-		default:
+		case mutant.On("only the directory clears a message"):
 			p.finish(nil)
+		default:
+			o.askReceiver(p)
 		}
+	})
+}
+
+// askReceiver does without the directory: a group that answers is not forgotten.
+func (o *Outbox) askReceiver(p *posting) {
+	o.Router.Send(&route.Call{Group: p.to, Op: route.Touch}, route.Options{}, func(answer *route.Answer) {
+		p.cleared = answer.Err == nil && !answer.Absent
+		p.finish(nil)
 	})
 }
 
