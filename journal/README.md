@@ -806,6 +806,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A `SendOr` that waits until its receiver is forgotten doesn't come back](bugs/messages/sendor-outwaits-its-receiver.md)
 - [A message both ran and came back](bugs/messages/sendor-runs-and-comes-back.md)
 - [A `SendOr` to a forgotten group neither ran nor came back](bugs/messages/sendor-to-forgotten-group-stays.md)
+- [A `SendOr` to a group with a spent name needed the regionals](bugs/messages/sendor-to-overdue-group-needs-regionals.md)
 - [A group that was slow to answer never sent its requests](bugs/messages/slow-group-never-sends-request.md)
 - [A message that passed the time limit was never counted as failed](bugs/messages/slow-message-blocks-its-pair-unlisted.md)
 - [A regional that stalls as it sends can deliver a request late](bugs/messages/stalled-regional-repeats-request-late.md)
@@ -915,6 +916,8 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Serving
 
 - [A call in bulk outlasted its timeout](bugs/serving/bulk-call-outlasts-timeout.md)
+- [A busy group's crowd ended a waiting write in another group](bugs/serving/busy-group-evicts-others-writes.md)
+- [Beside a busy group, no write of 16 KiB could wait](bugs/serving/busy-group-shuts-out-others-writes.md)
 - [A cut-off entry ignored timeouts](bugs/serving/cut-off-entry-ignores-timeouts.md)
 - [A cut-off node gave valid requests 403 and 404](bugs/serving/cut-off-node-refuses-valid-requests.md)
 - [Deleted keys with a lifetime stayed on disk, uncounted](bugs/serving/deleted-keys-pass-group-limit.md)

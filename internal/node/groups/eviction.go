@@ -10,9 +10,13 @@ import (
 )
 
 // evictFor refuses half of what the player that holds most of a pool has waiting, unless the claim's would hold as much.
-// It reports whether that freed anything.
-func (s *Server) evictFor(pool *intake.Pool, claim intake.Claim) bool {
-	if s.Now() < s.evictsAt {
+// A busy group takes no room from others. It reports whether that freed anything.
+func (s *Server) evictFor(g *group, pool *intake.Pool, claim intake.Claim) bool {
+	among, evictsAt := s.attended, &s.evictsAt
+	if pool.Busy(claim) {
+		among, evictsAt = []*group{g}, &g.evictsAt
+	}
+	if s.Now() < *evictsAt {
 		return false
 	}
 	largest, held := pool.Outweighing(claim)
@@ -33,7 +37,7 @@ func (s *Server) evictFor(pool *intake.Pool, claim intake.Claim) bool {
 		evicted, wanted = append(evicted, c), wanted-theirs.Size()
 		return true
 	}
-	for _, g := range s.attended {
+	for _, g := range among {
 		if pool == &s.watchRoom {
 			g.watching = slices.DeleteFunc(g.watching, evicts)
 		} else {
@@ -43,8 +47,8 @@ func (s *Server) evictFor(pool *intake.Pool, claim intake.Claim) bool {
 	for _, c := range evicted {
 		s.Router.Answer(c, &route.Answer{Err: call.Evicted(s.Links.Name(s.Self))})
 	}
-	if len(evicted) == 0 { // a chore is serving them
-		s.evictsAt = s.Now() + turn.Tick
+	if len(evicted) == 0 { // a chore is serving them, or they are in other groups
+		*evictsAt = s.Now() + turn.Tick
 	}
 	return len(evicted) > 0
 }

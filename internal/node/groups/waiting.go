@@ -27,10 +27,10 @@ func (s *Server) roomOf(c *route.Call) (*intake.Pool, intake.Claim) {
 	return &s.waitRoom, claim
 }
 
-func (s *Server) takeRoom(c *route.Call) bool {
+func (s *Server) takeRoom(g *group, c *route.Call) bool {
 	pool, claim := s.roomOf(c)
 	for !pool.Take(claim) {
-		if !s.evictFor(pool, claim) {
+		if !s.evictFor(g, pool, claim) {
 			return false
 		}
 	}
@@ -49,6 +49,8 @@ type queue struct {
 	afterRun  []func() // see betweenRuns
 	releasing bool     // that chore is under way
 	attended  bool     // by the ticks
+
+	evictsAt time.Duration // as the Server's, for evictions within the group
 }
 
 type waiter struct {
@@ -69,7 +71,7 @@ func (s *Server) wait(g *group, c *route.Call, why *reason) {
 	switch {
 	case c.Entry != 0 && s.waitedTooLong(c):
 		s.Router.Answer(c, route.NotNow(why.code, "%q is waiting for %s", c.Group, why.what))
-	case len(g.waiting)+len(g.released) >= maxWaitingInGroup || !s.takeRoom(c):
+	case len(g.waiting)+len(g.released) >= maxWaitingInGroup || !s.takeRoom(g, c):
 		s.Router.Answer(c, route.Refusal(call.Overloaded, "too many calls to %q are waiting for %s", c.Group, why.what))
 	case len(g.released) > 0 && c != s.resumed:
 		g.released = append(g.released, waiter{c, why})

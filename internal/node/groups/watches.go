@@ -102,7 +102,7 @@ func (s *Server) nextRerun() time.Duration {
 
 // watch keeps a read until the group changes.
 func (s *Server) watch(g *group, c *route.Call) {
-	if !s.takeRoom(c) {
+	if !s.takeRoom(g, c) {
 		s.Router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at %s", s.Links.Name(s.Self)))
 		return
 	}

@@ -45,3 +45,21 @@ func TestAFewPlayersCannotFillAPool(t *testing.T) {
 		t.Errorf("twenty players hold %d of %d bytes", p.Used(), p.Limit)
 	}
 }
+
+func TestBusyGroupsLeaveRoomForOthersLargeCalls(t *testing.T) {
+	for _, groups := range []int{1, 2} {
+		p := Pool{Limit: 4 << 20}
+		claim := func(group, player string, size int) Claim {
+			return ClaimOf(call.Group{Function: "f", Name: group}, player, size)
+		}
+		for i := range 600 {
+			p.Take(claim(strconv.Itoa(i%groups), strconv.Itoa(i), 8500))
+		}
+		for range 100 {
+			p.Take(claim("mallory", "mallory", 20_000))
+		}
+		if !p.Take(claim("ann", "ann", 20_000)) || !p.Take(claim("bob", "bob", 300_000)) {
+			t.Errorf("beside %d busy groups, a first call was refused with %d of %d bytes held", groups, p.Used(), p.Limit)
+		}
+	}
+}

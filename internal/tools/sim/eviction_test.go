@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node"
 	"tagalong/internal/session"
 	"tagalong/internal/wire"
 )
@@ -55,6 +57,47 @@ func TestAFullOwnerRefusesItsLargestHolder(t *testing.T) {
 			quiet := wait(2, 300_000)
 			if s.pass(500 * ms); quiet.Err != nil {
 				s.failf("a player with one call (a watch: %v) got %v", watch, quiet.Err)
+			}
+		})
+	}
+}
+
+func TestABusyGroupTakesNoRoomFromAnother(t *testing.T) {
+	t.Parallel()
+	for _, watch := range []bool{false, true} {
+		playOnce(t, causal, func(s *stage) {
+			s.shrink(s.owner)
+			s.openTo(function.AnyPlayer)
+			s.settleOn(s.owner, s.a, s.b)
+			other := named(s.g.Function, "other")
+			s.demand("create", func(n *node.Node, done func(*call.Error)) { n.Create(other, call.Causal, done) })
+			s.demand("move", moving(other, s.owner))
+			waitAt := func(g call.Group) func(player, bytes int) *call.Reply {
+				read := s.reading(s.g, 20*time.Second)
+				read.Group = g
+				seen := s.callAt(s.owner, read)
+				token, _, _ := new(session.Codec).ParseCall(seen.Session)
+				if !watch {
+					token.Past.Seq += 1 << 40
+				}
+				read.Session, read.Watch, read.After = token.String(), watch, seen.Version
+				return func(player, bytes int) *call.Reply {
+					read.Caller, read.Argument = playerNumber(player), []byte("{}"+strings.Repeat(" ", bytes))
+					defer s.pass(ms)
+					return s.start(s.owner, read)
+				}
+			}
+			quiet, busy := waitAt(other), waitAt(s.g.Group)
+			early := quiet(1, 30_000)
+			var crowd []*call.Reply
+			for i := range 450 {
+				crowd = append(crowd, busy(10+i, 8000+i))
+			}
+			late := quiet(2, 30_000)
+			s.pass(100 * ms)
+			full := slices.ContainsFunc(crowd, func(r *call.Reply) bool { return r.Err != nil && r.Err.Code == call.Overloaded })
+			if early.Err != nil || late.Err != nil || early.Result != nil || !full {
+				s.failf("calls (watches: %v) before and after a crowd's got %v and %v, and the crowd filled its share: %v", watch, early.Err, late.Err, full)
 			}
 		})
 	}
