@@ -64,12 +64,52 @@ func (r *rig) settlesRepeats(p *client.Client, level call.Level, count int) erro
 
 func TestARepeatIsSettledAfterManyOthersHaveBeen(t *testing.T) {
 	r := start(t, client.Config{})
-	if err := r.settlesRepeats(r.player(r.a), call.Strict, 70); err != nil {
-		t.Error(err)
-	}
+	knownbug.Shows(t, "late-write-passes-after-64-failures", func() error { return r.settlesRepeats(r.player(r.a), call.Strict, 70) })
 }
 
 func TestACausalRepeatIsSettledWithNoSessionAdded(t *testing.T) {
 	r := start(t, client.Config{})
 	knownbug.Shows(t, "late-write-passes-after-64-failures", func() error { return r.settlesRepeats(r.player(r.a), call.Causal, 1) })
+}
+
+func TestAWriteThatIsRefusedForItsRateCostsNoFurtherCall(t *testing.T) {
+	r := start(t, client.Config{})
+	p, refused := r.player(r.a), put("refused")
+	r.a.Script(refuse(call.Overloaded, false))
+	refused.ID, refused.Once = newID(), true
+	<-begin(p, refused)
+	r.a.Script(func(req call.Request, done func(call.Reply)) {
+		if len(req.Order.After) > 0 {
+			done(refusal(call.OutOfTurn, call.Strict))
+		} else {
+			done(call.Reply{Level: call.Strict, Saved: call.SavedYes})
+		}
+	})
+	r.call(p, put("next"))
+	knownbug.Shows(t, "call-offs-eat-players-rate", func() error {
+		if len(r.a.Received()) > 2 {
+			return errors.New("two writes took more than two calls")
+		}
+		return nil
+	})
+}
+
+func TestARepeatDependsOnNoReadThatCameAfterItsFirstRun(t *testing.T) {
+	r := start(t, client.Config{})
+	p, next := r.player(r.a), r.player(r.a)
+	saves(r.a, call.SavedLocal)
+	r.call(p, put("1"))
+	left, _ := errors.AsType[*client.UnsavedError](p.Close())
+	next.AddSession("f", "g", left.Sessions[0])
+	r.a.Script(func(_ call.Request, done func(call.Reply)) { done(causal(0, "read")) })
+	r.call(next, read("g"))
+	saves(r.a, call.SavedLocal)
+	r.call(next, left.Writes[0])
+	left, _ = errors.AsType[*client.UnsavedError](next.Close())
+	knownbug.Shows(t, "read-before-repeats-strands-them", func() error {
+		if strings.Contains(left.Sessions[0], "read") {
+			return errors.New("the write depends on a read that has seen it")
+		}
+		return nil
+	})
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// maxGivenUp is how many given-up calls a line may gather before a call that may be a read is sent only as one.
 	maxGivenUp = 64
-	// maxFailedRepeats is how many given-up calls a line may have before it calls none off only because that may be a repeat.
+	// maxFailedRepeats is how many calls a line calls off only because they may be repeats. Those come first after a restart.
 	// With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
 	maxFailedRepeats = 64
 	// firstWindow is how many attempts follow a break at first. Each answer allows two more, so a line that keeps breaking wastes few.
@@ -29,6 +29,7 @@ type line struct {
 	last      *operation
 	wanted    int          // those not given up
 	givenUp   []*operation // the others
+	repeats   int          // counts towards maxFailedRepeats
 	sendings  uint64       // counts attempts
 	brokenAt  uint64       // attempts up to this one may be behind one that was refused as out of turn
 	allowed   uint64       // the last attempt that a parked call may make; zero for no limit

@@ -34,6 +34,7 @@ func (op *operation) standIn(end *call.Reply) *operation {
 			return nil
 		}
 		stub.callOff, stub.sparesCausal = true, true
+		op.group.line.repeats++
 	case known && !writes: // one attempt has met code that reads, and another may have met code that writes
 		stub.callOff = true
 	case !op.doubtful(): // only another Client's run is in doubt, and the caller expects no further one
@@ -62,7 +63,7 @@ func (op *operation) mayRepeatLocalWrite() bool {
 
 // mayRepeatDelayedWrite reports whether another Client's attempt under this call's ID may be on its way to a strict or bounded group.
 func (op *operation) mayRepeatDelayedWrite() bool {
-	return op.reused && op.group.level != Causal && len(op.group.line.givenUp) < maxFailedRepeats
+	return op.reused && op.group.level != Causal && op.group.line.repeats < maxFailedRepeats
 }
 
 // barred reports whether a call's method is gone, or is no longer the caller's to call.

@@ -114,8 +114,7 @@ func TestTheLostAttemptOfAWriteThatIsAnsweredAsAReadIsCalledOff(t *testing.T) {
 
 // Calls under their caller's IDs are all named by the next, which can name only so many.
 func TestGivenUpCallsHoldUpNoMethodThatIsNew(t *testing.T) {
-	const held = 64
-	for _, id := range []func() string{func() string { return "" }, newID} {
+	for held, id := range map[int]func() string{64: func() string { return "" }, 70: newID} {
 		bothWays(t, func(r *rig) {
 			r.a.Script(func(req call.Request, done func(call.Reply)) { done(call.Reply{Level: call.Strict}) })
 			p := r.player(r.a)

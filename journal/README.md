@@ -452,6 +452,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Clients
 
 - [A call-off under a method that had become a read fenced nothing](bugs/clients/call-off-under-a-read-fences-nothing.md)
+- [Call-offs use up a player's rate](bugs/clients/call-offs-eat-players-rate.md)
 - [TypeScript and C# let go of the site of their local writes](bugs/clients/client-drops-its-site-in-the-next-cell.md)
 - [One strict call took a client from the only site that could serve its session](bugs/clients/client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](bugs/clients/client-stays-with-cut-off-entry-that-said-back.md)
@@ -480,6 +481,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One lost write failed every repeat after it](bugs/clients/one-loss-fails-every-repeat.md)
 - [One loss failed two calls, in TypeScript and C#](bugs/clients/one-loss-fails-many-calls.md)
 - [After the phone's date was set, a hedged write failed as bad_request](bugs/clients/phone-clock-step-fails-hedged-write.md)
+- [A read before its repeats strands a player's writes at a cut-off site](bugs/clients/read-before-repeats-strands-them.md)
 - [Over plain HTTP, a redial kept a call from its third entry](bugs/clients/redial-keeps-call-from-third-entry.md)
 - [A local write that was refused when sent again replaced the next one](bugs/clients/refused-local-write-lands-after-next.md)
 - [One refusal under an app's own ID stopped its writes beside an outage](bugs/clients/refused-own-id-blocks-later-writes.md)
@@ -605,6 +607,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Two clean stops beside an outage stopped a group](bugs/disks/clean-stops-together-stop-group.md)
 - [A folder that was moved by copying stopped its groups beside an outage](bugs/disks/copied-folder-beside-outage-stops-group.md)
 - [After a step of the date, a mere kill stopped groups beside an outage](bugs/disks/date-step-and-kill-stop-groups.md)
+- [A step of the date close to a kill still stops groups](bugs/disks/date-step-beside-kill-stops-groups.md)
 - [A dead edge made a later clean restart stop the root](bugs/disks/dead-stranger-spoils-restarts.md)
 - [An emptied replica was copied again only after a write](bugs/disks/emptied-replica-waits-for-a-write.md)
 - [A node panicked when its disk failed as Pebble changed manifests](bugs/disks/failed-folder-sync-panics.md)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tagalong/internal/api"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/service"
 )
 
@@ -58,6 +59,19 @@ func TestAKillAfterAStepOfTheDateStopsNoGroup(t *testing.T) {
 	if c.add(c.r1, "team", 3); c.r2.droppedWatermark() {
 		t.Error("r2 has dropped its watermark")
 	}
+}
+
+func TestANodeKeepsItsVoteThroughAStepOfTheDateAfterItsKill(t *testing.T) {
+	c, date := besideAnOutage(t)
+	c.r2.kill()
+	date.step.Store(int64(3 * time.Second))
+	c.r2.start().awaitStatus("is up", func(service.Status) bool { return true })
+	knownbug.Shows(t, "date-step-beside-kill-stops-groups", func() error {
+		if c.r2.droppedWatermark() {
+			return errors.New("r2 can't vote until r3 is back")
+		}
+		return nil
+	})
 }
 
 // Each of these is how a machine looks that has been put back with its memory, unseen by any peer.

@@ -16,7 +16,7 @@ namespace Tagalong
         private const double HeldBackMs = 5;
         private const int MaxOpen = 3;
         /// <summary>
-        /// How many given-up calls a line may have before it calls none off only because that may be a repeat.
+        /// How many calls a line calls off only because they may be repeats. Those come first after a restart.
         /// With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
         /// </summary>
         private const int MaxFailedRepeats = 64;
@@ -89,7 +89,7 @@ namespace Tagalong
         private bool MayRepeatLocalWrite => !Fresh && !Past.OwnerRunsWrites && Clock.TimeOf(id) <= Past.AddedAt;
 
         /// <summary>Another client's attempt under this call's ID may be on its way to a strict or bounded group.</summary>
-        private bool MayRepeatDelayedWrite => !Fresh && !Past.KnownCausal && Past.Line.GivenUp.Count < MaxFailedRepeats;
+        private bool MayRepeatDelayedWrite => !Fresh && !Past.KnownCausal && Past.Line.Repeats < MaxFailedRepeats;
 
         /// <summary>It needs the token of the call before it.</summary>
         public bool HandedOver => Past.Handover.Has(id);
@@ -156,7 +156,11 @@ namespace Tagalong
             {
                 // If only another client's run is in doubt, the caller expects no further one.
                 place.CallOff |= doubtful == 0 && !GivenUp;
-                if (!GivenUp && !IsUnsettled(error)) place.CallOff = place.SparesCausal = true;
+                if (!GivenUp && !IsUnsettled(error))
+                {
+                    place.CallOff = place.SparesCausal = true;
+                    Past.Line.Repeats++;
+                }
                 GiveUp();
             }
             else place?.Leave();

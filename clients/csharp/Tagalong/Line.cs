@@ -21,6 +21,9 @@ namespace Tagalong
         /// <summary>The others.</summary>
         public List<Place> GivenUp { get; } = new();
 
+        /// <summary>Counts the calls that were called off only because they may be repeats.</summary>
+        public int Repeats { get; set; }
+
         /// <summary>Counts attempts.</summary>
         public long Sendings { get; set; }
 

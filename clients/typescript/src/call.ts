@@ -30,7 +30,7 @@ const graceMs = 250;
 const heldBackMs = 5;
 const maxOpen = 3;
 /**
- * How many given-up calls a line may have before it calls none off only because that may be a repeat.
+ * How many calls a line calls off only because they may be repeats. Those come first after a restart.
  * With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
  */
 const maxFailedRepeats = 64;
@@ -118,7 +118,7 @@ export class Call<T> extends Operation implements Holder {
 
   /** Another client's attempt under this call's ID may be on its way to a strict or bounded group. */
   get #mayRepeatDelayedWrite(): boolean {
-    return !this.fresh && !this.past.knownCausal && this.past.line.givenUp.size < maxFailedRepeats;
+    return !this.fresh && !this.past.knownCausal && this.past.line.repeats < maxFailedRepeats;
   }
 
   get handedOver(): boolean {
@@ -376,7 +376,10 @@ export class Call<T> extends Operation implements Holder {
     } else if (place && this.#couldLandLater(error)) {
       // If only another client's run is in doubt, the caller expects no further one.
       place.callOff ||= this.#doubtful === 0 && !place.givenUp;
-      if (!place.givenUp && !this.#isUnsettled(error)) place.callOff = place.sparesCausal = true;
+      if (!place.givenUp && !this.#isUnsettled(error)) {
+        place.callOff = place.sparesCausal = true;
+        this.past.line.repeats++;
+      }
       this.#giveUp();
     } else place?.leave();
     const id = this.fresh && this.#attempts === 0 ? undefined : this.#id;

@@ -38,6 +38,8 @@ export class Line {
   wanted = 0;
   /** The others, each with the way to send it again unless that is under way. */
   readonly givenUp = new Map<Place, (() => void) | undefined>();
+  /** Counts the calls that were called off only because they may be repeats. */
+  repeats = 0;
   /** Counts attempts. */
   sendings = 0;
   /** Attempts up to this one may be behind one that was refused as out of turn. */

@@ -222,7 +222,7 @@ test("added sessions are held once each, and no more of them than a call can car
 // Calls under their caller's IDs are all named by the next, which can name only so many.
 test.for([
   [64, () => undefined],
-  [64, v7],
+  [70, v7],
 ] as const)("%i given-up calls hold up no method that is new", async ([held, id]) => {
   const a = await Entry.start("a");
   const client = await attach([a]);

@@ -15,7 +15,7 @@ A repeat may also fail without reaching the owner. The client then calls it off 
 | --- | --- |
 | Spend the ID for good | A purchase that was refused for want of gold must run under the same ID later |
 | Order the attempts by their clients' clocks | A phone's clock may be ahead by more than its restart takes |
-| Call off every failed write under such an ID | A server that makes its own IDs would leave a call-off for each call of an outage or an overload, and its writes would wait behind them all. So 64 may wait at once, which leaves [a gap](late-write-passes-after-64-failures.md) |
+| Call off every failed write under such an ID | A server that makes its own IDs would leave a call-off for each call of an outage or an overload, and its writes would wait behind them all. Repeats come first after a restart, so a client does it for a group's first 64, which leaves [a gap](late-write-passes-after-64-failures.md) |
 
 **Tests.** The stories "a strict write arrives after its repeat was refused" and its three neighbours, and the conformance stories "a repeat that no owner has answered is settled too" and "an ID that was refused runs later through another client".
 

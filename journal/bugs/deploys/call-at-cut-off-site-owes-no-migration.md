@@ -10,7 +10,7 @@
 
 The owner may be called before the site is back. While a site with a stream is silent, it answers reads by the old code.
 
-**What remains has no fix.** Take two runs, in which a site is read in the cut, or is not. The owner gets the same in both, and must take a write under the later code. In the second, nobody has called the group, and the docs promise that it never gets the hook: programs withdraw a bad hook that way. So it skips the hook in the first too, and to run it afterwards could overwrite what the later code has saved.
+**What remains has no fix while a hook can be withdrawn.** Take two runs, in which a site is read in the cut, or is not. The owner gets the same in both, and must take a write under the later code. In the second, nobody has called the group, and the docs promise that it never gets the hook: programs withdraw a bad hook that way. So it skips the hook in the first too, and to run it afterwards could overwrite what the later code has saved.
 The same holds for any group whose owner is cut off from both deploys. Such a read names the old version in `Tagalong-Function-Version`, so a sweep can tell that it doesn't count.
 
 A site also forgets all but its last 128 bursts of reads, to bound its renewals. A site that learnt the deploys' dates first could keep more, and send only one. That is not tried.

@@ -1,6 +1,6 @@
 # Volumes that go back together can lose a write
 
-**Found by** a review (by a model) of what the manual doesn't promise. It is not fixed, since no fix is possible.
+**Found by** a review (by a model) of what the manual doesn't promise. It is open. The nodes cannot tell by themselves, but an operator could confirm the disks after every machine has booted. That has not been tried.
 
 **How it shows.** Every node's volume gets a snapshot. A strict write is acknowledged. All the machines then boot from those snapshots, vouch for each other, and answer a read without the write.
 
