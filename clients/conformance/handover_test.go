@@ -55,7 +55,8 @@ func storedSessionFitsItsSite(s *stage) {
 
 // repeatElsewhere closes a client with two local writes, and starts their repeats on the other side of the cut.
 func repeatElsewhere(c *city, p *phone, g group) (next *phone, second *command) {
-	next, ids := takeOver(c, p, g, "e4")
+	next = c.attach(nil, "e4")
+	ids := handOver(p, next, g)
 	first, second := next.startWith(g, "add", one, timeout, ids[0]), next.startWith(g, "add", one, timeout, ids[1])
 	first.must()
 	return next, second
@@ -110,28 +111,26 @@ func repeatUnderAnIDLikeAUUID(s *stage) {
 	}
 }
 
-// takeOver gives a client at a node that has the sessions of another's unsaved writes, and their IDs.
-func takeOver(c *city, p *phone, g group, node string) (next *phone, ids []string) {
-	unsaved, next := p.send("close").must(), c.attach(nil, node)
-	for write := range slices.Chunk(unsaved, 2) {
+// handOver closes a client, adds the sessions of its unsaved writes to the next, and gives their IDs.
+func handOver(p, next *phone, g group) (ids []string) {
+	for write := range slices.Chunk(p.send("close").must(), 2) {
 		next.addSession(g, write[1])
 		ids = append(ids, write[0])
 	}
-	return next, ids
+	return ids
 }
 
 func repeatsAreHandedOverAgain(c *city) {
-	g, phones := cutOff(c, 1)
+	g, phones := cutOff(c, 2)
 	p := phones[0]
 	for range 3 {
 		writeLocally(p, g, "add", one)
 	}
-	for _, node := range []string{"e1", "e4"} {
-		var ids []string
-		p, ids = takeOver(c, p, g, node)
-		for _, id := range ids {
-			p.startWith(g, "add", one, timeout, id).must()
+	for _, next := range []*phone{phones[1], c.attach(nil, "e4")} {
+		for _, id := range handOver(p, next, g) {
+			next.startWith(g, "add", one, timeout, id).must()
 		}
+		p = next
 	}
 	equal(c, "the count", p.call(g, "count", key).text, count(3))
 }
@@ -142,7 +141,8 @@ func repeatsOutlastANeighboursWrite(c *city) {
 		writeLocally(phones[writer], g, "add", one)
 	}
 	phones[1].do("close")
-	next, ids := takeOver(c, phones[0], g, "e4")
+	next := c.attach(nil, "e4")
+	ids := handOver(phones[0], next, g)
 	c.Fault("kill", "e1")
 	c.Fault("wipe", "e1")
 	c.mend()

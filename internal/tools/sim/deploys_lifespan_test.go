@@ -76,7 +76,9 @@ func (s *stage) drawLifespans() {
 			s.demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(g.Group, pick(s.rand, s.a, s.c).Name, done) })
 		case 5:
 			model.began = s.now
-			s.mustWork(g.restore(g.export()))
+			archive := g.export()
+			archive.Migrate = true // the operator's answer, if a hook has been dropped
+			s.mustWork(g.restore(archive))
 		default:
 			s.pass(4 * time.Second)
 			s.mustLive(g.Group)
