@@ -635,6 +635,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restarted node awaited an absent voter that it had never met](bugs/disks/restart-awaits-voter-never-met.md)
 - [A restarted edge gave a new group a dead voter, and the group never answered](bugs/disks/restarted-edge-bears-group-beside-dead-one.md)
 - [A box that was killed at the wrong moment ran on its retired disk](bugs/disks/retired-disk-runs-after-a-kill.md)
+- [A rollout stopped at an edge that had restarted just before its outage](bugs/disks/returned-peer-passes-for-restarting.md)
 - [A group whose move could still be taken back was named as lost](bugs/disks/revocable-move-taken-for-lost.md)
 - [A group with the same fault on every voter can't be mended or deleted](bugs/disks/shared-fault-blocks-delete.md)
 - [Containers that shared /dev/shm removed each other's watermarks](bugs/disks/shared-shm-loses-watermarks.md)

@@ -1006,6 +1006,7 @@ components:
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
                 clock_ahead_ms: {type: integer, description: How far its clock is beyond the cluster's time. Absent within a second.}
+                went_back_with: {$ref: "#/components/schemas/Names"}
                 stopped_by: {$ref: "#/components/schemas/Names"}
                 release: {type: object, description: The versions at which the running program can work., properties: {oldest: {type: integer}, latest: {type: integer}}}
                 unchecked: {type: boolean, description: It has yet to read all the replicas that it started with.}

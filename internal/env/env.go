@@ -27,6 +27,8 @@ type Env struct {
 	Log       *slog.Logger
 	Threads   Threads // nil gives the node one lane
 	Title     Title   // nil where no two processes can have one name
+	// OldDiskNote is nil where no disk is put back.
+	OldDiskNote OldDiskNote
 	// TrustDisk is the operator's word that the Disk is never put back, and keeps what it has synced.
 	TrustDisk bool
 	// FunctionLog, unless nil, adds a line to those that a function's developer reads.
@@ -124,6 +126,12 @@ type Title interface {
 
 // Watermark is how far a run has relied on its disk. A crash may come between the writes of two fields.
 type Watermark struct{ Run, Synced, Promised uint64 }
+
+// OldDiskNote says, from run to run, that the disk has gone back. It is kept beside the Disk, where an operator can delete it.
+type OldDiskNote interface {
+	WentBack() bool
+	SetWentBack(bool)
+}
 
 // PromiseLog holds the promises that a run has made ahead of its disk, in a page for each sync that they await.
 type PromiseLog struct {

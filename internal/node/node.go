@@ -65,7 +65,7 @@ func New(config Config, e env.Env) (*Node, error) {
 		n.views = append(n.views, new(m.NewView()))
 	}
 	m.MaxUnsynced = config.unsyncedBytes()
-	m.Health.Geography = n.planner
+	m.Health.Geography, m.Guard.OldDisks = n.planner, oldDisks{n}
 	m.Guard.OnOldDisk = func(reason string) {
 		for _, view := range n.views {
 			view.Guard.Condemn(reason)

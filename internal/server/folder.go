@@ -54,7 +54,7 @@ func makePrivate(dir string) {
 
 func isForeign(e os.DirEntry) bool {
 	name, _, _ := strings.Cut(e.Name(), ".aside-")
-	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "salvage.json", "login-keys.json", "boot", "store", "cache"}, name)
+	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "WENT-BACK", "salvage.json", "login-keys.json", "boot", "store", "cache"}, name)
 }
 
 func (f *folder) unlock() {
@@ -67,6 +67,7 @@ func (f *folder) credentials() string { return filepath.Join(f.dir, "credentials
 func (f *folder) displaced() string   { return filepath.Join(f.dir, "DISPLACED") }
 func (f *folder) salvage() string     { return filepath.Join(f.dir, "salvage.json") }
 func (f *folder) store() string       { return filepath.Join(f.dir, "store") }
+func (f *folder) wentBack() string    { return filepath.Join(f.dir, "WENT-BACK") }
 
 func (f *folder) loginKeys() privateFile { return privateFile(filepath.Join(f.dir, "login-keys.json")) }
 

@@ -152,6 +152,8 @@ type Status struct {
 	Unexcused []string `json:"unexcused,omitempty"`
 	// StoppedBy are those of them that its replicas still name.
 	StoppedBy []string `json:"stopped_by,omitempty"`
+	// WentBackWith are the peers whose disks were put back together with its own, so that their groups are stopped.
+	WentBackWith []string `json:"went_back_with,omitempty"`
 	// Release is the versions at which the running program can work. Those that lack version 7 don't say.
 	Release version.Range `json:"release,omitzero"`
 	// Unchecked is true until it has read all the replicas that it started with.

@@ -3,7 +3,7 @@
 // A node that starts from one can't tell, so its peers do. Whoever relies on a vote first stores how far the voter's disk was
 // synced (storedcounts.go), or an unconfirmed write in its place (unconfirmed.go), and a restarted node votes only once they have vouched for it.
 // Those that it has forgotten are summoned (summons.go). One that is away may be excused (shutdown.go, watermark.go, promises.go, trusted.go). A witness may go back
-// too (uncleanstarts.go). Seencounts.go, hearing.go and copied.go narrow what a majority of old disks, or old memory, can do.
+// too (uncleanstarts.go). Seencounts.go, hearing.go, copied.go and wentback.go narrow what a majority of old disks, or old memory, can do.
 // Tags.go keeps a peer from making its stored count up. docs/protocol.md has the argument.
 package rollback
 
@@ -44,6 +44,7 @@ type Guard struct {
 	OnUnconfirmed func(holder state.VoterID, unconfirmedWrites []UnconfirmedWrite) turn.Mark
 	// ShortcutWrites gives the unconfirmed writes on a peer that the guard doesn't keep.
 	ShortcutWrites func(peer member.ID) []UnconfirmedWrite
+	OldDisks       OldDisks
 
 	views []*View
 
@@ -62,6 +63,7 @@ type Guard struct {
 
 	copied, broken, stoppedCleanly bool // of this run's start
 	whole                          bool // the disk then held all that it had said
+	wentBack                       bool // for certain, and not every fellow voter has vouched since
 
 	watermark                    *env.Watermark // may be nil
 	promises                     promises
@@ -89,6 +91,7 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 	g.openUnconfirmedWrites()
 	g.openSeenCounts()
 	g.openBirth()
+	g.openWentBack()
 	var synced bool
 	last := g.storedShutdownRecord()
 	g.wholeRun, synced = g.openWatermark(last)
@@ -108,6 +111,7 @@ func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard
 func (g *Guard) Tick() {
 	g.tickAwaited()
 	g.tickHearing()
+	g.tickWentBack()
 	g.tickTags()
 	g.tickSeenCounts()
 	g.tickWatermark()

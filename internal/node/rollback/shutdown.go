@@ -121,7 +121,9 @@ func (g *Guard) onNote(from frames.Sender, n *note) {
 	}
 	p := g.peer(from.ID)
 	if n.leaving {
-		p.leftAt = g.turns.Now()
+		p.leftAt, p.leftRun = g.turns.Now(), from.Run
+	} else if from.Run != p.leftRun && !mutant.On("a peer that is back is still restarting") {
+		p.leftAt = 0
 	}
 	if n.stored {
 		p.heardAs = presence{from.Incarnation, from.Run}

@@ -60,6 +60,7 @@ type peer struct {
 	seenCount, savedSeenCount seenCount
 	challengeAt, heedAt       time.Duration
 	disbelieved               bool // and that has been logged
+	wentBack, distrusted      bool // by its last vouch (wentback.go)
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
@@ -74,7 +75,8 @@ type peer struct {
 	presentAs  presence      // in that shutdown record
 	presentAge uint32        // the shutdown records before it that had the same disk present
 	heardAs    presence      // in this run's roll call
-	leftAt     time.Duration // when it called its own roll, or zero
+	leftAt     time.Duration // when it called its own roll, or zero if it is back
+	leftRun    uint64
 }
 
 // owes reports whether the peer has yet to vouch for this run or, if it is familiar, to store its count.
@@ -90,13 +92,16 @@ type vouch struct {
 	storedCount
 	seenCount         seenCount
 	unconfirmedWrites []UnconfirmedWrite
+	wentBack          bool // the sender's own disk
 }
 
 func (*vouch) Kind() wire.Kind { return wire.Vouch }
 func (v *vouch) Code(c *wire.Coder) {
 	v.storedCount.Code(c)
 	v.seenCount.Code(c)
-	wire.Slice(c, &v.unconfirmedWrites)
+	if wire.Slice(c, &v.unconfirmedWrites); wire.More(c, v.wentBack) {
+		wire.Flags(c, &v.wentBack)
+	}
 }
 
 func (g *Guard) openStoredCount() {
@@ -284,7 +289,7 @@ func (g *Guard) testify(from frames.Sender) {
 		g.saveLater(g.peer(from.ID))
 	}
 	p := g.peer(from.ID)
-	reply := &vouch{p.storedCount, p.seenCount, append(g.unconfirmedOn(p), g.ShortcutWrites(p.id)...)}
+	reply := &vouch{p.storedCount, p.seenCount, append(g.unconfirmedOn(p), g.ShortcutWrites(p.id)...), g.wentBack && g.OldDisks.MayConfess()}
 	reply.passRun = from.Run
 	g.turns.Await(g.witnessed, func() { g.net.Send(from.ID, reply) })
 }
@@ -309,7 +314,7 @@ func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 	if g.Blind || mutant.On("last seen count exposes nothing") {
 		v.seenCount = seenCount{}
 	}
-	if g.accused(p, seenCount{v.incarnation, v.run, v.mark, v.tag}, v.seenCount) {
+	if g.accused(p, seenCount{v.incarnation, v.run, v.mark, v.tag}, v.seenCount) || g.distrusts(p, v) {
 		return
 	}
 	g.dateUnconfirmedWrites(from)

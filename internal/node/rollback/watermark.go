@@ -29,6 +29,7 @@ func (g *Guard) openWatermark(f *shutdownRecord) (whole uint64, synced bool) {
 	reached, known := g.turns.Reached(last.Run)
 	if !known || uint64(reached) < last.Synced {
 		g.copied = g.copied || !mutant.On("disk behind its watermark passes for its original") // it was put back within its own files
+		g.setWentBack(true)
 		return 0, false
 	}
 	// A later run on this machine would have moved it, unless that was killed in its start. One elsewhere may have said more than the disk holds.

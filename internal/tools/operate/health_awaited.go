@@ -17,7 +17,13 @@ func (h *Health) noteAwaited(standing map[string]client.NodeStatus) {
 			continue
 		}
 		for _, peer := range n.Status.Awaiting {
-			awaiting[peer] = append(awaiting[peer], n.Name)
+			if !wentBack(n) && !wentBack(standing[peer]) {
+				awaiting[peer] = append(awaiting[peer], n.Name)
+			}
+		}
+		if wentBack(n) {
+			h.note("put back to old copies together, so their groups may have lost writes, and are stopped",
+				"to accept the loss, delete WENT-BACK in each folder and restart those nodes", n.Name)
 		}
 		for _, peer := range n.Status.Unexcused {
 			if p, known := standing[peer]; known && (p.Status == nil || p.Status.Isolated) && !n.Status.Isolated {
@@ -39,3 +45,5 @@ func (h *Health) noteAwaited(standing map[string]client.NodeStatus) {
 		h.note(fmt.Sprintf("groups may be stopped until %s is back: %d of the nodes that have restarted can't vote beside it without its word", peer, stopped[peer]), remedy, peer)
 	}
 }
+
+func wentBack(n client.NodeStatus) bool { return n.Status != nil && len(n.Status.WentBackWith) > 0 }

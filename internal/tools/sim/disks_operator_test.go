@@ -134,19 +134,44 @@ func (s *stage) replaceBoxBesideAnEdge() {
 
 var advisedRemoval = regexp.MustCompile(`this frees them: tagalong remove --dead (\w+)`)
 
-// rollBesideAnEdge restarts or boots each node while an edge is out, and waits at the gate after each. If that stays shut, it takes the advice.
+// restartGate is `status --wait --restarted`.
+func restartGate(restarted, out *machine) func(schema.ClusterStatus) operate.Health {
+	return func(status schema.ClusterStatus) operate.Health {
+		health, _ := operate.DiagnoseRestart(status, nil, restarted.Domain, out.Name)
+		return health
+	}
+}
+
+// rollBesideAnEdge restarts, boots or kills each node while an edge is out. The gate must open after each, with no disk given up.
 func (s *stage) rollBesideAnEdge() {
 	out, others := s.cutOffAnEdge()
 	for _, m := range others {
-		pick(s.rand, func(m *machine) { s.restartCleanly(m) }, s.bootCleanly, s.bootCleanly, s.restartOrCutPower)(m)
-		gate := func(status schema.ClusterStatus) operate.Health {
-			health, _ := operate.DiagnoseRestart(status, nil, m.Domain, out.Name)
-			return health
-		}
+		pick(s.rand, func(m *machine) { s.restartCleanly(m) }, s.bootCleanly, s.bootCleanly, s.restart)(m)
+		s.awaitGate(repairWithin, restartGate(m, out))
+	}
+	s.heal()
+}
+
+// cutPowerBesideAnEdge is a rollout in which machines also crash. Only such a crash may keep the gate shut until its advice is taken.
+func (s *stage) cutPowerBesideAnEdge() {
+	out, others := s.cutOffAnEdge()
+	crashed := false
+	for _, m := range others {
+		pick(s.rand, func(m *machine) { s.restartCleanly(m) }, s.bootCleanly, s.restart, func(m *machine) {
+			s.keepsMemory, crashed = false, true
+			s.restart(m)
+			s.keepsMemory = true
+		})(m)
+		gate := restartGate(m, out)
 		if last, passed := s.passesGate(progressWithin, gate); !passed {
 			if advice := advisedRemoval.FindStringSubmatch(fmt.Sprint(last.Problems)); advice != nil {
-				s.byName[advice[1]].oldDisk = true
-				s.removeDead(pick(s.rand, s.allOf(member.Regional)...), s.byName[advice[1]])
+				if !crashed || advice[1] != out.Name {
+					s.failf("status advises a needless removal: %v", last.Problems)
+				}
+				out.oldDisk = true
+				if refusals := s.removeDead(s.anyEntry().nearestRegional(), out); refusals != nil {
+					s.failf("the removal that status advises is refused: %v", refusals)
+				}
 			}
 			s.awaitGate(repairWithin, gate)
 		}
@@ -155,11 +180,15 @@ func (s *stage) rollBesideAnEdge() {
 	s.setStanding(member.Active, out)
 }
 
-func (s *stage) restartOrCutPower(m *machine) {
-	s.keepsMemory = s.chance(0.5)
-	s.restart(m)
-	s.keepsMemory = true
-}
+var _ = disksStories.tell(story{"a rollout ends beside an edge that is out, with no disk given up", strict, func(s *stage) {
+	s.remember()
+	for range 3 {
+		s.g = s.addGroup(strict.function, strict.level)
+		s.mustWriteAt(pick(s.rand, s.machines...), progressWithin)
+		s.awaitGate(repairWithin, plainStatus)
+		s.rollBesideAnEdge()
+	}
+}, []string{"a peer that is back is still restarting"}})
 
 var _ = disksStories.tell(story{"an operator does whatever the commands allow", strict, func(s *stage) {
 	s.remember()
@@ -171,6 +200,6 @@ var _ = disksStories.tell(story{"an operator does whatever the commands allow", 
 		s.g = pick(s.rand, s.groups...)
 		s.mustWriteAt(pick(s.rand, s.machines...), progressWithin)
 		s.awaitGate(repairWithin, plainStatus)
-		pick(s.rand, s.giveUpTheSilent, s.giveUpAmidAMove, s.replaceDiskBesideRot, s.replaceBoxBesideAnEdge, s.rollBesideAnEdge)()
+		pick(s.rand, s.giveUpTheSilent, s.giveUpAmidAMove, s.replaceDiskBesideRot, s.replaceBoxBesideAnEdge, s.rollBesideAnEdge, s.cutPowerBesideAnEdge)()
 	}
 }, nil})

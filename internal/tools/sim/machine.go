@@ -30,6 +30,7 @@ type machine struct {
 	stalls      int           // faults that keep its syncs from ending
 	stalledSync func()        // the sync that they hold up
 	cpu         *cpu          // nil if work takes no time
+	wentBack    bool          // a note beside the disk
 	watermark   env.Watermark
 	promises    env.PromiseLog // counts only beside the watermark
 	oldDisk     bool           // the disk is an old copy, which the node may condemn
@@ -89,7 +90,7 @@ func (m *machine) boot(found bool) {
 	}
 	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes, LeastIndexed: 1, TimeByUptime: m.timeByUptime()}
 	runner := &runner{process: p, loaded: map[string]bool{}}
-	e := env.Env{Clock: p, Network: p, Disk: p, Runner: runner, Host: p, Authority: p, Outbound: p.wayOut(),
+	e := env.Env{Clock: p, Network: p, Disk: p, Runner: runner, Host: p, OldDiskNote: p, Authority: p, Outbound: p.wayOut(),
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.trustsDisks, MostSteps: 1 << 19}
 	if p.lanes > 1 {
 		t := p.drawThreads(runner)
@@ -144,7 +145,7 @@ func (m *machine) crashKeeping(turns int) {
 func (m *machine) replaceDisk(d *disk) {
 	m.crash()
 	m.stats["disks lost"]++
-	m.disk, m.oldDisk = d, d.keys.Len() > 0
+	m.disk, m.oldDisk, m.wentBack = d, d.keys.Len() > 0, false
 	m.badDisks |= 1 << (m.index % 64)
 	// A copy may hold writes that were never synced.
 	for _, value := range d.keys.Values() {
@@ -332,6 +333,12 @@ func (p *process) Condemn(reason string) {
 
 // Watermark is part of env.Host.
 func (p *process) Watermark() *env.Watermark { return &p.watermark }
+
+// WentBack is part of env.OldDiskNote.
+func (p *process) WentBack() bool { return p.wentBack }
+
+// SetWentBack is part of env.OldDiskNote.
+func (p *process) SetWentBack(wentBack bool) { p.wentBack = wentBack }
 
 // PromiseLog is part of env.Host.
 func (p *process) PromiseLog() *env.PromiseLog { return &p.promises }
