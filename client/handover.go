@@ -20,13 +20,7 @@ type handover struct {
 // sessionOf gives the text that hands the i-th write over.
 func (u *unsavedWrites) sessionOf(i int) string {
 	w := u.writes[i]
-	own := strings.Split(w.session, ",")
-	if i == 0 || w.session == "" {
-		own = slices.DeleteFunc(own, demands)
-	}
-	if i < len(u.writes)-1 || w.session == "" { // a program might skip an empty text
-		own = append(w.markedReceipts(), own...)
-	}
+	own := append(w.markedReceipts(), strings.FieldsFunc(w.session, func(r rune) bool { return r == ',' })...)
 	for i, token := range own {
 		own[i] = url.PathEscape(w.request.ID) + "=" + token
 	}
@@ -63,8 +57,8 @@ func (h *handover) sessionFor(id, held string) string {
 
 // causesOf gives what a repeat that is local again depends on. The session that it carried may cover its own first run.
 func (h *handover) causesOf(sent *call.Request) string {
-	if tokens := h.tokens[sent.ID]; slices.ContainsFunc(tokens, demands) {
-		return strings.Join(tokens, ",")
+	if h.has(sent.ID) {
+		return strings.Join(h.tokens[sent.ID], ",") + "," // none is this Client's own, so none may be merged
 	}
 	return sent.Session
 }

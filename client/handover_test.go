@@ -37,41 +37,6 @@ func TestAThirdClientTakesOverTheRestOfTheRepeats(t *testing.T) {
 	knownbug.Shows(t, "rest-of-repeats-waits-for-site", func() error { return repeat(1) })
 }
 
-// settlesRepeats has so many repeats fail in a row, and reports whether the last is called off before the next write.
-func (r *rig) settlesRepeats(p *client.Client, level call.Level, count int) error {
-	r.a.Script(func(req call.Request, done func(call.Reply)) {
-		switch {
-		case req.Order.CallOff:
-			done(call.Reply{Level: level})
-		case string(req.Argument) == "repeat":
-			done(refusal(call.NoQuorum, level))
-		default:
-			done(call.Reply{Level: level, Saved: call.SavedYes})
-		}
-	})
-	r.call(p, put("start"))
-	repeat := put("repeat")
-	for range count {
-		repeat.ID, repeat.Once = newID(), true
-		<-begin(p, repeat)
-	}
-	r.call(p, put("next"))
-	if !slices.ContainsFunc(r.a.Received(), func(c call.Request) bool { return c.ID == repeat.ID && c.Order.CallOff }) {
-		return errors.New("the next write has run, and an earlier client's attempt still may")
-	}
-	return nil
-}
-
-func TestARepeatIsSettledAfterManyOthersHaveBeen(t *testing.T) {
-	r := start(t, client.Config{})
-	knownbug.Shows(t, "late-write-passes-after-64-failures", func() error { return r.settlesRepeats(r.player(r.a), call.Strict, 70) })
-}
-
-func TestACausalRepeatIsSettledWithNoSessionAdded(t *testing.T) {
-	r := start(t, client.Config{})
-	knownbug.Shows(t, "late-write-passes-after-64-failures", func() error { return r.settlesRepeats(r.player(r.a), call.Causal, 1) })
-}
-
 func TestAWriteThatIsRefusedForItsRateCostsNoFurtherCall(t *testing.T) {
 	r := start(t, client.Config{})
 	p, refused := r.player(r.a), put("refused")
@@ -86,12 +51,9 @@ func TestAWriteThatIsRefusedForItsRateCostsNoFurtherCall(t *testing.T) {
 		}
 	})
 	r.call(p, put("next"))
-	knownbug.Shows(t, "call-offs-eat-players-rate", func() error {
-		if len(r.a.Received()) > 2 {
-			return errors.New("two writes took more than two calls")
-		}
-		return nil
-	})
+	if calls := len(r.a.Received()); calls > 2 {
+		t.Errorf("two writes took %d calls", calls)
+	}
 }
 
 func TestARepeatDependsOnNoReadThatCameAfterItsFirstRun(t *testing.T) {
@@ -106,10 +68,7 @@ func TestARepeatDependsOnNoReadThatCameAfterItsFirstRun(t *testing.T) {
 	saves(r.a, call.SavedLocal)
 	r.call(next, left.Writes[0])
 	left, _ = errors.AsType[*client.UnsavedError](next.Close())
-	knownbug.Shows(t, "read-before-repeats-strands-them", func() error {
-		if strings.Contains(left.Sessions[0], "read") {
-			return errors.New("the write depends on a read that has seen it")
-		}
-		return nil
-	})
+	if strings.Contains(left.Sessions[0], "read") {
+		t.Error("the write depends on a read that has seen it")
+	}
 }

@@ -88,8 +88,8 @@ func (c *Client) start(op *operation) {
 	}
 	op.group.used = c.elapsed()
 	if op.push == nil {
-		heldBack := op.resend == nil && op.failsUnsent()
-		if heldBack && !op.mayRepeatDelayedWrite() { // which needs its place in the line
+		if op.resend == nil && op.failsUnsent() {
+			op.noteFailure(op.lastError)
 			return
 		}
 		if op.request.ID == "" {
@@ -100,7 +100,7 @@ func (c *Client) start(op *operation) {
 		}
 		c.started++
 		op.serial, op.losses = c.started, op.group.losses
-		if op.join(); op.finished || heldBack {
+		if op.join(); op.finished {
 			return
 		}
 	} else {
@@ -353,6 +353,7 @@ func (op *operation) take(a *attempt, reply Reply, from *connection) {
 		defer op.group.renewWatches(a.link)
 	}
 	op.noteSaved(a, got)
+	op.group.line.stops.noteAnswer(a, got)
 	if a.watching && got.Err == nil {
 		op.takeResult(a, reply)
 		return

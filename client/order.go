@@ -13,9 +13,6 @@ import (
 const (
 	// maxGivenUp is how many given-up calls a line may gather before a call that may be a read is sent only as one.
 	maxGivenUp = 64
-	// maxFailedRepeats is how many calls a line calls off only because they may be repeats. Those come first after a restart.
-	// With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
-	maxFailedRepeats = 64
 	// firstWindow is how many attempts follow a break at first. Each answer allows two more, so a line that keeps breaking wastes few.
 	firstWindow = 8
 )
@@ -29,7 +26,6 @@ type line struct {
 	last      *operation
 	wanted    int          // those not given up
 	givenUp   []*operation // the others
-	repeats   int          // counts towards maxFailedRepeats
 	sendings  uint64       // counts attempts
 	brokenAt  uint64       // attempts up to this one may be behind one that was refused as out of turn
 	allowed   uint64       // the last attempt that a parked call may make; zero for no limit
@@ -37,6 +33,7 @@ type line struct {
 	lastError *Error       // of any in the line
 	latest    uint64       // the serial of the last to join
 	saved     string       // covers the causal writes that were saved while others waited here, whose sessions lack them
+	stops     stops
 }
 
 // A place is an operation's in its line.
@@ -49,7 +46,6 @@ type place struct {
 	parked         bool
 	givenUp        bool
 	callOff        bool // it is given up, and asks only to be fenced off
-	sparesCausal   bool // the call-off is only for a group that is strict or bounded
 	sentInLine     bool // an attempt has gone with its place, and so could write
 	sentAsWrite    bool // an attempt has said that the client knows it for one
 	asRead         bool // it has none, and so must not run as a write
@@ -87,9 +83,9 @@ func (op *operation) takePlace(writes, known bool) {
 // nothing of the calls before it, so those are named too.
 func (op *operation) order() (order call.Order, complete bool) {
 	order = call.Order{Read: op.asRead, Nonce: op.nonce, GivenUp: op.givenUp, CallOff: op.callOff}
-	order.Firm = !op.sparesCausal && (op.givenUp || op.before != nil || op.behind != nil)
+	order.Firm = op.givenUp || op.before != nil || op.behind != nil
 	if writes, _ := op.client.pool.methods.writes(&op.request); op.nonce != 0 {
-		order.Unsure = !writes
+		order.Unsure, order.Stops = !writes, op.group.line.stops.ids()
 	}
 	complete = true
 	for earlier := op.before; earlier != nil; earlier = earlier.before {
@@ -208,6 +204,9 @@ func (op *operation) leave(end *call.Reply) {
 		l.givenUp = slices.DeleteFunc(l.givenUp, func(other *operation) bool { return other == op })
 	} else {
 		l.wanted--
+	}
+	if end.Err != nil {
+		op.noteFailure(end.Err)
 	}
 	before, behind := op.before, op.behind
 	op.before, op.behind = nil, nil

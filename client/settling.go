@@ -14,7 +14,7 @@ import (
 func (op *operation) standIn(end *call.Reply) *operation {
 	mayCallOff := op.group.ownerRunsWrites()
 	stub := &operation{request: op.request, mintedAt: op.mintedAt, serial: op.serial, losses: op.losses, done: func(Reply, error) {}, maybe: true, finished: true}
-	stub.place = place{nonce: op.nonce, givenUp: true, callOff: op.callOff || mayCallOff, sparesCausal: op.sparesCausal}
+	stub.place = place{nonce: op.nonce, givenUp: true, callOff: op.callOff || mayCallOff}
 	switch writes, known := op.client.pool.methods.writes(&op.request); {
 	case op.client.closing, end.Saved != 0:
 		return nil
@@ -29,12 +29,7 @@ func (op *operation) standIn(end *call.Reply) *operation {
 	case known && !writes && !op.sentAsWrite:
 		return nil
 	case !op.unsettled(end.Err):
-		// An owner that refuses a repeat stops the earlier attempts by itself.
-		if !op.mayRepeatDelayedWrite() || end.Err == nil || end.Err.Code == Conflict || end.Err.Code == FunctionError {
-			return nil
-		}
-		stub.callOff, stub.sparesCausal = true, true
-		op.group.line.repeats++
+		return nil
 	case known && !writes: // one attempt has met code that reads, and another may have met code that writes
 		stub.callOff = true
 	case !op.doubtful(): // only another Client's run is in doubt, and the caller expects no further one
@@ -59,11 +54,6 @@ func (op *operation) mayRepeatLocalWrite() bool {
 	}
 	made, dated := schema.TimeOfID(op.request.ID)
 	return !dated || !made.After(op.group.addedAt)
-}
-
-// mayRepeatDelayedWrite reports whether another Client's attempt under this call's ID may be on its way to a strict or bounded group.
-func (op *operation) mayRepeatDelayedWrite() bool {
-	return op.reused && op.group.level != Causal && op.group.line.repeats < maxFailedRepeats
 }
 
 // barred reports whether a call's method is gone, or is no longer the caller's to call.

@@ -114,7 +114,7 @@ func TestTheLostAttemptOfAWriteThatIsAnsweredAsAReadIsCalledOff(t *testing.T) {
 
 // Calls under their caller's IDs are all named by the next, which can name only so many.
 func TestGivenUpCallsHoldUpNoMethodThatIsNew(t *testing.T) {
-	for held, id := range map[int]func() string{64: func() string { return "" }, 70: newID} {
+	for held, id := range map[int]func() string{64: func() string { return "" }, 33: newID} {
 		bothWays(t, func(r *rig) {
 			r.a.Script(func(req call.Request, done func(call.Reply)) { done(call.Reply{Level: call.Strict}) })
 			p := r.player(r.a)
@@ -136,8 +136,8 @@ func TestGivenUpCallsHoldUpNoMethodThatIsNew(t *testing.T) {
 					ended[req.ID] = true
 					done(call.Reply{Level: call.Strict})
 				default:
-					if len(ended) != held {
-						r.Errorf("the write ran after %d calls were settled", len(ended))
+					if len(ended) != held || slices.Contains(req.Order.Stops, call.AnyID) != (id() != "") {
+						r.Errorf("the write ran after %d calls were settled, and stopped %q", len(ended), req.Order.Stops)
 					}
 					done(call.Reply{Level: call.Strict, Saved: call.SavedYes})
 				}

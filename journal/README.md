@@ -452,7 +452,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Clients
 
 - [A call-off under a method that had become a read fenced nothing](bugs/clients/call-off-under-a-read-fences-nothing.md)
-- [Call-offs use up a player's rate](bugs/clients/call-offs-eat-players-rate.md)
+- [Call-offs used up a player's rate](bugs/clients/call-offs-eat-players-rate.md)
 - [TypeScript and C# let go of the site of their local writes](bugs/clients/client-drops-its-site-in-the-next-cell.md)
 - [One strict call took a client from the only site that could serve its session](bugs/clients/client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](bugs/clients/client-stays-with-cut-off-entry-that-said-back.md)
@@ -475,13 +475,14 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The Go client dropped sound sockets on a slow link](bugs/clients/go-uploads-fail-on-slow-link.md)
 - [A write in doubt ran after its session was lost](bugs/clients/hedged-write-runs-after-session-lost.md)
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
-- [A delayed write can still land last, after many failures or in a causal group](bugs/clients/late-write-passes-after-64-failures.md)
+- [A delayed write could still land last, after many failures or in a causal group](bugs/clients/late-write-passes-after-64-failures.md)
+- [A delayed write can land on top of a local write that followed its repeat](bugs/clients/late-write-passes-local-write.md)
 - [One lost session failed every call in flight](bugs/clients/lost-session-fails-many-calls.md)
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)
 - [One lost write failed every repeat after it](bugs/clients/one-loss-fails-every-repeat.md)
 - [One loss failed two calls, in TypeScript and C#](bugs/clients/one-loss-fails-many-calls.md)
 - [After the phone's date was set, a hedged write failed as bad_request](bugs/clients/phone-clock-step-fails-hedged-write.md)
-- [A read before its repeats strands a player's writes at a cut-off site](bugs/clients/read-before-repeats-strands-them.md)
+- [A read before its repeats stranded a player's writes at a cut-off site](bugs/clients/read-before-repeats-strands-them.md)
 - [Over plain HTTP, a redial kept a call from its third entry](bugs/clients/redial-keeps-call-from-third-entry.md)
 - [A local write that was refused when sent again replaced the next one](bugs/clients/refused-local-write-lands-after-next.md)
 - [One refusal under an app's own ID stopped its writes beside an outage](bugs/clients/refused-own-id-blocks-later-writes.md)

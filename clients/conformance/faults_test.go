@@ -23,6 +23,7 @@ func TestWithFailingNodes(t *testing.T) {
 		c.tell("another client repeats several writes beyond the cut", repeatsNeedNoSite)
 		c.tell("a repeat follows what was seen between the unsaved writes", repeatFollowsWhatWasSeen)
 		c.tell("repeats that are local again are handed over again", repeatsAreHandedOverAgain)
+		c.tell("a repeat depends on no read that has seen its first run", readBeforeRepeats)
 		c.tell("repeats outlast a neighbour's write that they had seen", repeatsOutlastANeighboursWrite)
 		c.tell("an ID that was refused runs later through another client", refusedIDRunsLater)
 		c.tell("a lost session fails one call, and marks a watch", lostSession)

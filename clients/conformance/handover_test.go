@@ -2,37 +2,11 @@ package conformance
 
 import (
 	"slices"
-	"time"
 
 	"tagalong/internal/call"
 )
 
 // These are about what one client hands to the next, as when an app restarts.
-
-// The attempt of the client before may still be on its way.
-func unservedRepeat(s *stage) {
-	for _, knowsLevel := range []bool{true, false} {
-		e := s.newEntry("a")
-		e.plays(func(a *attempt) {
-			switch {
-			case a.is("refused") && !givenUp(a):
-				a.refuse(call.NoQuorum)
-			case len(a.Order.After) > 0:
-				a.refuse(call.OutOfTurn)
-			default:
-				serve(a)
-			}
-		})
-		p := s.attach(e)
-		if knowsLevel {
-			p.call(g, "put", "start")
-		}
-		p.startWith(g, "put", "refused", time.Second, "repeat").fails("no_quorum", "timeout")
-		p.call(g, "put", "new")
-		settling := e.got(givenUp)
-		equal(s, "the repeat was settled", len(settling) > 0 && settling[0].ID == "repeat", true)
-	}
-}
 
 func refusedIDRunsLater(c *city) {
 	g, gem, first := group{"inventory", "repeats"}, `{"item":"gem","n":1}`, c.attach(nil, "e1")
@@ -133,6 +107,17 @@ func repeatsAreHandedOverAgain(c *city) {
 		p = next
 	}
 	equal(c, "the count", p.call(g, "count", key).text, count(3))
+}
+
+func readBeforeRepeats(c *city) {
+	g, phones := cutOff(c, 2)
+	writeLocally(phones[0], g, "add", one)
+	ids := handOver(phones[0], phones[1], g)
+	equal(c, "the count at the site", phones[1].call(g, "count", key).text, count(1))
+	phones[1].startWith(g, "add", one, timeout, ids[0]).must()
+	beyond := c.attach(nil, "e4")
+	beyond.startWith(g, "add", one, timeout, handOver(phones[1], beyond, g)[0]).must()
+	equal(c, "the count", beyond.call(g, "count", key).text, count(1))
 }
 
 func repeatsOutlastANeighboursWrite(c *city) {

@@ -44,6 +44,7 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 		if err := cmp.Or(players.CheckRequestID(t.ID, s.onClusterClock(now)), who.player.Spend(now)); err != nil {
 			return err
 		}
+		t.Order.Stops = players.LimitStops(t.Order.Stops, s.onClusterClock(now))
 		// A held read would keep a birth for seconds, and its group nearly always exists.
 		if t.allowance = who.player; t.asksLate {
 			t.NoCreate = true
@@ -54,6 +55,9 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 	bytes := overhead + len(t.Argument) + len(t.Session) + len(t.ID) + len(t.Shown)
 	for _, earlier := range t.Order.After {
 		bytes += len(earlier.ID)
+	}
+	for _, id := range t.Order.Stops {
+		bytes += len(id)
 	}
 	if err := t.account.take(bytes); err != nil {
 		return err

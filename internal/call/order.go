@@ -6,18 +6,26 @@ const OutOfTurn Code = "out_of_turn"
 // MaxAfter bounds the calls that one Order names.
 const MaxAfter = 32
 
+const (
+	// MaxStops bounds an Order's Stops.
+	MaxStops = 32
+	// AnyID, among them, stands for all of the caller's request IDs.
+	AnyID = ""
+)
+
 // Order is a write's place among its client's writes to one group. Reads ignore it, and the zero Order asks for nothing.
 type Order struct {
 	// Nonce is the same for all attempts of a call, and tells them from a later call that repeats its request ID.
 	Nonce uint64
 	// After names earlier calls that were unanswered when this attempt was sent. Each must have run, or been fenced off.
 	After []Earlier
+	// Stops are the request IDs of repeats that have failed. Once this write has run, no attempt under them that was sent before can.
+	Stops []string
 	// Firm has a refusal fence the call off, so that those behind it can go on.
 	Firm bool
 	// GivenUp says that the client no longer wants the write, only to be sure that it can't land later.
 	GivenUp bool
 	// CallOff, with GivenUp, has even a causal group fence the call off and not run it. So any write's method will do, and no argument is needed.
-	// Without Firm it is meant only for a strict or bounded group, and a causal one answers at once.
 	CallOff bool
 	// Unsure says that the client doesn't know whether the method writes. It is out of turn if a deploy has turned that from
 	// a read into a write, since another attempt may have been answered as the read.

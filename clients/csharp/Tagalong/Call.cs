@@ -15,11 +15,6 @@ namespace Tagalong
         /// <summary>A call that is held back takes this long to fail, so that a caller who tries again at once doesn't spin.</summary>
         private const double HeldBackMs = 5;
         private const int MaxOpen = 3;
-        /// <summary>
-        /// How many calls a line calls off only because they may be repeats. Those come first after a restart.
-        /// With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
-        /// </summary>
-        private const int MaxFailedRepeats = 64;
         /// <summary>A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others.</summary>
         private const double OverdueAfterMs = 1000;
         private const double ClockPollMs = 5;
@@ -88,9 +83,6 @@ namespace Tagalong
         /// <summary>A site may hold another client's run under this call's ID. Such an ID is older than the session that came with it.</summary>
         private bool MayRepeatLocalWrite => !Fresh && !Past.OwnerRunsWrites && Clock.TimeOf(id) <= Past.AddedAt;
 
-        /// <summary>Another client's attempt under this call's ID may be on its way to a strict or bounded group.</summary>
-        private bool MayRepeatDelayedWrite => !Fresh && !Past.KnownCausal && Past.Line.Repeats < MaxFailedRepeats;
-
         /// <summary>It needs the token of the call before it.</summary>
         public bool HandedOver => Past.Handover.Has(id);
 
@@ -103,7 +95,7 @@ namespace Tagalong
                 const string detail = "the call was not sent, since the group's node has more calls than it can run";
                 LastError = new(ErrorCode.Overloaded, detail, retryAfter: TimeSpan.FromMilliseconds(Math.Ceiling(Past.PausedUntil - began)));
                 Deadline = RetryAt = began + HeldBackMs;
-                if (MayRepeatDelayedWrite) Join(Writes);
+                NoteFailure(LastError);
             }
             else if (Join(Writes) is { } refusal) (LastError, Deadline) = (refusal, began);
             Start(token);
@@ -146,6 +138,7 @@ namespace Tagalong
         {
             if (Finished) return;
             Finish();
+            if (place != null && !GivenUp) NoteFailure(error);
             if (GivenUp && !Context.Closing && (error.Barred || error.Code == ErrorCode.SessionLost))
             {
                 place!.CallOff = true;
@@ -156,11 +149,6 @@ namespace Tagalong
             {
                 // If only another client's run is in doubt, the caller expects no further one.
                 place.CallOff |= doubtful == 0 && !GivenUp;
-                if (!GivenUp && !IsUnsettled(error))
-                {
-                    place.CallOff = place.SparesCausal = true;
-                    Past.Line.Repeats++;
-                }
                 GiveUp();
             }
             else place?.Leave();
@@ -274,6 +262,7 @@ namespace Tagalong
             if (Finished) return answer;
             Past.Absorb(request, answer, link, connection, place == null ? new(Serial) : new(place.Serial, place.Follows, place.CallOff));
             if (answer.Saved != Saved.None) Past.Handover.NoteSaved(Id, answer.Session);
+            Past.Line.Stops.NoteAnswer(sending, answer);
             if (answer.Error is not { } error) return answer;
             if (ChangedNothing(error)) doubtful--;
             if (error.Code == ErrorCode.OutOfTurn)
@@ -353,14 +342,19 @@ namespace Tagalong
 
         private bool IsUnsettled(TagalongException error) => (doubtful > 0 && sentInLine) || (MayRepeatLocalWrite && error.Code != ErrorCode.Conflict);
 
+        /// <summary>For a write that won't be sent, or won't be again.</summary>
+        private void NoteFailure(TagalongException error)
+        {
+            var stopped = error.Code == ErrorCode.Conflict || (error.Code == ErrorCode.FunctionError && Past.OwnerRunsWrites);
+            if (!Fresh && !unordered && Writes != false && !stopped) Past.Line.Stops.Add(id, Past.Line.Sendings);
+        }
+
         private bool CouldLandLater(TagalongException error)
         {
             if (Context.Closing) return false;
             if (GivenUp) return Context.Tokens.Curable(error);
-            // An owner that refuses a repeat stops the earlier attempts by itself.
-            var unsettled = IsUnsettled(error) || (MayRepeatDelayedWrite && error.Code is not (ErrorCode.Conflict or ErrorCode.FunctionError));
             var tooOld = error.Code == ErrorCode.RequestExpired && Past.OwnerRunsWrites;
-            return unsettled && !tooOld && (sentAsWrite || Writes != false);
+            return IsUnsettled(error) && !tooOld && (sentAsWrite || Writes != false);
         }
 
         private void GiveUp()

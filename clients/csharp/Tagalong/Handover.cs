@@ -37,7 +37,7 @@ namespace Tagalong
         public string SessionFor(string id, string held) => Has(id) ? Session.Join($"{tokens[id]},{previous}", held) : held;
 
         /// <summary>Gives what a repeat that is local again depends on. The session that it carried may cover its own first run.</summary>
-        public string CausesOf(Request sent) => tokens.TryGetValue(sent.Id, out var own) && own != Session.ReceiptsIn(own) ? own : sent.Session;
+        public string CausesOf(Request sent) => tokens.TryGetValue(sent.Id, out var own) ? own : sent.Session;
 
         public void NoteSaved(string id, string token)
         {

@@ -55,9 +55,7 @@ namespace Tagalong
         /// <summary>Gives the text that hands a write over.</summary>
         public string SessionOf(Write write)
         {
-            // A program might skip an empty text.
-            var receipts = write == Writes.Last() && write.Request.Session != "" ? "" : Session.Receipts(write.Receipts.Select(receipt => receipt.Token));
-            var own = Session.Join(write == Writes[0] ? Session.ReceiptsIn(write.Request.Session) : write.Request.Session, receipts);
+            var own = Session.Join(write.Request.Session, Session.Receipts(write.Receipts.Select(receipt => receipt.Token)));
             return Session.Join(Handover.TextOf(write.Request.Id, own), Writes[0].Request.Session);
         }
 

@@ -21,8 +21,7 @@ namespace Tagalong
         /// <summary>The others.</summary>
         public List<Place> GivenUp { get; } = new();
 
-        /// <summary>Counts the calls that were called off only because they may be repeats.</summary>
-        public int Repeats { get; set; }
+        public Stops Stops { get; } = new();
 
         /// <summary>Counts attempts.</summary>
         public long Sendings { get; set; }

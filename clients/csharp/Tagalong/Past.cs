@@ -73,8 +73,6 @@ namespace Tagalong
 
         public bool OwnerRunsWrites => level is Consistency.Strict or Consistency.Bounded;
 
-        public bool KnownCausal => level == Consistency.Causal;
-
         /// <summary>The session as a text. A token that was set aside is in it twice, once as a receipt, which an entry passes over.</summary>
         public string Stored => Session.Join(Session.Receipts(Session.Tokens(resent)), SessionAt(null, Seen));
 

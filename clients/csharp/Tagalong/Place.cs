@@ -41,9 +41,6 @@ namespace Tagalong
         /// <summary>It is given up, and asks only to be fenced off.</summary>
         public bool CallOff { get; set; }
 
-        /// <summary>The call-off is only for a group that is strict or bounded.</summary>
-        public bool SparesCausal { get; set; }
-
         /// <summary>The tokens of earlier writes that were saved after this one was sent, and so aren't in its session.</summary>
         public string Follows { get; set; } = "";
 
@@ -90,8 +87,8 @@ namespace Tagalong
             line.Sent.Add(this);
             behind?.Release();
             var after = Named().Select(place => (place.Holder.Id, place.nonce)).ToList();
-            var firm = !SparesCausal && (GivenUp || before != null || behind != null);
-            return (sending, GoesAsRead ? null : new Order(nonce, firm, Holder.Writes != true, GivenUp, CallOff, after));
+            var firm = GivenUp || before != null || behind != null;
+            return (sending, GoesAsRead ? null : new Order(nonce, firm, Holder.Writes != true, GivenUp, CallOff, after, line.Stops.Ids));
         }
 
         /// <summary>Takes in that an attempt was out of turn.</summary>

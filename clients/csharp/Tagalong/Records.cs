@@ -7,7 +7,7 @@ namespace Tagalong
     internal sealed record GroupName(string Function, string Group);
 
     /// <summary>A write's place among the client's writes to its group. Unsure says that its method may be a read.</summary>
-    internal sealed record Order(ulong Nonce, bool Firm, bool Unsure, bool GivenUp, bool CallOff, IReadOnlyList<(string Id, ulong Nonce)> After);
+    internal sealed record Order(ulong Nonce, bool Firm, bool Unsure, bool GivenUp, bool CallOff, IReadOnlyList<(string Id, ulong Nonce)> After, IReadOnlyList<string> Stops);
 
     /// <summary>A Call or a Watch record.</summary>
     internal sealed record Request(GroupName Name, string Method, byte[] Argument, string Session)
@@ -71,7 +71,12 @@ namespace Tagalong
                 .Flag(r.FreshId).Number((ulong)Math.Max(sentMs, 0)).Flag(r.Resumed);
             if (r.Order is not { } order) return w.Number(0).Flag(r.AsRead).As(type);
             w.Number(order.Nonce).Number((order.Firm ? 1u : 0) + (order.Unsure ? 2u : 0)).Number(order.CallOff ? 2u : order.GivenUp ? 1u : 0);
-            return order.After.Aggregate(w.Number((ulong)order.After.Count), (_, earlier) => w.Text(earlier.Id).Number(earlier.Nonce)).As(type);
+            w.Number((ulong)order.After.Count);
+            foreach (var (id, nonce) in order.After) w.Text(id).Number(nonce);
+            // They come after "bulk" and "timed".
+            if (order.Stops.Count > 0) w.Flag(false).Flag(false).Number((ulong)order.Stops.Count);
+            foreach (var id in order.Stops) w.Text(id);
+            return w.As(type);
         }
 
         public static Answer ReadResult(RecordReader r) => new()

@@ -36,6 +36,8 @@ namespace Tagalong
         Retried = 4,
         Failover = 8,
         CaughtUp = 16,
+        /// <summary>The write also stopped other attempts at the failed writes before it.</summary>
+        Stopped = 32,
     #pragma warning restore CS1591
     }
 

@@ -29,11 +29,6 @@ const graceMs = 250;
 /** A call that is held back takes this long to fail, so that a caller who tries again at once doesn't spin. */
 const heldBackMs = 5;
 const maxOpen = 3;
-/**
- * How many calls a line calls off only because they may be repeats. Those come first after a restart.
- * With no limit, a program that makes its own IDs would leave a call-off for each call of an outage.
- */
-const maxFailedRepeats = 64;
 /** A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others. */
 const overdueAfterMs = 1000;
 /** How often a call looks whether an entry has told the time. */
@@ -116,11 +111,6 @@ export class Call<T> extends Operation implements Holder {
     return !this.fresh && !this.past.ownerRunsWrites && timeOfId(this.#id) <= this.past.addedAt;
   }
 
-  /** Another client's attempt under this call's ID may be on its way to a strict or bounded group. */
-  get #mayRepeatDelayedWrite(): boolean {
-    return !this.fresh && !this.past.knownCausal && this.past.line.repeats < maxFailedRepeats;
-  }
-
   get handedOver(): boolean {
     return this.past.handover.has(this.#id);
   }
@@ -134,7 +124,7 @@ export class Call<T> extends Operation implements Holder {
       const detail = "the call was not sent, since the group's node has more calls than it can run";
       this.lastError = new TagalongError("overloaded", detail, "no", undefined, Math.ceil(pausedUntil - this.#began));
       this.deadline = this.retryAt = this.#began + heldBackMs;
-      if (this.#mayRepeatDelayedWrite) this.#join(writes);
+      this.#noteFailure(this.lastError);
     } else if (!this.#place) {
       const refusal = this.#join(writes);
       if (refusal) [this.lastError, this.deadline] = [refusal, this.#began];
@@ -317,6 +307,7 @@ export class Call<T> extends Operation implements Holder {
     this.past.absorb(request, answer, link, connection, this.#place ?? { serial: this.#serial });
     if (!(answer instanceof TagalongError)) {
       if (answer.saved) this.past.handover.noteSaved(this.id, answer.session);
+      sending?.noteAnswer(answer);
       return answer;
     }
     if (this.#changedNothing(answer)) this.#doubtful--;
@@ -369,6 +360,7 @@ export class Call<T> extends Operation implements Holder {
     if (this.finished) return;
     const place = this.#place;
     this.finish();
+    if (place && !place.givenUp) this.#noteFailure(error);
     if (place?.givenUp && !this.context.closing && (isBarred(error) || error.code === "session_lost")) {
       place.callOff = true;
       if (isBarred(error)) this.#lender?.fail(error);
@@ -376,10 +368,6 @@ export class Call<T> extends Operation implements Holder {
     } else if (place && this.#couldLandLater(error)) {
       // If only another client's run is in doubt, the caller expects no further one.
       place.callOff ||= this.#doubtful === 0 && !place.givenUp;
-      if (!place.givenUp && !this.#isUnsettled(error)) {
-        place.callOff = place.sparesCausal = true;
-        this.past.line.repeats++;
-      }
       this.#giveUp();
     } else place?.leave();
     const id = this.fresh && this.#attempts === 0 ? undefined : this.#id;
@@ -387,17 +375,20 @@ export class Call<T> extends Operation implements Holder {
     this.reject(new TagalongError(error.code, error.detail, doubtful ? "unknown" : "no", id, error.retryAfterMs));
   }
 
-  #isUnsettled(error: TagalongError): boolean {
-    return (this.#doubtful > 0 && this.#sentInLine) || (this.#mayRepeatLocalWrite && error.code !== "conflict");
+  /** For a write that won't be sent, or won't be again. */
+  #noteFailure({ code }: TagalongError): void {
+    const { line, ownerRunsWrites } = this.past;
+    const stopped = code === "conflict" || (code === "function_error" && ownerRunsWrites);
+    if (this.fresh || this.#unordered || this.context.writes.get(this.#kind) === false || stopped) return;
+    line.stops.add(this.#id, line.sendings);
   }
 
   #couldLandLater(error: TagalongError): boolean {
     const { closing, tokens, writes } = this.context;
     if (closing) return false;
     if (this.#place?.givenUp) return tokens.curable(error);
-    // An owner that refuses a repeat stops the earlier attempts by itself.
-    const delayed = this.#mayRepeatDelayedWrite && error.code !== "conflict" && error.code !== "function_error";
-    const unsettled = delayed || this.#isUnsettled(error);
+    const unsettled =
+      (this.#doubtful > 0 && this.#sentInLine) || (this.#mayRepeatLocalWrite && error.code !== "conflict");
     const tooOld = error.code === "request_expired" && this.past.ownerRunsWrites;
     return unsettled && !tooOld && (this.#sentAsWrite || writes.get(this.#kind) !== false);
   }

@@ -40,8 +40,7 @@ export class Handover {
 
   /** Gives what a repeat that is local again depends on. The session that it carried may cover its own first run. */
   causesOf({ id, session }: Request): string {
-    const tokens = this.#tokens.get(id) ?? "";
-    return tokens === receiptsIn(tokens) ? session : tokens;
+    return this.#tokens.get(id) ?? session;
   }
 
   noteSaved(id: string, token: string): void {

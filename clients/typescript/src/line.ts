@@ -1,6 +1,7 @@
 import type { TagalongError } from "./error.js";
-import type { Earlier, Order } from "./records.js";
+import type { Earlier, Order, Result } from "./records.js";
 import { advance } from "./session.js";
+import { Stops } from "./stops.js";
 
 /** How many earlier calls one attempt may name. */
 const maxAfter = 32;
@@ -38,8 +39,7 @@ export class Line {
   wanted = 0;
   /** The others, each with the way to send it again unless that is under way. */
   readonly givenUp = new Map<Place, (() => void) | undefined>();
-  /** Counts the calls that were called off only because they may be repeats. */
-  repeats = 0;
+  readonly stops = new Stops();
   /** Counts attempts. */
   sendings = 0;
   /** Attempts up to this one may be behind one that was refused as out of turn. */
@@ -84,8 +84,6 @@ export class Line {
 export class Place {
   /** It is given up, and asks only to be fenced off. */
   callOff = false;
-  /** The call-off is only for a group that is strict or bounded. */
-  sparesCausal = false;
   /** The tokens of earlier writes that were saved after this one was sent, and so aren't in its session. */
   follows = "";
   readonly #nonce: number;
@@ -155,18 +153,27 @@ export class Place {
     return this.#parked;
   }
 
-  /** Gives what an attempt says of its place, and a way to tell that it was out of turn. */
-  send(): { order: Order | "read"; park(): void } {
+  /** Gives what an attempt says of its place, and ways to tell that it was answered or out of turn. */
+  send(): { order: Order | "read"; noteAnswer(result: Result): void; park(): void } {
     const { line, givenUp, callOff } = this;
     const sending = ++line.sendings;
     this.#sending = sending;
     line.sent.add(this);
     this.#behind?.release();
     const after = this.#named().map((place): Earlier => ({ id: place.holder.id, nonce: place.#nonce }));
-    const firm = !this.sparesCausal && (givenUp || !!(this.#before ?? this.#behind));
-    const order = { nonce: this.#nonce, firm, unsure: !this.holder.writes, givenUp, callOff, after };
+    const firm = givenUp || !!(this.#before ?? this.#behind);
+    const order = {
+      nonce: this.#nonce,
+      firm,
+      unsure: !this.holder.writes,
+      givenUp,
+      callOff,
+      after,
+      stops: line.stops.ids,
+    };
     return {
       order: this.#goesAsRead ? "read" : order,
+      noteAnswer: (result) => line.stops.noteAnswer(sending, result),
       park: () => {
         if (sending > line.brokenAt) [line.brokenAt, line.allowed] = [line.sendings, line.sendings + firstWindow];
         this.#parked = true;

@@ -5,7 +5,7 @@ import { Handover } from "./handover.js";
 import { Line } from "./line.js";
 import type { Link } from "./link.js";
 import type { Answer, Consistency, GroupName, Request } from "./records.js";
-import { advance, receiptsIn, tokensOf } from "./session.js";
+import { advance, tokensOf } from "./session.js";
 import type { Tokens } from "./tokens.js";
 
 const resendWithinMs = 1000;
@@ -120,10 +120,6 @@ export class Past {
     return this.#consistency === "strict" || this.#consistency === "bounded";
   }
 
-  get knownCausal(): boolean {
-    return this.#consistency === "causal";
-  }
-
   /** The session as a text. A token that was set aside is in it twice, once as a receipt, which an entry passes over. */
   get stored(): string {
     return tokensOf([...tokensOf(this.#resent).map((token) => `~${token}`), this.sessionAt(undefined)].join(",")).join(
@@ -133,11 +129,8 @@ export class Past {
 
   /** Gives the text that hands an unsaved write over. */
   sessionOf(write: UnsavedWrite): string {
-    const [first, last] = [this.unsaved[0], this.unsaved[this.unsaved.length - 1]];
-    // A program might skip an empty text.
-    const receipts = write === last && write.request.session ? [] : markedReceipts(write);
-    const own = [write === first ? receiptsIn(write.request.session) : write.request.session, ...receipts];
-    return advance(Handover.textOf(write.request.id, own.join(",")), "", first?.request.session ?? "");
+    const own = [write.request.session, ...markedReceipts(write)].join(",");
+    return advance(Handover.textOf(write.request.id, own), "", this.unsaved[0]?.request.session ?? "");
   }
 
   /** Gives what an attempt at an entry carries for a session. */

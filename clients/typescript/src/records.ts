@@ -7,7 +7,7 @@ export const subprotocol = "tagalong.v1";
 export type Consistency = "strict" | "bounded" | "causal";
 
 /** What slowed a call down. */
-export type Detour = "cold_route" | "rerouted" | "retried" | "failover" | "caught_up";
+export type Detour = "cold_route" | "rerouted" | "retried" | "failover" | "caught_up" | "stopped";
 
 export interface GroupName {
   readonly function: string;
@@ -30,6 +30,8 @@ export interface Order {
   /** It is given up, and asks only to be fenced off. */
   readonly callOff: boolean;
   readonly after: readonly Earlier[];
+  /** The IDs of repeats that have failed. */
+  readonly stops: readonly string[];
 }
 
 export interface Request extends GroupName {
@@ -114,13 +116,15 @@ export function join(chunks: Uint8Array[]): Uint8Array {
 
 function orderFields(order: Request["order"]): Field[] {
   if (!order || order === "read") return [0, order ? 1 : 0];
-  const { nonce, firm, unsure, givenUp, callOff, after } = order;
+  const { nonce, firm, unsure, givenUp, callOff, after, stops } = order;
   return [
     nonce,
     Number(firm) + 2 * Number(unsure),
     callOff ? 2 : Number(givenUp),
     after.length,
     ...after.flatMap(({ id, nonce }) => [id, nonce]),
+    // They come after "bulk" and "timed".
+    ...(stops.length > 0 ? [0, 0, stops.length, ...stops] : []),
   ];
 }
 
@@ -186,7 +190,7 @@ class Reader {
 
 const levels: readonly Consistency[] = ["strict", "bounded", "causal"];
 const savings = [undefined, "yes", "local"] as const;
-const detours: readonly Detour[] = ["cold_route", "rerouted", "retried", "failover", "caught_up"];
+const detours: readonly Detour[] = ["cold_route", "rerouted", "retried", "failover", "caught_up", "stopped"];
 
 function readResult(r: Reader): Result {
   const consistency = levels[r.number() - 1] ?? "strict";

@@ -1,6 +1,7 @@
 package players
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -155,4 +156,13 @@ func CheckRequestID(id string, now time.Time) *call.Error {
 		return call.Errorf(call.BadRequest, "the request ID is %v ahead of the cluster's clock: correct yours by %s", lead.Round(time.Second), schema.TimeMs)
 	}
 	return nil
+}
+
+// LimitStops gives what stands for the Stops of a player's write. Each takes a record, so it may name only a few, and only IDs that it could use.
+func LimitStops(ids []string, now time.Time) []string {
+	const few = 4
+	if len(ids) > few || slices.ContainsFunc(ids, func(id string) bool { return CheckRequestID(id, now) != nil }) {
+		return []string{call.AnyID}
+	}
+	return ids
 }

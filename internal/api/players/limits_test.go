@@ -3,8 +3,10 @@ package players
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
 )
 
 func TestAKeptAllowanceIsThePlayersOnlyOne(t *testing.T) {
@@ -23,5 +25,17 @@ func TestAKeptAllowanceIsThePlayersOnlyOne(t *testing.T) {
 	}
 	if NewLimits(schema.Players{}).Again("busy", busy) == busy {
 		t.Error("an allowance has outlasted its settings")
+	}
+}
+
+func TestAPlayerStopsOnlyAFewIDsThatItCouldUse(t *testing.T) {
+	const id, future = "01900000-0000-7000-8000-000000000000", "ffffffff-0000-7000-8000-000000000000"
+	if got := LimitStops([]string{id, id}, time.Now()); len(got) != 2 {
+		t.Errorf("two sound IDs give %q", got)
+	}
+	for _, ids := range [][]string{{id, "named"}, {future}, {id, id, id, id, id}} {
+		if got := LimitStops(ids, time.Now()); len(got) != 1 || got[0] != call.AnyID {
+			t.Errorf("%q give %q", ids, got)
+		}
 	}
 }

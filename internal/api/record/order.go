@@ -13,18 +13,32 @@ func (c *codec) order(o *call.Order) {
 	}
 	c.firm(o)
 	c.givenUp(o)
-	count := uint64(len(o.After))
-	if number(c, &count); count > call.MaxAfter {
-		c.data, c.short = nil, true
-		return
-	}
-	if c.reading && count > 0 {
-		o.After = make([]call.Earlier, count)
-	}
-	for i := range o.After {
+	for i := range length(c, &o.After, call.MaxAfter) {
 		c.text(&o.After[i].ID)
 		number(c, &o.After[i].Nonce)
 	}
+}
+
+// stops come last in a record or a header, where earlier releases pass over them.
+func (c *codec) stops(o *call.Order) {
+	if o.Nonce != 0 && c.continues(len(o.Stops) > 0) {
+		for i := range length(c, &o.Stops, call.MaxStops) {
+			c.text(&o.Stops[i])
+		}
+	}
+}
+
+// length codes and gives that of a list.
+func length[T any](c *codec, list *[]T, limit uint64) int {
+	count := uint64(len(*list))
+	if number(c, &count); count > limit {
+		c.data, c.short = nil, true
+		return 0
+	}
+	if c.reading && count > 0 {
+		*list = make([]T, count)
+	}
+	return len(*list)
 }
 
 // firm has a bit for Firm, and the next for Unsure.
@@ -57,6 +71,7 @@ func (c *codec) givenUp(o *call.Order) {
 func FormatOrder(o call.Order) string {
 	var c codec
 	c.order(&o)
+	c.stops(&o)
 	return base64.RawURLEncoding.EncodeToString(c.data)
 }
 
@@ -65,5 +80,6 @@ func ParseOrder(text string) (o call.Order, ok bool) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	c := codec{reading: true, data: data}
 	c.order(&o)
+	c.stops(&o)
 	return o, err == nil && !c.short
 }

@@ -90,12 +90,14 @@ func (r *Record) fields(c *codec) {
 			c.flag(&request.Resumed)
 			c.order(&request.Order)
 		}
-		if c.continues(request.Bulk || request.Timed) {
+		longest := request.Timed || len(request.Order.Stops) > 0
+		if c.continues(request.Bulk || longest) {
 			c.flag(&request.Bulk)
 		}
-		if c.continues(request.Timed) {
+		if c.continues(longest) {
 			c.flag(&request.Timed)
 		}
+		c.stops(&request.Order)
 	case Cancel, Ping:
 		number(c, &r.Tag)
 	case Approach:

@@ -52,7 +52,7 @@ func TimeOfID(id string) (_ time.Time, ok bool) {
 
 var (
 	savedNames = []string{"", call.SavedYes: "yes", call.SavedLocal: "local"}
-	pathNames  = []string{"cold_route", "rerouted", "retried", "failover", "caught_up"} // by bit
+	pathNames  = []string{"cold_route", "rerouted", "retried", "failover", "caught_up", "stopped"} // by bit
 )
 
 // WriteReply gives set the headers that hold all of a reply but its result and error. An empty value stands for no header.

@@ -2,7 +2,9 @@ package groups
 
 import (
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 )
 
 // wantsFence reports whether a call has come to settle a write, whatever its method is now. A read's answer would pass for a fence.
@@ -18,8 +20,6 @@ func (s *Server) wasWrite(c *route.Call) bool {
 func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 	outdated := g.Header.CheckWideFence(g.Keys(), c.ID, c.Player(), &c.Order, &c.Past)
 	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, c.Player(), &c.Order); {
-	case c.Order.SparesCausal() && g.Header.Level == call.Causal:
-		s.Router.Answer(c, &route.Answer{Node: s.Self, Level: call.Causal})
 	case err != nil && err.Code == call.OutOfTurn:
 		s.Router.Answer(c, &route.Answer{Err: err})
 	case err != nil && c.Order.GivenUp && !s.heardFromSites(g, c):
@@ -56,6 +56,14 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64)
 		return
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Err = refusalOf(c, err) })
+}
+
+// stop puts a write's Stops into a draft.
+func (s *Server) stop(d *state.Draft, c *route.Call) {
+	if len(c.Order.Stops) > 0 && !mutant.On("a write stops nothing") {
+		d.Stop(c.Order.Stops, c.Player(), s.Health.Time().UnixMilli())
+		c.Path |= call.Stopped
+	}
 }
 
 // heardFromSites reports whether every site has seen a call's fence, and brought what it ran before that. If not, the call waits.

@@ -61,7 +61,7 @@ func (s requestTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) 
 	return s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c, job.Write)
 }
 
-func (requestTrigger) spend(*state.Draft, *route.Call, *invoke.Job) {}
+func (s requestTrigger) spend(d *state.Draft, c *route.Call, _ *invoke.Job) { s.stop(d, c) }
 
 func (s requestTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	if job.Write && (c.Order.Firm || c.Order.ProgramsID() && g.Header.Level != call.Causal) {

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 )
 
 // passage is what an entry needs to finish a call.
@@ -104,9 +105,8 @@ func (l *Lane) newTrip() *trip {
 
 func (t *trip) start() {
 	t.call.Began = cmp.Or(t.call.Began, t.lane.Health.CatalogAtArrival()) // it may wait for a copy before it is sent
-	if t.call.Order.SparesCausal() && t.lane.Copies.IsSite(t.group) {     // which may be cut off
-		t.copyAnswered(&route.Answer{Node: t.lane.Self, Level: call.Causal})
-		return
+	if t.lane.Links.Version() < version.Third {
+		t.call.Order.Stops = nil
 	}
 	if !t.lane.Copies.Has(t.group) || t.call.Order.CallOff {
 		t.toOwner()

@@ -23,6 +23,7 @@ func (l *Lane) refuse(req *call.Request, token session.Token, resend *session.Re
 	}
 	if req.Order.GivenUp {
 		c.Order = state.ParseOrder(&req.Order)
+		c.Order.Stops = nil // a write that can run will bring them
 	}
 	givenUp := req.Order.GivenUp
 	options := route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: true, MustExist: true, Eviction: req.Eviction}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -106,12 +107,17 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 	causal := m.Copied != 0 || len(m.Receipts) > 0
-	if wire.More(c, m.Shown != "" || causal) {
+	stops := len(m.Order.Stops) > 0
+	if wire.More(c, m.Shown != "" || causal || stops) {
 		wire.String(c, &m.Shown)
 	}
-	if wire.More(c, causal) {
+	if wire.More(c, causal || stops) {
 		wire.Uint(c, &m.Copied)
 		wire.Slice(c, &m.Receipts)
+	}
+	if wire.More(c, stops) {
+		wire.Slice(c, &m.Order.Stops)
+		c.Require(func() bool { return len(m.Order.Stops) <= call.MaxStops && !slices.Contains(m.Order.Stops, "") })
 	}
 }
 

@@ -21,15 +21,13 @@ import (
 type Order struct {
 	Nonce                                uint64
 	After                                []Earlier
+	Stops                                []RequestID // a route.Call codes them
 	Firm, GivenUp, Read, CallOff, Unsure bool
 }
 
 // ProgramsID reports whether a client has sent the call under an ID that its program gave. It then reports any refusal as unknown by itself,
 // and takes an entry's doubt to be about this very attempt, which it would go on to run.
 func (o *Order) ProgramsID() bool { return o.Nonce > 1 }
-
-// SparesCausal reports whether a call-off asks nothing of a causal group, where it would wait for every site.
-func (o *Order) SparesCausal() bool { return o.CallOff && !o.Firm }
 
 // Earlier names a call.
 type Earlier struct {
@@ -42,6 +40,9 @@ func ParseOrder(given *call.Order) Order {
 	order := Order{Nonce: given.Nonce, Firm: given.Firm, GivenUp: given.GivenUp, Read: given.Read, CallOff: given.CallOff, Unsure: given.Unsure}
 	for _, earlier := range given.After {
 		order.After = append(order.After, Earlier{ParseRequestID(earlier.ID), earlier.Nonce})
+	}
+	for _, id := range given.Stops {
+		order.Stops = append(order.Stops, ParseRequestID(id))
 	}
 	return order
 }
@@ -140,6 +141,6 @@ func (d *Draft) Fence(id RequestID, player string, order *Order, err *call.Error
 		d.Record(Earlier{id, order.Nonce}.fence(player), fence)
 	}
 	if order.ProgramsID() {
-		d.fenceWide(id, player)
+		d.fenceWide(id, player, 0)
 	}
 }

@@ -5,13 +5,26 @@ import (
 	"tagalong/internal/node/mutant"
 )
 
+// anyID is that of a wide fence which stops all of one caller's earlier attempts. No call has it.
+const anyID = RequestID(namedKeys)
+
 // A wide fence stops the attempts under a request ID that were sent before a repeat of it failed, whatever their nonce.
 // Its Digest is the Seq of the write that stored it. A session that names that state shows that its attempt was sent later.
 // A client that still wants the write gets such a session with the refusal, and sends it again. One that has ended never does.
 func wideFence(id RequestID, player string) RequestID { return Earlier{ID: id}.fence(player) }
 
-func (d *Draft) fenceWide(id RequestID, player string) {
-	key, fence := wideFence(id, player), Record{Age: d.Header.Requests.Age, Digest: d.Header.Position.Seq + 1}
+// Stop stores the wide fences that a write asks for.
+func (d *Draft) Stop(ids []RequestID, player string, now int64) {
+	for _, id := range ids {
+		if !d.Header.Requests.expired(id) {
+			d.fenceWide(id, player, now)
+		}
+	}
+}
+
+// fenceWide keeps the time as the record's Version.
+func (d *Draft) fenceWide(id RequestID, player string, now int64) {
+	key, fence := wideFence(id, player), Record{Age: d.Header.Requests.Age, Digest: d.Header.Position.Seq + 1, Version: uint64(now)}
 	if old, existed := d.Get(string(key)); existed {
 		d.change(Change{Key: string(key), Value: encodeRecord(fence)}, old, true)
 	} else {
@@ -21,7 +34,19 @@ func (d *Draft) fenceWide(id RequestID, player string) {
 
 // CheckWideFence gives the error of a write that may have been sent before a repeat of it failed.
 func (h *Header) CheckWideFence(keys Keys, id RequestID, player string, order *Order, past *Past) *call.Error {
-	if order.Nonce == 0 || order.CallOff || h.Requests.precede(id) || mutant.On("write passes a wide fence") {
+	if order.Nonce == 0 || order.CallOff || mutant.On("write passes a wide fence") {
+		return nil
+	}
+	// The fence for any ID is never forgotten, so it spares the IDs that are made long after it.
+	made, _ := id.time()
+	if all := h.unseenFence(keys, anyID, player, past); all != nil && made <= int64(all.Version)+keepUsually || h.unseenFence(keys, id, player, past) != nil {
+		return call.Errorf(call.OutOfTurn, "a repeat of this request may have failed since: send it again with this answer's session")
+	}
+	return nil
+}
+
+func (h *Header) unseenFence(keys Keys, id RequestID, player string, past *Past) *Record {
+	if h.Requests.precede(id) {
 		return nil
 	}
 	fence, fenced := h.Requests.find(keys, wideFence(id, player))
@@ -29,5 +54,5 @@ func (h *Header) CheckWideFence(keys Keys, id RequestID, player string, order *O
 	if !fenced || fence.Digest > h.Position.Seq || past.Born == h.Born && past.Seq >= fence.Digest {
 		return nil
 	}
-	return call.Errorf(call.OutOfTurn, "a repeat of this request has failed since: send it again with this answer's session")
+	return fence
 }

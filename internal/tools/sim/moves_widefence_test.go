@@ -1,6 +1,12 @@
 package sim
 
-import "tagalong/internal/call"
+import (
+	"errors"
+	"testing"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+)
 
 // failRepeat has the repeat of a spend fail, and the gem granted. Only then does the attempt of the client before arrive.
 func failRepeat(level call.Level, repeat call.Order, want call.Code) func(*stage) {
@@ -30,18 +36,81 @@ func (s *stage) ungradedInventory(level call.Level) call.Group {
 	return g
 }
 
-func callOffInCaseOfStrict(s *stage) {
-	g := s.ungradedInventory(call.Causal)
+// stopRepeat has a client whose repeat reached no owner go on with a grant, which may itself be a repeat.
+func stopRepeat(level call.Level, byName, repeated bool) func(*stage) {
+	return func(s *stage) {
+		g, gem := s.ungradedInventory(level), encode(argument{Item: "gem", N: 1})
+		id, before := s.newID(), s.callAt(s.c, call.Request{Group: g, Method: "list", Argument: []byte("{}")}).Session
+		grant := call.Request{Group: g, Method: "grant", Argument: gem, ID: s.newID(), Order: call.Order{Nonce: 2}}
+		if repeated {
+			s.callAt(s.d, grant)
+		}
+		if grant.Order.Stops = []string{call.AnyID}; byName {
+			grant.Order.Stops = []string{s.newID(), id}
+		}
+		granted := s.callAt(s.d, grant)
+		if granted.Saved != call.SavedYes || granted.Path&call.Stopped == 0 {
+			s.failf("the grant ends with %+v", granted)
+		}
+		spend := call.Request{Group: g, Method: "spend", Argument: gem, ID: id, Order: call.Order{Nonce: 1}, Session: before}
+		late := s.callAt(s.c, spend)
+		if late.Err == nil || late.Err.Code != call.OutOfTurn {
+			s.failf("the delayed attempt ends with %v", late.Err)
+		}
+		other := call.Request{Group: g, Method: "grant", Argument: gem, ID: s.newID(), Order: call.Order{Nonce: 1}, Session: granted.Session}
+		if byName {
+			other.Session = ""
+		}
+		if reply := s.callAt(s.d, other); reply.Err != nil {
+			s.failf("a later write ends with %v", reply.Err)
+		}
+		spend.Session = late.Session
+		if reply := s.callAt(s.c, spend); reply.Err != nil {
+			s.failf("a client that still wants the write gets %v", reply.Err)
+		}
+	}
+}
+
+// cutOffInventory gives a causal group whose site at c takes local writes.
+func (s *stage) cutOffInventory(first call.Order) (g call.Group, heal func()) {
+	g = s.ungradedInventory(call.Causal)
+	s.unrecorded(s.d, g, "grant", argument{Item: "coin", N: 1}, s.newID(), first)
+	s.demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(g, s.b.Name, done) })
 	for range 20 {
 		s.callAt(s.c, call.Request{Group: g, Method: "list", Argument: []byte("{}")})
 		s.pass(100 * ms)
 	}
-	defer s.isolate(s.c)()
-	for _, entry := range []*machine{s.c, s.d} {
-		if code := s.unrecorded(entry, g, "grant", argument{}, s.newID(), call.Order{Nonce: 2, GivenUp: true, CallOff: true}); code != "" {
-			s.failf("the call-off at %s gets %q", entry.Name, code)
-		}
+	heal = s.isolate(s.c)
+	s.pass(3000 * ms)
+	return g, heal
+}
+
+func stoppedAtCutOffSite(s *stage) {
+	g, heal := s.cutOffInventory(call.Order{Nonce: 1, Stops: []string{call.AnyID}})
+	defer heal()
+	grant := call.Request{Group: g, Method: "grant", Argument: encode(argument{Item: "gem", N: 1}), ID: s.newID(), Order: call.Order{Nonce: 1}}
+	first := s.callAt(s.c, grant)
+	grant.Session = first.Session
+	if second := s.callAt(s.c, grant); first.Err == nil || first.Err.Code != call.OutOfTurn || second.Saved != call.SavedLocal {
+		s.failf("the attempts end with %v and %v", first.Err, second.Err)
 	}
+}
+
+func TestALocalWriteStopsTheRepeatsBeforeIt(t *testing.T) {
+	t.Parallel()
+	showsAt(t, inventory, "late-write-passes-local-write", func(s *stage) error {
+		g, heal := s.cutOffInventory(call.Order{})
+		id, gem := s.newID(), argument{Item: "gem", N: 1}
+		if code := s.unrecorded(s.c, g, "grant", gem, s.newID(), call.Order{Nonce: 1, Stops: []string{id}}); code != "" {
+			s.failf("the local write gets %q", code)
+		}
+		heal()
+		s.pass(10_000 * ms)
+		if s.unrecorded(s.d, g, "spend", gem, id, call.Order{Nonce: 1}) == "" {
+			return errors.New("the delayed write has run after the later one")
+		}
+		return nil
+	})
 }
 
 var _ = movesStories.tell(
@@ -49,5 +118,9 @@ var _ = movesStories.tell(
 	story{"a bounded write arrives after its firm repeat was refused", inventory, failRepeat(call.Bounded, call.Order{Nonce: 2, Firm: true}, call.FunctionError), nil},
 	story{"a strict write arrives after its repeat was called off", inventory, failRepeat(call.Strict, call.Order{Nonce: 2, GivenUp: true, CallOff: true}, ""), nil},
 	story{"a causal write arrives after its repeat was called off", inventory, failRepeat(call.Causal, call.Order{Nonce: 2, Firm: true, GivenUp: true, CallOff: true}, ""), nil},
-	story{"a call-off that is not firm waits for no causal site", inventory, callOffInCaseOfStrict, nil},
+	story{"a strict write arrives after the next one has stopped it", inventory, stopRepeat(call.Strict, true, false), []string{"a write stops nothing"}},
+	story{"a causal write arrives after the next one has stopped it", inventory, stopRepeat(call.Causal, true, false), nil},
+	story{"a bounded write arrives after the next one has stopped all", inventory, stopRepeat(call.Bounded, false, false), nil},
+	story{"a causal write arrives after a repeat has stopped all", inventory, stopRepeat(call.Causal, false, true), nil},
+	story{"a cut-off site lets a stopped write go on with its session", inventory, stoppedAtCutOffSite, nil},
 )

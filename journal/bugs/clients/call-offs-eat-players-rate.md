@@ -1,13 +1,13 @@
-# Call-offs use up a player's rate
+# Call-offs used up a player's rate
 
-**Narrowed, and still open. Found by** an independent tester (a model), trying to break a fix of [late-write-passes-after-64-failures](late-write-passes-after-64-failures.md). No release has it.
+**Found by** an independent tester (a model), trying to break a fix of [late-write-passes-after-64-failures](late-write-passes-after-64-failures.md), and again by one who worked on clients. No release has it.
 
-**How it shows.** A player whose app makes its own IDs passes its rate for 5 s, and then writes 35 times a second. The Go client needs 22 s to recover, and the fourth release's 4 s.
+**How it showed.** A player whose app made its own IDs passed its rate for 5 s. The Go client needed 22 s to recover, and the fourth release's 4 s. After 35 s in a tunnel, with ten groups in use, it took over a minute.
 
-**Cause.** Each failed write leaves a call-off, which counts as a call and goes before the next write.
+**Cause.** Each failed write left a call-off, which counted as a call and went before the next write.
 
-**What was mended.** With no end to those call-offs, the player never recovered. That change was undone, so they end after a group's first 64. Doing without them would bring back [a lost write](refused-strict-repeat-fences-nothing.md).
+**Fix.** The next write [stops those IDs itself](late-write-passes-after-64-failures.md). A limit of 64 call-offs for each group was tried first, and only narrowed it.
 
-**Not tried.** One call could fence many IDs.
+**Test.** `TestAWriteThatIsRefusedForItsRateCostsNoFurtherCall`.
 
-**Test.** `TestAWriteThatIsRefusedForItsRateCostsNoFurtherCall` is expected to fail.
+**Cost.** None of its own.

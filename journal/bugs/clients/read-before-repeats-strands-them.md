@@ -1,11 +1,13 @@
-# A read before its repeats strands a player's writes at a cut-off site
+# A read before its repeats stranded a player's writes at a cut-off site
 
-**Open. Found by** an independent tester (a model), trying to break the fix of [second-restart-strands-repeats](second-restart-strands-repeats.md).
+**Found by** an independent tester (a model), trying to break the fix of [second-restart-strands-repeats](second-restart-strands-repeats.md).
 
-**How it shows.** An app restarts at a cut-off site, reads the group, and repeats its unsaved writes. In the next cell they get `session_behind`. If the site loses its disk, the first gets `session_lost`, and is lost unless the app tries again.
+**How it showed.** An app restarted at a cut-off site, read the group, and repeated its unsaved writes. In the next cell they got `session_behind`. If the site lost its disk, the first got `session_lost`, and was lost unless the app tried again.
 
-**Cause.** The read has seen the site's runs of those writes. The first repeat is kept with the session that it carried, so it depends on itself.
+**Cause.** The read had seen the site's runs of those writes. The first repeat was kept with the session that it carried, so it depended on itself.
 
-**Not fixed.** It could be kept with the session that was handed over. That has not been built.
+**Fix.** The first write is handed over with tokens of its own, as the others are, and is kept with those.
 
-**Test.** `TestARepeatDependsOnNoReadThatCameAfterItsFirstRun` is expected to fail.
+**Tests.** The conformance story "a repeat depends on no read that has seen its first run", and `TestARepeatDependsOnNoReadThatCameAfterItsFirstRun`.
+
+**Cost.** None.

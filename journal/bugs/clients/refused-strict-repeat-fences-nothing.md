@@ -9,7 +9,7 @@
 **Fix.** An owner that refuses or calls off a write under its program's own ID also stores a *wide fence*. That stops every ordered attempt under the ID whose session is older than the fence.
 Such an attempt gets `out_of_turn` and a new session. A living client sends it again at once, as all released ones do. A client that has ended never does, so no clock is needed.
 
-A repeat may also fail without reaching the owner. The client then calls it off before its next write. It may not know the group's level yet, so that call-off isn't firm, and a causal group answers it at once.
+A repeat may also fail without reaching the owner. The client then calls it off before its next write. It may not know the group's level yet, so that call-off isn't firm, and a causal group answers it at once. [Stops](late-write-passes-after-64-failures.md) have since replaced it.
 
 | not chosen | why |
 | --- | --- |
