@@ -70,6 +70,9 @@ func (d *Draft) applyBackdated(b *backdated, ran, now int64) {
 	if overwrite < 0 && live.existed && !bytes.Equal(live.stored, b.present) {
 		return // a live counter has taken its adds
 	}
+	if d.hasEveryCounter(b.key) {
+		d.markCounters(b.key, 0) // the value that shows it may be about to live again
+	}
 	r := retained{key: b.key, version: d.Header.Version + 1}
 	if len(b.found) > 0 {
 		r = b.found[0]

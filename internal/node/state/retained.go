@@ -31,7 +31,8 @@ type retained struct {
 	writtenBy, replacedBy []uint64
 }
 
-// birth is when a key with an end began to exist, or zero if that isn't known. The key's entry among those due holds it.
+// birth is when a key with an end began to exist. If that isn't known its time is zero, and its age is when it got an end.
+// The key's entry among those due holds it.
 type birth struct{ time, age int64 }
 
 func (b *birth) Code(c *wire.Coder) {
@@ -43,13 +44,14 @@ func (b *birth) Code(c *wire.Coder) {
 func (d *Draft) birthOf(old held) []byte {
 	switch {
 	case !d.retains():
+		return nil
 	case old.Expires != 0:
 		value, _ := d.Get(dueEntry(old.Expires, old.key))
 		return bytes.Clone(value)
 	case !old.existed && d.ran != 0:
 		return wire.Encode(&birth{d.ran, d.Header.Requests.Age})
 	}
-	return nil
+	return wire.Encode(&birth{age: d.Header.Requests.Age})
 }
 
 func include(streams []uint64, stream uint64) []uint64 {
@@ -100,9 +102,11 @@ func (d *Draft) expireValue(key string) {
 		if wire.Decode(d.birthOf(old), &r.birth) != nil {
 			r.birth = birth{}
 		}
+		d.remove(key)
 		d.retain(&r)
+	} else {
+		d.remove(key)
 	}
-	d.remove(key)
 }
 
 func hasStreams(keys Keys) (found bool) {

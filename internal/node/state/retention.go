@@ -5,28 +5,45 @@ import (
 	"math"
 	"slices"
 
+	"tagalong/guest/entry"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/wire"
 )
 
 // Large values get only a part of the room, so that they don't crowd out counters, which more writes need.
+// Beyond it is a reserve for the counters that were there before it filled, since a cut-off site may be prolonging those.
 const (
 	maxRetained      = 3 * call.MaxGroupBytes
 	maxRetainedLarge = call.MaxGroupBytes
 	largeRetained    = 4 << 10
+	maxRetainedHeirs = maxRetained + call.MaxGroupBytes // for later counters under their keys
+	maxRetainedElder = maxRetainedHeirs + 2*maxRetained // what their marks and a group full of them can take
 )
 
 // retention sums up a group's retained values.
 type retention struct {
-	latest int64 // end of any, which spares most merges a search
-	bytes  int64
-	// Of those that there was no room for: the latest end, the same among numbers, and the last Age at which one went.
-	gap, gapInNumbers, gapAge int64
+	latest   int64 // end of any, which spares most merges a search
+	bytes    int64
+	fullAge  int64 // at which a number first found the room full, or zero
+	dropped  gap   // for want of room
+	outlived gap   // let go, though a site that the group has outlasted may need them
+}
+
+// gap sums up values that are missing: their latest end, the same among numbers, and the last Age at which one went.
+type gap struct{ end, endOfNumbers, age int64 }
+
+func (g *gap) add(r *retained) {
+	it, _ := decodeItem(r.stored)
+	if g.end, g.age = max(g.end, it.Expires), max(g.age, r.age); counts(it.Entry) {
+		g.endOfNumbers = max(g.endOfNumbers, it.Expires)
+	}
 }
 
 func (r *retention) Code(c *wire.Coder) {
-	for _, field := range [...]*int64{&r.latest, &r.bytes, &r.gap, &r.gapInNumbers, &r.gapAge} {
+	for _, field := range [...]*int64{
+		&r.latest, &r.bytes, &r.fullAge, &r.dropped.end, &r.dropped.endOfNumbers, &r.dropped.age, &r.outlived.end, &r.outlived.endOfNumbers, &r.outlived.age,
+	} {
 		wire.Int(c, field)
 	}
 }
@@ -43,22 +60,81 @@ func retentionOf(keys Keys) (all retention) {
 func retainedBytes(name string, value []byte) int64 { return int64(2*len(name) + len(value)) }
 
 func (d *Draft) retain(r *retained) {
-	r.age = d.Header.Requests.Age
-	name, value := r.name(), wire.Encode(r)
-	d.release(name)
-	all, limit := retentionOf(d), int64(maxRetained)
 	it, _ := decodeItem(r.stored)
+	limit := int64(maxRetained)
 	if len(it.Bytes) > largeRetained {
 		limit = maxRetainedLarge
 	}
-	if bytes := all.bytes + retainedBytes(name, value); bytes <= limit {
-		d.set(retainedKeys+name, value)
-		d.set(r.ageKey(), nil)
-		all.latest, all.bytes = max(all.latest, it.Expires), bytes
-	} else if all.gap, all.gapAge = max(all.gap, it.Expires), r.age; counts(it.Entry) {
-		all.gapInNumbers = max(all.gapInNumbers, it.Expires)
+	if !d.retainWithin(limit, r) && (!counts(it.Entry) || !d.retainInReserve(r)) {
+		all := retentionOf(d)
+		all.dropped.add(r)
+		d.set(retentionKey, wire.Encode(&all))
 	}
+}
+
+func (d *Draft) retainWithin(limit int64, r *retained) bool {
+	r.age = d.Header.Requests.Age
+	name, value := r.name(), wire.Encode(r)
+	d.release(name)
+	all := retentionOf(d)
+	if all.latest, all.bytes = max(all.latest, r.end()), all.bytes+retainedBytes(name, value); all.bytes > limit {
+		return false
+	}
+	d.set(retainedKeys+name, value)
+	d.set(r.ageKey(), nil)
 	d.set(retentionKey, wire.Encode(&all))
+	return true
+}
+
+// retainInReserve takes a number that has found the room full.
+func (d *Draft) retainInReserve(r *retained) bool {
+	all := retentionOf(d)
+	if all.fullAge == 0 && all.dropped.endOfNumbers == 0 {
+		all.fullAge = d.Header.Requests.Age
+		d.set(retentionKey, wire.Encode(&all))
+	}
+	if r.birth.age < all.fullAge && d.retainWithin(maxRetainedElder, r) {
+		return true
+	}
+	heir := d.hasEveryCounter(r.key)
+	if heir && d.retainWithin(maxRetainedHeirs, r) {
+		return true
+	}
+	_, marked := d.Get(retainedKeys + r.key + bigEndian(markEnd))
+	if _, live := d.Get(r.key); heir || marked || live {
+		d.markCounters(r.key, math.MaxInt64)
+	}
+	return false
+}
+
+// hasEveryCounter is true of a key that has been retained since before the room filled, with no number left out.
+func (d *Draft) hasEveryCounter(key string) bool {
+	fullAge := retentionOf(d).fullAge
+	if fullAge == 0 {
+		return false
+	}
+	first := d.firstRetained(key)
+	return first != nil && first.birth.age < fullAge
+}
+
+const markEnd = 1
+
+// markCounters tells hasEveryCounter from which Age on a key lacks none. It retains a value that comes first, and ends before any write.
+func (d *Draft) markCounters(key string, since int64) {
+	mark := item{Entry: entry.Entry{Bytes: []byte("mark"), Expires: markEnd}}
+	d.retainWithin(math.MaxInt64, &retained{key: key, stored: mark.encode(), birth: birth{age: since}})
+}
+
+func (d *Draft) firstRetained(key string) (first *retained) {
+	from := retainedKeys + key + bigEndian(0)
+	d.Scan(from, retainedKeys+key+bigEndian(endOfTime), func(name, value []byte) bool {
+		if len(name) == len(from) {
+			first = &retained{key: key}
+			wire.MustDecode(value, first)
+		}
+		return first == nil
+	})
+	return first
 }
 
 // release drops the retained value of a name, if there is one.
@@ -82,9 +158,9 @@ func (d *Draft) releaseSeen() {
 	if d.Header.Level != call.Causal || retentionOf(d) == (retention{}) {
 		return
 	}
-	seen := int64(math.MaxInt64)
+	seen, seenByAll := int64(math.MaxInt64), int64(math.MaxInt64)
 	for _, s := range Streams(d) {
-		if !d.Header.outlasts(&s) {
+		if seenByAll = min(seenByAll, s.Seen); !d.Header.outlasts(&s) {
 			seen = min(seen, s.Seen)
 		}
 	}
@@ -98,11 +174,26 @@ func (d *Draft) releaseSeen() {
 		}
 		return !left
 	})
+	outlived := retentionOf(d).outlived
 	for _, name := range old {
+		if r := new(retained); seenByAll < seen && load(d, retainedKeys+name, r) && r.age >= seenByAll {
+			outlived.add(r)
+		}
 		d.release(name)
 	}
-	if !left && retentionOf(d).gapAge < seen {
+	was := retentionOf(d)
+	all := was
+	if g := all.dropped; max(g.age, all.fullAge) < seen {
+		outlived = gap{max(outlived.end, g.end), max(outlived.endOfNumbers, g.endOfNumbers), max(outlived.age, g.age)}
+		all.dropped, all.fullAge = gap{}, 0
+	}
+	if all.outlived = outlived; outlived.age < seenByAll {
+		all.outlived = gap{}
+	}
+	if !left && all.dropped == (gap{}) && all.outlived == (gap{}) {
 		d.delete(retentionKey)
+	} else if all != was {
+		d.set(retentionKey, wire.Encode(&all))
 	}
 }
 
@@ -113,6 +204,9 @@ func (d *Draft) LacksValuesFor(s *Stream, w *Write) bool {
 		return false
 	}
 	all := retentionOf(d)
-	putsNumber := func(e function.Effect) bool { return e.Op == function.Put && counts(entryOf(&e)) }
-	return (w.Run.Now < all.gap && s.Doubts(w) || w.Run.Now < all.gapInNumbers && slices.ContainsFunc(w.Effects, putsNumber)) && !d.Repeats(w)
+	lacksCounter := func(e function.Effect) bool {
+		return e.Op == function.Put && counts(entryOf(&e)) &&
+			(w.Run.Now < all.outlived.endOfNumbers || w.Run.Now < all.dropped.endOfNumbers && !d.hasEveryCounter(valueKeys+e.Key))
+	}
+	return w.Run.Now < max(all.dropped.end, all.outlived.end) && (s.Doubts(w) || slices.ContainsFunc(w.Effects, lacksCounter)) && !d.Repeats(w)
 }

@@ -1,11 +1,14 @@
 package state
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/knownbug"
 )
 
@@ -83,5 +86,102 @@ func TestATimelyRenewalSavesACounterThatThereWasNoRoomFor(t *testing.T) {
 	if err := renewAfter(10); err != nil {
 		t.Fatalf("with room: %v", err)
 	}
-	knownbug.Shows(t, "full-retention-loses-renewed-counter", func() error { return renewAfter(13_000) })
+	if err := renewAfter(13_000); err != nil {
+		t.Errorf("without: %v", err)
+	}
+}
+
+// fillRetention has new counters end under other keys, until there is no room for the smallest.
+func (g cutGroup) fillRetention() {
+	g.sweepAt(g.now + 1)
+	g.change(func(d *Draft) {
+		for _, width := range []int{1000, 1} {
+			for i, bytes := 0, int64(-1); bytes < retentionOf(d).bytes; i++ {
+				bytes = retentionOf(d).bytes
+				d.retain(g.endedCounter(fmt.Sprintf("%0*d", width, i), g.now))
+			}
+		}
+	})
+}
+
+func (g cutGroup) endedCounter(key string, end int64) *retained {
+	return &retained{key: valueKeys + key, stored: counter(wide{n: 1}, end, nil).encode(), birth: birth{g.now, g.header.Requests.Age}}
+}
+
+// mergeAll is converge, but stops at a write that is to be kept.
+func (g cutGroup) mergeAll() error {
+	for len(g.site.pending) > 0 {
+		w := g.site.pending[0]
+		if w.Run.Local = true; g.draft().LacksValuesFor(&Stream{}, &w) {
+			return errors.New("the put is kept, and its retry will find no counter")
+		}
+		g.push(g.site)
+		g.renew(g.site)
+	}
+	return nil
+}
+
+func TestACounterFromBeforeTheRoomFilledKeepsItsAdds(t *testing.T) {
+	for name, first := range map[string][]function.Effect{"born with an end": {addFor(1, 3000)}, "given one": {addTo(1, 0), addFor(0, 3000)}} {
+		g := newCutGroup(first...)
+		g.atOwner(addTo(100, 3000))
+		g.atSite(putValue("1", 5000))
+		g.atSite(putValue("1", 80_000))
+		g.atSite(putValue("1", 90_000))
+		g.fillRetention()
+		g.sweepAt(4000)
+		g.atOwner(addFor(20, 4500))
+		g.fillRetention()
+		g.sweepAt(10_000)
+		g.mustBeSmall(t)
+		if err := cmp.Or(g.mergeAll(), g.differsFrom("121 until 90000")); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAPutIsKeptIfOneOfItsKeysCountersHadNoRoom(t *testing.T) {
+	long := func(e function.Effect) function.Effect {
+		e.Key = strings.Repeat("k", 100_000) // so that few fill the reserve
+		return e
+	}
+	g := newCutGroup(addFor(1, 3000), long(addFor(1, 2000)))
+	g.atSite(putValue("1", 90_000))
+	g.atSite(long(putValue("1", 90_000)))
+	g.atOwner(addTo(100, 3000))
+	g.fillRetention()
+	g.sweepAt(2000)
+	for range 60 {
+		g.atOwner(long(addFor(1, g.now+1)))
+		g.sweepAt(g.now + 1)
+	}
+	if g.sweepAt(4000); retentionOf(g.keys).bytes > maxRetainedHeirs+1<<20 {
+		t.Errorf("the group retains %+v", retentionOf(g.keys))
+	}
+	if g.mergeAll() == nil {
+		t.Error("the second put is merged without some of its adds")
+	}
+	g.mustShow(t, "101 until 90000")
+}
+
+func TestAPutIsKeptIfItsGroupHasOutlastedItsSiteAndLetItsCounterGo(t *testing.T) {
+	g := newCutGroup(addFor(1, 3000))
+	g.atOwner(addTo(100, 3000))
+	g.atSite(putValue("1", 90_000))
+	g.header.Version += 2 * MaxPinned
+	g.header.Requests.Count += 2 * MaxPinned
+	g.sweepAt(4000)
+	if g.sweepAt(5000); g.mergeAll() == nil {
+		t.Errorf("the counter is %s, and nobody is told", g.shows())
+	}
+}
+
+func TestATimelyRenewalSavesACounterThatBeganAfterTheRoomFilled(t *testing.T) {
+	g := newCutGroup()
+	g.fillRetention()
+	g.atOwner(addFor(100, 3000))
+	g.atSite(addFor(1, 3000))
+	g.atSite(putValue("1", 90_000))
+	g.sweepAt(4000)
+	knownbug.Shows(t, "long-cut-outlasts-renewed-counter", func() error { return cmp.Or(g.mergeAll(), g.differsFrom("101 until 90000")) })
 }
