@@ -83,19 +83,14 @@ func (d *Draft) applyBackdated(b *backdated, ran, now int64) {
 	if r.stored == nil {
 		r.birth = birth{ran, d.Header.Requests.Age}
 	}
+	var unseen item
 	left := d.replay(b.key, r.stored, func(then *Draft) {
 		if then.Apply(b.effects, ran); overwrite < 0 { // for the write's Origin: another site may have run it too
 			d.counted = append(d.counted, then.counted...)
+		} else {
+			d.joinLater(then, b, ran)
+			unseen = then.leftByPut(b.key)
 		}
-		if overwrite < 0 || len(b.found) < 2 {
-			return
-		}
-		var later []item // these began where the first would have gone on
-		for _, next := range b.found[1:] {
-			later = append(later, d.replay(b.key, next.stored, func(then *Draft) { then.Apply(b.effects, ran) }).item)
-			d.release(next.name())
-		}
-		then.carry(b.key, b.effects[overwrite].Seen.Stream, later...)
 	})
 	switch live = d.open(b.key); {
 	case !left.existed:
@@ -108,6 +103,22 @@ func (d *Draft) applyBackdated(b *backdated, ran, now int64) {
 	case b.present == nil:
 		d.save(live, left.item)
 	default:
-		d.carry(b.key, b.effects[overwrite].Seen.Stream, left.item)
+		d.carry(b.key, unseen)
 	}
+}
+
+// joinLater carries into a replayed put's counter those that began where it would have gone on.
+func (d *Draft) joinLater(then *Draft, b *backdated, ran int64) {
+	if len(b.found) < 2 {
+		return
+	}
+	var later []item
+	for _, next := range b.found[1:] {
+		d.replay(b.key, next.stored, func(after *Draft) {
+			after.Apply(b.effects, ran)
+			later = append(later, after.leftByPut(b.key))
+		})
+		d.release(next.name())
+	}
+	then.carry(b.key, later...)
 }

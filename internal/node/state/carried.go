@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tagalong/internal/wire"
 )
 
 // A late put may make one counter of several that followed each other under a key. Each has its own running totals, and other sites'
@@ -58,8 +62,18 @@ func (all aliasIndex) earlier(s *share) (found *share) {
 	return found
 }
 
-// carry adds to a counter what other streams than one have added to others, which a put has made the same counter.
-func (d *Draft) carry(key string, own uint64, others ...item) {
+// leftByPut gives a counter to carry, without the adds that the last Apply made after its put. The counter that takes it has those.
+func (d *Draft) leftByPut(key string) item {
+	it := d.open(key).item
+	t := decodeTally(it.tally)
+	d.retract(t, xxhash.Sum64String(key[len(valueKeys):]))
+	t.dropTaken()
+	it.tally = wire.Encode(t)
+	return it
+}
+
+// carry adds to a counter the tallied adds of others, which a put has made the same counter.
+func (d *Draft) carry(key string, others ...item) {
 	old := d.open(key)
 	count, err := old.count()
 	if !old.existed || err != nil {
@@ -69,7 +83,6 @@ func (d *Draft) carry(key string, own uint64, others ...item) {
 	had := len(t.shares)
 	for _, from := range others {
 		theirs := decodeTally(from.tally)
-		theirs.dropShares(func(s share) bool { return s.stream == own })
 		for _, s := range theirs.shares {
 			t.adopt(s, theirs)
 		}

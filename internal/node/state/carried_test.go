@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 )
@@ -42,4 +43,70 @@ func TestAPutTakesWhatItHasSeenOfManyJoinedCounters(t *testing.T) {
 	g.atOwner(addTo(1000, 90_000))
 	g.converge(g.site)
 	g.mustShow(t, "1007 until 90000")
+}
+
+// A renewal that is skipped hides its site's adds from the next, which must then leave them.
+func TestAnAddThatASkippedRenewalHidIsCarriedOver(t *testing.T) {
+	for _, nextEnd := range []int64{9000, 50_000} {
+		g := newCutGroup(addFor(1, 3000))
+		g.atSite(addTo(500, 3000))
+		g.atOwnerAs(g.atSite(putValue("501", 5000)).ID, putValue("1", 5000))
+		g.atSite(prolong(501, 0))
+		g.atSite(prolong(501, 0))
+		g.sweepAt(6000)
+		g.atOwner(addFor(20, nextEnd))
+		g.sweepAt(10_000)
+		g.mergeWithReruns()
+		g.mustShow(t, "521 until 90000")
+	}
+}
+
+func TestTheAddsOfALatePutsOwnCallCountOnce(t *testing.T) {
+	g := newCutGroup(addFor(1, 3000))
+	g.atSite(addTo(2, 3000), prolong(3, 0), addTo(4, 90_000))
+	for _, n := range []int64{10, 100, 1000} {
+		g.sweepAt(g.now + 4000)
+		g.atOwner(addFor(n, g.now+1000))
+	}
+	g.converge(g.site)
+	g.mustShow(t, "1117 until 90000")
+}
+
+// The site never lets the counter end, and its first renewals are sent to the owner too.
+func TestACounterWhoseRenewalsAreSentAgainHasEveryAdd(t *testing.T) {
+	for seed := range uint64(500) {
+		r, g := rand.New(rand.NewPCG(seed, 5)), newCutGroup(addFor(1, 3000))
+		total, shown, end, endAtOwner := int64(1), int64(1), int64(3000), int64(3000)
+		for bit := range 30 {
+			if g.now += 1 + r.Int64N(600); r.IntN(2) == 0 {
+				g.sweepAt(g.now)
+			}
+			switch n, choice := int64(2)<<bit, r.IntN(4); {
+			case end-g.now <= 600 || choice == 0:
+				end = g.now + 700 + r.Int64N(3000)
+				if id := g.atSite(putValue(fmt.Sprint(shown), end)).ID; g.now < endAtOwner && r.IntN(4) > 0 {
+					g.atOwnerAs(id, putValue(fmt.Sprint(countIn(g.keys, "k")), end))
+					endAtOwner = end
+				} else {
+					endAtOwner = 0 // a later one would overtake this
+				}
+			case choice == 1:
+				total, shown = total+n, shown+n
+				g.atSite(addTo(n, end))
+			default:
+				add := addFor(n, g.now+1+r.Int64N(4000))
+				if e, alive := (Values{g.keys, g.now}).Entry("k"); alive {
+					add = addTo(n, e.Expires)
+				}
+				total += n
+				g.atOwner(add)
+			}
+		}
+		g.atSite(prolong(shown, 0))
+		g.now += 1 + r.Int64N(3000)
+		g.mergeWithReruns()
+		if err := g.differsFrom(fmt.Sprint(total, " until 90000")); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
 }

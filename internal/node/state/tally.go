@@ -168,11 +168,15 @@ func (t *tally) without(seen function.Seen) *tally {
 		}
 	}
 	t.trimEchoes()
+	t.dropTaken()
+	return t
+}
+
+func (t *tally) dropTaken() {
 	t.dropShares(func(s share) bool {
 		n, open := t.left(s)
 		return n == wide{} && !open
 	})
-	return t
 }
 
 // count puts an add into a stream's share, by the write that the draft is about to make. See sum for the gap.
