@@ -1,6 +1,6 @@
 // Package session is the token that a client keeps for each group: where the group was, and how much of it the client has seen.
 //
-// Tokens aren't signed. A false route costs its bearer a hop, and a false past has only its bearer refused.
+// Only receipts are signed. A false route costs its bearer a hop, and a false past has only its bearer refused.
 package session
 
 import (
@@ -24,6 +24,8 @@ const (
 	// ReceiptMark goes before the token of a "local" answer, to say that a call is that write again. Such a token demands nothing.
 	ReceiptMark = "~"
 	maxReceipts = 8
+	// SignatureStream is no stream's ID.
+	SignatureStream = 1 << 56
 )
 
 // Route is where a group was last known to be. It is only ever a hint.
@@ -53,12 +55,26 @@ type Token struct {
 	Route Route
 	Past  Past
 	Wrote Position // of a write that was saved only locally
+	// Signature is that write's site's, or zero. It is coded as one more pending position, which the clients of earlier releases can read.
+	Signature uint64
 }
 
 // Code implements wire.Value.
 func (t *Token) Code(c *wire.Coder) {
 	t.Route.Code(c)
-	t.Past.codeInToken(c)
+	pending := t.Past.Pending
+	if t.Signature != 0 {
+		t.Past.Pending = append(slices.Clip(pending), Position{SignatureStream, t.Signature})
+	}
+	if t.Past.codeInToken(c); c.Reads() {
+		pending = slices.DeleteFunc(t.Past.Pending, func(p Position) bool {
+			if p.Stream == SignatureStream {
+				t.Signature = p.At
+			}
+			return p.Stream == SignatureStream
+		})
+	}
+	t.Past.Pending = pending
 	t.Wrote.Code(c)
 }
 
@@ -146,8 +162,9 @@ func (c *Codec) ParseCall(text string) (merged Token, resend *Resend, err error)
 		if resend == nil || resend.born != t.Past.Born {
 			resend = &Resend{born: t.Past.Born}
 		}
-		if t.Wrote.At > 0 && len(resend.wrote) < maxReceipts {
+		if t.Wrote.At > 0 && t.Wrote.Stream != SignatureStream && len(resend.wrote) < maxReceipts {
 			resend.wrote = append(resend.wrote, t.Wrote)
+			resend.receipts = append(resend.receipts, t.Wrote, Position{SignatureStream, t.Signature})
 		}
 	}
 	if len(parts) > 1 {
@@ -192,13 +209,14 @@ func (t *Token) merge(later Token) {
 
 // Resend is what a call adds to its answer's token if it repeats a write that sites had saved only locally.
 type Resend struct {
-	born   uint64
-	reruns []Rerun
-	wrote  []Position
+	born     uint64
+	reruns   []Rerun
+	wrote    []Position
+	receipts []Position
 }
 
-// Receipts gives the positions at which sites have run the write.
-func (r *Resend) Receipts() []Position { return r.wrote }
+// Receipts gives the positions at which sites have run the write, each followed by its signature.
+func (r *Resend) Receipts() []Position { return r.receipts }
 
 // Complete notes in the token of a successful answer that it stands in for those sites' runs of the write.
 func (r *Resend) Complete(t *Token) {

@@ -103,3 +103,12 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAReceiptBringsItsSignature(t *testing.T) {
+	wrote := Position{Stream: 3, At: 4}
+	text := (&Token{Past: Past{Pending: []Position{wrote}}, Wrote: wrote, Signature: 99}).String()
+	token, resend, err := new(Codec).ParseCall(text + "," + ReceiptMark + text)
+	if err != nil || !slices.Equal(token.Past.Pending, []Position{wrote}) || !slices.Equal(resend.Receipts(), []Position{wrote, {SignatureStream, 99}}) {
+		t.Errorf("got %+v, %+v and %v", token, resend, err)
+	}
+}

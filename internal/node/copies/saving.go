@@ -4,7 +4,9 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 )
 
 // unsaved is a request whose answer waits for the stream to be saved up to a position.
@@ -85,6 +87,9 @@ func (r *replica) acknowledge() {
 		// An early write becomes local if the cut has come before its buddies' answers.
 		case synced && (u.as == call.SavedLocal || r.ownerOutOfReach() && r.savesLocally() && waited > min(leftToClient, u.Timeout/2)):
 			a.Saved, a.Token.Wrote = call.SavedLocal, s.pendingLog.find(u.Call.ID)
+			if c := u.Call; a.Token.Wrote.At != 0 && k.Links.Version() >= version.Third {
+				a.Token.Signature = state.SignReceipt(s.pendingLog.Nonce, a.Token.Wrote.At, c.ID, c.Player(), c.Method, c.Argument)
+			}
 		case waited <= u.Timeout:
 			return true
 		case synced:

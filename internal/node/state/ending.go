@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -14,12 +15,16 @@ type ending struct {
 	StreamPosition
 	Kept  uint64 // the last position that has come since, or zero
 	Cause string // why those can't be merged; empty if the stream's disks were retired
+	Nonce uint64 // the stream's, which signs its receipts
 }
 
 func (e *ending) Code(c *wire.Coder) {
-	if e.StreamPosition.Code(c); wire.More(c, e.Kept != 0 || e.Cause != "") {
+	if e.StreamPosition.Code(c); wire.More(c, e.Kept != 0 || e.Cause != "" || e.Nonce != 0) {
 		wire.Uint(c, &e.Kept)
 		wire.String(c, &e.Cause)
+	}
+	if wire.More(c, e.Nonce != 0) {
+		wire.Fixed64(c, &e.Nonce)
 	}
 }
 
@@ -40,8 +45,12 @@ func (d *Draft) CutShort(s *Stream, writes []Write, cause string, now int64, not
 }
 
 func (d *Draft) setEnding(s *Stream, cause string) {
+	end := ending{StreamPosition: StreamPosition{Stream: s.ID, At: s.Position}, Cause: cause}
+	if d.Cluster >= version.Third {
+		end.Nonce = s.Nonce
+	}
 	if !mutant.On("a sealed stream is taken for whole") {
-		d.set(endKey(s.ID), wire.Encode(&ending{StreamPosition: StreamPosition{Stream: s.ID, At: s.Position}, Cause: cause}))
+		d.set(endKey(s.ID), wire.Encode(&end))
 	}
 }
 

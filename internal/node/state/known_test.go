@@ -64,7 +64,7 @@ func TestAnAddThatASkippedRunDeletedStaysDeleted(t *testing.T) {
 	knownbug.Shows(t, "skipped-delete-gives-adds-back", func() error { return g.differsFrom("absent") })
 }
 
-func TestFalseReceiptsLeaveRoomForATrueOne(t *testing.T) {
+func TestFalseReceiptsLeaveRoomForOneOfAnEarlierRelease(t *testing.T) {
 	g := newCutGroup()
 	d := g.draft()
 	d.SealShort(&Stream{ID: g.site.stream})

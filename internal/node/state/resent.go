@@ -1,39 +1,80 @@
 package state
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/session"
 )
 
 // MaxPendingBytes bounds a stream's uncommitted writes.
 const MaxPendingBytes = 16 << 20
 
+// SignReceipt gives a site's word that it has run a call at a position. The key is its stream's nonce, which no player learns.
+func SignReceipt(nonce, position uint64, id RequestID, player, method string, argument []byte) uint64 {
+	mac := hmac.New(sha256.New, []byte(bigEndian(nonce)))
+	mac.Write(fmt.Appendf(nil, "%d %q %q %q ", position, id, player, method))
+	mac.Write(argument)
+	return binary.BigEndian.Uint64(mac.Sum(nil))
+}
+
 // KeepResend is Keep for a local write that its client has sent again, too late to run. Its receipts name the sites' runs of it.
-// Anyone can make those up, so a stream takes no more such writes than its site could have held.
+// A site signs no more than it can hold. Anyone can make up the unsigned ones of earlier releases, so those share as much room again.
 func (d *Draft) KeepResend(receipts []StreamPosition, w *Write, cause string, now int64) *Failure {
 	if len(receipts) == 0 || slices.ContainsFunc(receipts, d.hasHad) || mutant.On("a late resend is only refused") {
 		return nil
 	}
-	first := receipts[0]
-	key, bytes := resentKeys+bigEndian(first.Stream), uint64(0)
+	if at, signed := d.signedReceipt(receipts, w); signed {
+		return d.keepAt(at, signedNonce, w, cause, now)
+	}
+	key, bytes := resentKeys+bigEndian(receipts[0].Stream), uint64(0)
 	if value, ok := d.Get(key); ok {
 		bytes = binary.BigEndian.Uint64(value)
 	}
 	if bytes > MaxPendingBytes {
 		return nil
 	}
-	w.Position = first.At
-	k := Kept{Stream: first.Stream, Write: *w}
-	if _, taken := d.Get(k.key()); taken {
-		k.Nonce = uint32(bytes) // a false receipt mustn't displace a true one
-	}
-	failure := d.Keep(k.Stream, uint64(k.Nonce), w, cause, now)
+	failure := d.keepAt(receipts[0], 0, w, cause, now)
 	if failure != nil {
 		d.set(key, []byte(bigEndian(bytes+uint64(w.Size()))))
 	}
 	return failure
+}
+
+// signedNonce lists a stream's signed resends together, in their order.
+const signedNonce = 1
+
+func (d *Draft) keepAt(at StreamPosition, nonce uint32, w *Write, cause string, now int64) *Failure {
+	w.Position = at.At
+	for k := (Kept{Stream: at.Stream, Nonce: nonce, Write: *w}); ; k.Nonce += uint32(d.Header.Position.Seq)<<1 | 1 {
+		if _, taken := d.Get(k.key()); !taken { // a false receipt mustn't displace a true one
+			return d.Keep(k.Stream, uint64(k.Nonce), w, cause, now)
+		}
+	}
+}
+
+func (d *Draft) signedReceipt(receipts []StreamPosition, w *Write) (_ StreamPosition, found bool) {
+	for i, signature := range receipts[1:] {
+		at := receipts[i]
+		if nonce := d.nonceOf(at.Stream); nonce != 0 && signature.Stream == session.SignatureStream && signature.At == SignReceipt(nonce, at.At, w.ID, w.Record.Player, w.Run.Method, w.Argument()) {
+			return at, !mutant.On("a receipt's signature is ignored")
+		}
+	}
+	return StreamPosition{}, false
+}
+
+// nonceOf gives zero unless a stream is open, or was sealed short under cluster version 7.
+func (d *Draft) nonceOf(id uint64) uint64 {
+	if stream, open := StreamByID(d, id); open {
+		return stream.Nonce
+	}
+	var end ending
+	load(d, endKey(id), &end)
+	return end.Nonce
 }
 
 // PinsRecords is true of an open stream that has kept the group from forgetting any request which its site may have run.
@@ -44,6 +85,9 @@ func PinsRecords(keys Keys, id uint64) bool {
 
 // hasHad reports whether a stream's write has been merged or kept.
 func (d *Draft) hasHad(at StreamPosition) bool {
+	if at.Stream == session.SignatureStream {
+		return false
+	}
 	if stream, open := StreamByID(d, at.Stream); open {
 		return at.At <= stream.Position
 	}

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
+
 	"tagalong/internal/call"
 	"tagalong/internal/session"
 )
@@ -18,6 +21,22 @@ var _ = copiesStories.tell(
 		g.retry(g.awaitKept(1, "sent it again")...)
 		g.mustHaveCounts(`{"lost":5,"n":11}`)
 	}, []string{"a late resend is only refused"}},
+
+	story{"a lost site's write is sent again after a flood of false receipts", causal, func(s *stage) {
+		g, back := s.cutOffPurse()
+		receipt := session.ReceiptMark + g.writeLocally("move", nToBank, "true").Session
+		g.replaceBox(back)
+		s.deployExport("spent kv")
+		for i := range 20 { // the receipt is of another call
+			s.mustGet(call.NotFound, g.callWith(receipt, s.c, "move", `"`+strings.Repeat("x", 1_000_000)+`"`, fmt.Sprint("false ", i)))
+		}
+		s.mustGet(call.NotFound, g.callWith(receipt, s.c, "move", nToBank, "true"))
+		s.deployExport("purse kv")
+		_, resend, _ := new(session.Codec).ParseCall(receipt)
+		wrote := resend.Receipts()[0]
+		g.retry(fmt.Sprintf("w%d-00000001-%d", wrote.Stream, wrote.At))
+		g.mustHaveCounts(`{"bank":1}`)
+	}, []string{"a receipt's signature is ignored"}},
 
 	story{"a site loses its disk, and a deploy leaves its writes no method", causal, func(s *stage) {
 		g, back := s.cutOffPurse()

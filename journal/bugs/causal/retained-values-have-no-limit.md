@@ -10,4 +10,4 @@
 
 **Test.** `TestRetainedValuesHaveALimitInBytes` and `TestAPutIsKeptIfThereWasNoRoomForACounterThatItMayProlong`, and the story "a write must run again, after more has expired than its group retains".
 
-**Cost.** Past the limit, those writes wait for an operator, and their sessions get `session_lost`. A counter that one of them prolonged [may be lost](full-retention-loses-renewed-counter.md).
+**Cost.** Past the limit, those writes wait for an operator, and their sessions get `session_lost`. A counter that one of them prolonged [was lost](full-retention-loses-renewed-counter.md), so older counters now have a reserve.

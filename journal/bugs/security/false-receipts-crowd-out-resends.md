@@ -1,11 +1,17 @@
-# False receipts use up the room for resent local writes
+# False receipts used up the room for resent local writes
 
-**Open. Found by** a developer (a model), as what [keeping late resends](../causal/long-absent-site-loses-resent-write.md) left.
+**Fixed, but for writes from before an upgrade. Found by** a developer (a model), as what [keeping late resends](../causal/long-absent-site-loses-resent-write.md) left.
 
-**How it shows.** A site with local writes is lost or long absent. A player who may write to the group sends 16 MiB of calls under old IDs, with receipts that it has made up. They are kept, and listed under its name. True resends that can't run then only get their refusal, and are lost if the site's disk is.
+**How it showed.** A site with local writes was lost or long absent. A player who may write to the group sent 16 MiB of calls under old IDs, with receipts that it had made up. They were kept, and listed under its name. True resends that couldn't run then only got their refusal, and were lost with the site's disk.
 
-**Cause.** Receipts aren't signed, and a group can't keep calls without limit.
+**Cause.** Receipts weren't signed, and a group can't keep calls without limit.
 
-**Options.** A limit for each player would refuse an honest one who made most of a site's writes. A site could sign its receipts, but that takes a new format of tokens, which earlier Go clients parse. Not built.
+**Fix.** A site signs each receipt, for its position, ID, player, method and argument. The key is its stream's nonce, which the owner has and no player learns. A signed resend is always kept: a site signs no more than it can hold. Only the others share the 16 MiB.
 
-**Test.** `TestFalseReceiptsLeaveRoomForATrueOne` is expected to fail.
+**What we got wrong.** We thought that a signature needs a new format of tokens, which earlier Go clients couldn't parse. It travels as a position in a stream that can't exist.
+
+**Test.** The story "a lost site's write is sent again after a flood of false receipts", with a mutant.
+
+**Cost.** Cluster version 7. A `local` answer takes an HMAC, and its token about 19 bytes more. The end of a lost stream stores 8 more.
+
+**What is left.** A site signs nothing until it has heard of version 7, so its earlier receipts can still be crowded out. No fix exists for those: they hold nothing that a player can't make up, so the owner can't tell a true one from a false one, and can't keep all. A limit for each player would refuse an honest one who made most of a site's writes. `TestFalseReceiptsLeaveRoomForOneOfAnEarlierRelease` is expected to fail.
