@@ -381,6 +381,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A very busy group refused a local write that was sent again](bugs/causal/busy-group-refuses-resent-local-write.md)
 - [An add that was carried over counted twice](bugs/causal/carried-add-counts-twice.md)
 - [A late put over many expired counters stalled its owner](bugs/causal/carried-counters-stall-owner.md)
+- [A cut-off site's add to a renewed counter was lost](bugs/causal/carry-drops-hidden-own-add.md)
 - [Sixty causal writes jammed an edge's link](bugs/causal/causal-burst-jams-link.md)
 - [Presence traffic held strict calls in a domain that was cut off](bugs/causal/causal-calls-hold-client-in-cut-off-domain.md)
 - [What a causal group still can't do](bugs/causal/causal-limits.md)
@@ -401,7 +402,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Early writes take a group past its limit](bugs/causal/early-writes-pass-group-limit.md)
 - [A far site applied a second call under a used ID](bugs/causal/far-site-applies-two-calls-under-one-id.md)
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)
-- [A counter that was renewed in time is lost if there is no room to retain it](bugs/causal/full-retention-loses-renewed-counter.md)
+- [A counter that was renewed in time was lost if there was no room to retain it](bugs/causal/full-retention-loses-renewed-counter.md)
 - [Held reads kept no causal site](bugs/causal/held-reads-keep-no-causal-site.md)
 - [A kept write counted as saved once a deploy had made its method a read](bugs/causal/kept-write-counts-as-saved-when-read.md)
 - [A key that had ended at a cut-off site showed again elsewhere](bugs/causal/key-ended-at-cut-off-site-shows-again.md)
@@ -417,6 +418,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A `local` write may be refused when its cut ends](bugs/causal/local-writes-that-the-owner-refuses.md)
 - [A group that had outlasted a site lost its write when that was sent again](bugs/causal/long-absent-site-loses-resent-write.md)
 - [A long-absent site's writes wait for an operator](bugs/causal/long-absent-sites-writes-await-operator.md)
+- [A long cut outlasts the room for a counter that was renewed in time](bugs/causal/long-cut-outlasts-renewed-counter.md)
 - [A site that misses an update refuses its sessions once it is cut off](bugs/causal/missed-update-strands-sessions.md)
 - [One cut link held each causal call for 2 s](bugs/causal/one-cut-link-holds-causal-calls.md)
 - [Another call under a used ID was saved, and then dropped](bugs/causal/other-call-under-used-id-is-dropped.md)
@@ -880,7 +882,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An ended admin token took the cluster back](bugs/security/ended-admin-token-takes-cluster-back.md)
 - [An ended join token was handed the authority](bugs/security/ended-join-token-gets-authority.md)
 - [A data folder that existed kept its mode](bugs/security/existing-folder-stays-open.md)
-- [False receipts use up the room for resent local writes](bugs/security/false-receipts-crowd-out-resends.md)
+- [False receipts used up the room for resent local writes](bugs/security/false-receipts-crowd-out-resends.md)
 - [A token that began past all dates was accepted](bugs/security/far-nbf-is-accepted.md)
 - [A guest's `crypto/rand` had only 64 bits](bugs/security/guest-randomness-has-64-bits.md)
 - [A node whose certificate had ended said that it was ready](bugs/security/locked-out-node-says-ready.md)
