@@ -91,7 +91,7 @@ func (s *Server) hasTime(g *group, c *route.Call) bool {
 		s.Router.Answer(c, s.Invoker.Untimely(doubt))
 		return false
 	}
-	if s.Health.CompareClock(c.Sent, c.Arrived) != 0 && !s.Health.BorneOut(c.Sent, c.Arrived) {
+	if !s.Health.BorneOut(c.Entry, c.Sent, c.Arrived) {
 		s.wait(g, c, forClock)
 		return false
 	}

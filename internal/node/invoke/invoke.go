@@ -130,7 +130,7 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 		return nil, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", job.Group.Function)
 	}
 	d := &versions[len(versions)-1]
-	job.timing = timing{sent: c.Sent, arrived: c.Arrived, wake: header.Wake, mortal: d.Manifest.Lifespan > 0, yields: c.Op == route.Invoke && !c.Dated}
+	job.timing = timing{entry: c.Entry, sent: c.Sent, arrived: c.Arrived, wake: header.Wake, mortal: d.Manifest.Lifespan > 0, yields: c.Op == route.Invoke && !c.Dated}
 	migration, owed := missed(versions, header)
 	job.Deployed, job.Outdated = d.Version, owed
 	job.Doubtful = owed || migration != nil && !mutant.On("copy overlooks a dropped migration")

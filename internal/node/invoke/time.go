@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/member"
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -14,7 +15,7 @@ import (
 )
 
 // A run that depends on the time counts only if other clocks bear that time out. Every run passes this gate, at an owner, a copy or a site.
-// It is dropped while the node is in doubt. If its caller's clock is no witness, it waits until peers have answered.
+// It is dropped while the node is in doubt. Otherwise a write waits until peers have answered, and so does a read whose caller is ahead.
 // A client's write then runs again, so that its group's other writes needn't wait. Any other outcome is held, like a slow run's.
 
 // leap is how far the time may outrun the monotonic clock during a write's run.
@@ -22,7 +23,8 @@ const leap = 2 * time.Second
 
 // timing is what the gate knows of a job.
 type timing struct {
-	sent    int64         // as in its call
+	entry   member.ID     // as in its call
+	sent    int64         // likewise
 	arrived time.Duration // likewise. It is zero if nobody has sent the call, since a freeze just before such a run is no worse than one just after
 	wake    int64         // its group's
 	mortal  bool          // its group has a life span, which has yet to be dated
@@ -93,15 +95,16 @@ func (job *Job) beginsLife() bool {
 	return job.mortal && job.Write && !mutant.On("a life span begins with no witness")
 }
 
-// witnessed needs no peers for a read, unless its caller is ahead: it stores no end.
+// witnessed needs no peers for a read, unless its caller is ahead: it stores no end. A cut-off site may have none, and makes do with its caller.
 func (iv *Invoker) witnessed(job *Job) bool {
 	caller := iv.Health.CompareClock(job.sent, job.arrived)
-	return caller == 0 || caller < 0 && !job.Write || iv.Health.BorneOut(job.sent, job.arrived) || mutant.On("a run needs no witness of its time")
+	return caller <= 0 && !job.Write || caller == 0 && job.Alone || iv.Health.BorneOut(job.entry, job.sent, job.arrived) ||
+		mutant.On("a run needs no witness of its time")
 }
 
 // AwaitsWitnesses reports whether it is too soon to run a write again that was Unwitnessed.
 func (iv *Invoker) AwaitsWitnesses(c *route.Call) bool {
-	return c.Dated && !iv.Health.BorneOut(c.Sent, c.Arrived) && !iv.Health.LacksWitnesses(c.Arrived)
+	return c.Dated && !iv.Health.BorneOut(c.Entry, c.Sent, c.Arrived) && !iv.Health.LacksWitnesses(c.Arrived)
 }
 
 // Follows reports whether a client has ordered a call after another.

@@ -91,8 +91,10 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 	// A later version of the function may have run a read's ID as a write.
 	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
 	// All of this node's clocks may have stood still, and only a caller's that doesn't lag would show that.
-	lags := l.Health.CompareClock(req.Sent.UnixMilli(), began) < 0 && !mutant.On("a caller's clock counts however it lags")
-	if !lags || !writes {
+	caller := l.Health.CompareClock(req.Sent.UnixMilli(), began)
+	lags := caller < 0 && !mutant.On("a caller's clock counts however it lags")
+	// A write that carries a time has this node as its witness.
+	if !writes || caller > 0 || !lags && (l.Health.TimeDoubtAlone() == "" || mutant.On("an entry in doubt is a witness")) {
 		c.Sent = max(req.Sent.UnixMilli(), l.Health.Time().UnixMilli())
 	}
 	lags = lags && !req.Sent.IsZero() && (!req.Watch || req.After == 0) // a watch keeps the time of its first read

@@ -301,7 +301,8 @@ func (d *Detector) onPong(from frames.Sender, reply *pong) {
 	if timely {
 		d.hearTime(p.id, reply.telling, reply.sent)
 	}
-	if timely && reply.sent >= max(d.backAt, p.changedAt) && !p.down {
+	// Witnesses answer so often that the worst of their delays would put every verdict off.
+	if timely && reply.sent >= max(d.backAt, p.changedAt) && reply.sent <= p.pingedAt && !p.down {
 		d.noteLateness(p.id, took-d.RoundTrip(p.id))
 		d.Geography.Observe(p.id, took)
 	}

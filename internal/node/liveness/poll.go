@@ -119,8 +119,8 @@ func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 	if !d.sure && r.sure && r.regional && (r.time-own.clock).Abs() < tolerance && r.time >= d.floor-spread {
 		d.takeTime(r.time)
 	}
-	if d.sure && d.bearsOut(r) && d.Geography.Abroad(from) {
-		d.hearWitness(r.regional, askedAt)
+	if d.sure && d.bearsOut(r) {
+		d.hearWitness(r, askedAt)
 	}
 	switch {
 	case p.open && askedAt >= p.beganAt && slices.Contains(p.asked, from):

@@ -54,6 +54,7 @@ type View struct {
 	answers              []answerTime
 	wantsPoll, urgesPoll bool
 	wantsWitnesses       bool
+	wantsNearest         bool
 }
 
 type answerTime struct {
@@ -82,6 +83,10 @@ func (d *Detector) Merge(v *View) {
 	}
 	for _, a := range v.answers {
 		d.noteAnswer(a.from, a.took)
+	}
+	if v.wantsNearest {
+		v.wantsNearest = false
+		d.askNearest()
 	}
 	if v.wantsWitnesses {
 		v.wantsWitnesses = false

@@ -3,14 +3,15 @@ package liveness
 import (
 	"time"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/service"
 )
 
-// A freeze that stops all of a node's clocks leaves no sign there. Only a clock that was read since can show it:
-// a caller's, or else those of two witnesses in other domains. One probe serves all the calls that came before it.
-// They are an edge and a regional, since machines of one kind tend to be frozen together.
+// A freeze that stops all of a node's clocks leaves no sign there. Only a clock that was read since can show it,
+// and any one clock may have missed as much. So a write takes two: its caller's and another node's, or else those of two witnesses in other domains.
+// Those are an edge and a regional, since machines of one kind tend to be frozen together. One probe serves all the calls that came before it.
 
 // witnessesLate is when a whole poll must decide in their place.
 const witnessesLate = 2 * turn.Tick
@@ -18,6 +19,8 @@ const witnessesLate = 2 * turn.Tick
 // witnesses has the moments at which questions left, by Now.
 type witnesses struct {
 	askedAt          time.Duration
+	nearestAt        time.Duration // see askNearest
+	secondedAt       time.Duration // of the last that any node agreed to
 	edges, regionals panel
 	polledAt         time.Duration // of the last poll that bore the time out
 	dissentAt        time.Duration // when an edge last told a later time
@@ -60,21 +63,47 @@ func (d *Detector) askWitnesses() {
 	d.polls.urgent = d.polls.urgent || unanswered
 }
 
-func (d *Detector) hearWitness(regional bool, askedAt time.Duration) {
+// askNearest asks one witness and a spare. Ordinary calls wait for this, so it begins no verdict, and waits for no earlier question.
+func (d *Detector) askNearest() {
+	d.witnesses.nearestAt = d.turns.Now()
+	asked := 0
+	for _, id := range d.Geography.Neighbours() {
+		if asked < 2 && d.Up(id) && d.links.IsRegional(id) == d.Regional {
+			asked++
+			d.links.Send(id, &ping{sent: d.turns.Now()})
+		}
+	}
+	if asked == 0 {
+		d.askWitnesses()
+	}
+}
+
+func (d *Detector) hearWitness(r reading, askedAt time.Duration) {
 	w := &d.witnesses
-	kind, other := w.of(regional), w.of(!regional)
-	if kind.agreedAt = max(kind.agreedAt, askedAt); other.asked == 0 || mutant.On("witnesses of one kind will do") { // none is in reach
-		other.agreedAt = max(other.agreedAt, min(askedAt, w.askedAt))
+	if w.secondedAt = max(w.secondedAt, askedAt); d.Geography.Abroad(r.node) {
+		kind, other := w.of(r.regional), w.of(!r.regional)
+		if kind.agreedAt = max(kind.agreedAt, askedAt); other.asked == 0 || mutant.On("witnesses of one kind will do") { // none is in reach
+			other.agreedAt = max(other.agreedAt, min(askedAt, w.askedAt))
+		}
 	}
 	d.OnWitness()
 }
 
 // BorneOut reports whether other nodes have agreed with this one's time since a call arrived. If not, it asks them.
-// A caller that is ahead is a sign of a freeze, so it then takes a whole poll.
-func (v *View) BorneOut(sent int64, arrived time.Duration) bool {
+// A caller that is ahead is a sign of a freeze, so it then takes a whole poll. An entry passes on only a time that it agrees with.
+func (v *View) BorneOut(entry member.ID, sent int64, arrived time.Duration) bool {
 	d := v.detector
-	if v.CompareClock(sent, arrived) > 0 && !mutant.On("two witnesses outweigh a caller that is ahead") {
+	switch caller := v.CompareClock(sent, arrived); {
+	case caller > 0 && !mutant.On("two witnesses outweigh a caller that is ahead"):
 		v.urgesPoll = v.urgesPoll || d.polls.beganAt < arrived
+		return d.witnesses.polledAt >= arrived
+	case caller != 0:
+	case entry != d.self && entry != 0, d.witnesses.secondedAt >= arrived, mutant.On("a caller's clock is witness enough"):
+		return true
+	case d.witnesses.nearestAt < arrived:
+		v.wantsNearest = true
+		fallthrough
+	case d.turns.Now()-arrived < witnessesLate:
 		return d.witnesses.polledAt >= arrived
 	}
 	borne := d.witnesses.borneAt() >= arrived

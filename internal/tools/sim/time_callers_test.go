@@ -7,16 +7,19 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/wire"
 )
 
 // callerAhead gives the time that a caller with such a clock brings.
 func (s *stage) callerAhead(by time.Duration) time.Time { return epoch.Add(s.now + by) }
 
-// passesUnwitnessed makes two ordered writes while no witness can answer. Another caller's must pass them, and they must keep their order.
+// passesUnwitnessed makes two ordered writes whose witnesses can't all answer. Another caller's must pass them, and they must keep their order.
 func (s *stage) passesUnwitnessed(entry *machine, write call.Request) {
-	hear, answered := s.drop(anyone, entry, wire.Pong), 0
-	first, second := write, write
+	for _, regional := range s.allOf(member.Regional) {
+		s.drop(regional, entry, wire.Pong)
+	}
+	first, second, answered := write, write, 0
 	first.FreshID, second.FreshID = true, true
 	first.ID, first.Sent, first.Order = s.timedID(0), pick(s.rand, untold, s.callerAhead(3*time.Second)), call.Order{Nonce: 1}
 	second.ID, second.Order = s.timedID(0), call.Order{Nonce: 1, After: []call.Earlier{{ID: first.ID, Nonce: 1}}}
@@ -31,7 +34,7 @@ func (s *stage) passesUnwitnessed(entry *machine, write call.Request) {
 	if reply := s.callAt(entry, write); reply.Err != nil || answered > 0 {
 		s.failf("a write whose time is right gets %v, after %d that had no witness", reply.Err, answered)
 	}
-	if hear(); !s.within(2*time.Second, func() bool { return answered == 2 }) {
+	if s.heal(); !s.within(2*time.Second, func() bool { return answered == 2 }) {
 		s.failf("the writes that have awaited witnesses get no answer")
 	}
 }

@@ -127,7 +127,33 @@ var _ = timeStories.tell(
 			a.mustNotEnd(s.a)
 		}
 		s.owner.skew = 0
-	}, []string{"a probe of a silent peer tells no time"}},
+	}, nil},
+
+	story{"an owner wakes from a freeze, and at once sets a key for a caller that lags by as much", strict, func(s *stage) {
+		a := newAuction(s)
+		s.loseProbes(25*time.Second, s.owner)
+		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, false)
+		a.startsForGood(s.owner, s.callerAhead(s.owner.skew))
+	}, []string{"a caller's clock is witness enough"}},
+
+	story{"an owner wakes from a freeze with an entry that has noticed it, and sets a key for a caller that lags by as much", strict, func(s *stage) {
+		a := newAuction(s)
+		a.call(s.c, "look", argument{})
+		s.loseProbes(30*time.Second, s.owner, s.c)
+		s.freezeTogether([]*machine{s.owner, s.c})
+		s.c.skew = 0
+		a.startsForGood(s.c, s.callerAhead(s.owner.skew))
+	}, []string{"an entry in doubt is a witness"}},
+
+	story{"a far site wakes from a freeze, and at once sets a key for a caller that lags by as much", causal, func(s *stage) {
+		sign := s.signAt(s.c)
+		s.openFar(sign, s.c)
+		s.loseProbes(25*time.Second, s.c)
+		s.freeze(s.c, func() { s.pass(25 * time.Second) }, false)
+		s.expect(s.c.Name, showing(sign, s.callerAhead(s.c.skew)), "{}")
+		s.lastsTwentySeconds(sign)
+		s.c.skew = 0
+	}, nil},
 
 	story{"a resting node wakes from a freeze of all its clocks, and checks tokens", strict, func(s *stage) {
 		s.pass(10 * time.Second)
@@ -137,7 +163,7 @@ var _ = timeStories.tell(
 			s.failf("a token would outlive its end by %v", m.tokensAreLate())
 		}
 		m.skew = 0
-	}, nil},
+	}, []string{"a probe of a silent peer tells no time"}},
 
 	story{"every regional is frozen with its date, and checks tokens", strict, func(s *stage) {
 		s.freezeTogether(s.allOf(member.Regional))
