@@ -27,6 +27,9 @@ type merge struct {
 
 func (s *Server) beginMerge(g *group, id uint64) (m merge, open bool) {
 	m = merge{Draft: g.Draft(), now: s.Health.Time().UnixMilli()}
+	if !mutant.On("a new owner merges by its own clock") {
+		m.now = g.Header.Now(m.now)
+	}
 	m.stream, open = state.StreamByID(m.Draft, id)
 	m.began, m.KeepsSteps = m.stream.Position, s.feeder.Feeds(g.Replica)
 	return m, open

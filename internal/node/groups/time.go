@@ -60,13 +60,18 @@ func (s *Server) doubtOf(g *group) liveness.Doubt {
 		return groupIsAhead
 	}
 	// If it names no era, its last owner may only have heard of a jump ahead sooner.
-	if g.doubtedTime != h.Time {
-		g.doubtedTime, g.doubtedSince = h.Time, s.Now()
-	}
-	if !s.Health.NobodyKeeps(time.UnixMilli(h.LeastClock()), g.doubtedSince) {
+	if !s.nobodyKeeps(g) {
 		return liveness.Unchecked
 	}
 	return ""
+}
+
+// nobodyKeeps reports whether the neighbours have said that a group's time is ahead of theirs too. If not, it asks them.
+func (s *Server) nobodyKeeps(g *group) bool {
+	if g.doubtedTime != g.Header.Time {
+		g.doubtedTime, g.doubtedSince = g.Header.Time, s.Now()
+	}
+	return s.Health.NobodyKeeps(time.UnixMilli(g.Header.LeastClock()), g.doubtedSince)
 }
 
 // timeEra stops at the last that a header can name.
@@ -107,10 +112,12 @@ func dated(serve operation) operation {
 	}
 }
 
-// besideEnds is for those whose writes depend on which keys have ended.
+// besideEnds is for those whose writes depend on which keys have ended. A group that has seen a later time is a sign that this node was frozen.
 func besideEnds(serve operation) operation {
 	return func(s *Server, g *group, c *route.Call) {
-		if s.Health.TimeKnown() || !s.Health.MayHavePassed(g.Header.Wake) || s.hasTime(g, c) {
+		if g.Header.Ahead(s.Health.Time().UnixMilli()) && !s.nobodyKeeps(g) && !mutant.On("an owner merges by a time that its group has left") {
+			s.wait(g, c, forClock)
+		} else if s.Health.TimeKnown() || !s.Health.MayHavePassed(g.Header.Wake) || s.hasTime(g, c) {
 			serve(s, g, c)
 		}
 	}

@@ -3,13 +3,11 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/wire"
 )
 
@@ -55,6 +53,24 @@ func (s *stage) healProbesFirst(inside []*machine) {
 }
 
 var _ = timeStories.tell(
+	wokenOwnerMerges,
+
+	story{"a late add meets the next counter at a new owner whose clock is a little slow", causal, func(s *stage) {
+		sign := s.signAt(s.c)
+		s.setClock(s.owner, 900*ms)
+		s.setClock(s.a, -900*ms)
+		began := s.now
+		s.score(s.owner, sign, 1, 10*time.Second, 1)
+		s.pass(3 * time.Second)
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		s.score(s.c, sign, 500, 10*time.Second, 501)
+		s.pass(began + 10100*ms - s.now)
+		s.score(s.owner, sign, 1, time.Hour, 1)
+		s.mustWork(s.command(s.b, moving(sign, s.a)))
+		s.healsWithPoints(sign, 1)
+	}, []string{"a new owner merges by its own clock"}},
+
 	story{"a cut-off site adds to its owner's counter, and is frozen past its end", causal, func(s *stage) {
 		sign, next := s.signAt(s.c), s.rand.IntN(2)
 		s.score(s.c, sign, 1, 20*time.Second, 1)
@@ -103,30 +119,23 @@ var _ = timeStories.tell(
 
 // A woken node takes the group over only in some takes.
 func TestAnOwnerThatHasJustWokenDropsAnAddToAnEndedCounter(t *testing.T) {
-	knownbug.Shows(t, "woken-owner-counts-ended-add", func() (broken error) {
-		told := story{kind: causal, play: func(s *stage) {
-			sign := s.signAt(s.c)
-			s.score(s.c, sign, 1, 20*time.Second, 1)
-			s.pass(3 * time.Second)
-			s.isolate(s.c, s.d)
-			s.pass(3 * time.Second)
-			s.score(s.c, sign, 500, 20*time.Second, 501)
-			s.keepsMemory = true
-			s.restart(s.c)
-			s.freezeTogether([]*machine{s.c, s.d})
-			s.score(s.owner, sign, 1, time.Hour, 1)
-			s.heal()
-			s.pass(6 * time.Second)
-			if got := s.callAt(s.owner, invoking(sign, "points", "{}", "")).Result; strings.Contains(string(got), "501") {
-				broken = fmt.Errorf("a counter that got 1 gives %s", got)
-			}
-			setClocks(s.machines, 0)
-		}}
-		for seed := uint64(1); seed <= 100 && broken == nil; seed++ {
-			if failure := told.take(seed); failure != "" {
-				t.Fatal(failure)
-			}
+	for seed := uint64(1); seed <= 100; seed++ {
+		if failure := wokenOwnerMerges.take(seed); failure != "" {
+			t.Fatal(failure)
 		}
-		return broken
-	})
+	}
 }
+
+var wokenOwnerMerges = story{"a cut-off site adds to a counter, is frozen past its end, and wakes as the cut ends", causal, func(s *stage) {
+	sign := s.signAt(s.c)
+	s.score(s.c, sign, 1, 20*time.Second, 1)
+	s.pass(3 * time.Second)
+	s.isolate(s.c, s.d)
+	s.pass(3 * time.Second)
+	s.score(s.c, sign, 500, 20*time.Second, 501)
+	s.keepsMemory = true
+	s.restart(s.c)
+	s.freezeTogether([]*machine{s.c, s.d})
+	s.score(s.owner, sign, 1, time.Hour, 1)
+	s.healsWithPoints(sign, 1)
+}, []string{"an owner merges by a time that its group has left"}}
