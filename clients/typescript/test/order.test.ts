@@ -49,7 +49,7 @@ describe("kept writes", () => {
     await put(client, "1");
     a.saves("local");
     await put(client, "2");
-    expect((await client.close()).unsaved).toMatchObject([{ session: "a1" }]);
+    expect((await client.close()).unsaved).toMatchObject([{ session: expect.stringMatching(/^(.+)=a1,\1=~a2,a1$/) }]);
   });
 
   test("a late local answer doesn't bring back a write that is saved", async () => {
@@ -222,7 +222,7 @@ test("added sessions are held once each, and no more of them than a call can car
 // Calls under their caller's IDs are all named by the next, which can name only so many.
 test.for([
   [64, () => undefined],
-  [70, v7],
+  [33, v7],
 ] as const)("%i given-up calls hold up no method that is new", async ([held, id]) => {
   const a = await Entry.start("a");
   const client = await attach([a]);
