@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/knownbug"
 	"tagalong/internal/sandbox/testdata/odd/trials"
 )
 
@@ -112,6 +111,7 @@ func TestGoroutinesJSONIsTheStandardLibrarysUnderATinyHeap(t *testing.T) {
 			batch, want = batch+hex.EncodeToString(trial)+" ", want+trials.Run(trial)
 		}
 		g.want(g.invocation(g.hash, "odd.together", batch), want)
+		g.want(g.invocation(g.hash, "odd.togetherAfterMuch", batch), want)
 	}
 }
 
@@ -152,12 +152,9 @@ func TestConversionsThatFittedTheFourthReleasesLimitStillDo(t *testing.T) {
 func TestThePartsOfOneTextAreFreedApart(t *testing.T) {
 	t.Parallel()
 	g := newOddGuest(t)
-	knownbug.Shows(t, "parts-of-one-json-text-are-freed-together", func() error {
-		if got := g.call(g.invocation(g.hash, "odd.dropParts", ``)); got.Err != nil {
-			return got.Err
-		}
-		return nil
-	})
+	g.want(g.invocation(g.hash, "odd.dropParts", ``), ``)
+	g.want(g.invocation(g.hash, "odd.dropLists", ``), ``)
+	g.want(g.invocation(g.hash, "odd.keepNames", ``), strings.Repeat("n", 70))
 }
 
 func TestGoroutinesGetTheirOwnAnswers(t *testing.T) {

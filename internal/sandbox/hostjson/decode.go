@@ -19,13 +19,14 @@ func Decode(holes, memory []byte, meter Meter, text []byte, textShape, valueShap
 	d.session, d.scanner = session{memory: memory, meter: meter, holes: d.holes[:0]}, scanner{input: text}
 	d.strings, d.writes, d.pools, d.gaps, d.reused = d.strings[:0], d.writes[:0], d.pools[:0], d.gaps[:0], d.reused[:0]
 	d.blocks = append(d.blocks[:0], block{}, block{})
+	d.textShape, d.texts, d.lots, d.lotOf = address(textShape), d.texts[:0], d.lots[:0], nil
 	done = d.attempt(func() {
 		require(len(text) <= maxTextBytes)
 		d.spend(byteFuel * len(text))
 		d.root = d.bytes(address(at), uint64(d.shape(address(valueShape)).size))
 		d.value(address(valueShape), d.reuse(address(at), 1, address(valueShape)), 0)
 		d.end()
-		d.close(textBlock, address(textShape), uint32(len(d.strings)))
+		d.closeTextBlock()
 		if !d.askForSpares() {
 			d.commit()
 		}
@@ -82,7 +83,7 @@ func (d *decoder) value(shapeAt address, to place, depth int) {
 		d.requireZero(to.plus(16))
 		from := len(d.strings)
 		d.strings = append(d.strings, d.skip(depth)...)
-		d.storeSlice(shapeAt, to, place{textBlock, uint64(from)}, uint32(len(d.strings)-from))
+		d.storeSlice(shapeAt, to, d.placeText(from), uint32(len(d.strings)-from))
 	case timeKind:
 		d.time(shapeAt, to, d.skip(depth))
 	case pointerKind:
@@ -181,7 +182,7 @@ func (d *decoder) base64(shapeAt address, to place) {
 	both, err := base64.StdEncoding.AppendDecode(both, both[from:])
 	require(err == nil)
 	d.strings = append(both[:from], both[encoded:]...)
-	d.storeSlice(shapeAt, to, place{textBlock, uint64(from)}, uint32(len(d.strings)-from))
+	d.storeSlice(shapeAt, to, d.placeText(from), uint32(len(d.strings)-from))
 }
 
 // time leaves one in another zone than UTC to the guest, which must make its location.
@@ -274,6 +275,9 @@ func (d *decoder) entries(shapeAt address, to place, depth int) {
 	}
 	d.close(keys.block, of.key, count)
 	d.close(values.block, of.element, count)
+	if count == 0 { // their addresses might be past the end of the spares, which would mislead the collector
+		keys, values = place{}, place{}
+	}
 	d.leaveGap(gap{to, keys, values}, hole{shape: shapeAt, entries: mapEntries{count: uint64(count)}})
 }
 
@@ -311,7 +315,7 @@ func (d *decoder) storeString(to place, from int) {
 	if from == len(d.strings) {
 		d.store(to, 8, 0)
 	} else {
-		d.storeAddress(to, place{textBlock, uint64(from)})
+		d.storeAddress(to, d.placeText(from))
 	}
 	d.store(to.plus(8), 8, uint64(len(d.strings)-from))
 }

@@ -32,7 +32,7 @@ func falseShapes(random *rand.Rand) []byte {
 	aWord := func() address { return odd(uint64(unsafe.Offsetof(memory.words)) + 8*random.Uint64N(size/16)) }
 	for i := range shapes {
 		memory.shapes[i] = shape{
-			kind: shapeKind(random.IntN(16)), foreign: direction(random.IntN(64) / 60 * 3), size: uint32(odd(1 << random.IntN(5))),
+			kind: shapeKind(random.IntN(16)), foreign: direction(random.IntN(64) / 60 * 3), apart: random.IntN(2) == 0, size: uint32(odd(1 << random.IntN(5))),
 			count: uint32(odd(random.Uint64N(6))), spare: uint32(odd(9)), next: aWord(), element: aShape(), key: aShape(), slotBytes: uint32(odd(16)),
 			members: odd(uint64(unsafe.Offsetof(memory.members)) + random.Uint64N(8)*uint64(unsafe.Sizeof(member{}))),
 		}
@@ -73,4 +73,19 @@ func FuzzFalseShapes(f *testing.F) {
 			}
 		}
 	})
+}
+
+// An address past the end of an array would be that of another object, which may be free.
+func TestAnEmptyMapsHolePointsAtNoArray(t *testing.T) {
+	const size = address(unsafe.Sizeof(shape{}))
+	const text, list, table, number, root = size, 2 * size, 3 * size, 4 * size, 10 * size
+	var memory [40]shape
+	memory[list/size] = shape{kind: arrayKind, size: 16, count: 2, element: table}
+	memory[table/size] = shape{kind: mapKind, size: 8, key: number, element: number}
+	memory[number/size] = shape{kind: intKind, size: 8, spare: 2, next: 20 * size}
+	out, done := Decode(nil, unsafe.Slice((*byte)(unsafe.Pointer(&memory)), unsafe.Sizeof(memory)), &budget{100_000}, []byte(`[{"1":2},{}]`), uint32(text), uint32(list), uint32(root))
+	holes := unsafe.Slice((*hole)(unsafe.Pointer(unsafe.SliceData(out))), len(out)/int(unsafe.Sizeof(hole{})))
+	if !done || len(holes) != 2 || holes[1].entries != (mapEntries{}) {
+		t.Errorf("the holes are %+v", holes)
+	}
 }

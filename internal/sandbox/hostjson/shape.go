@@ -6,6 +6,7 @@ package hostjson
 type shape struct {
 	kind    shapeKind
 	foreign direction // in which the guest must convert such a value itself
+	apart   bool      // each pointer, slice or string gets an allocation of its own, so that it can be freed alone
 	size    uint32
 	count   uint32 // of members, or of an array's elements
 	spare   uint32 // how many unused values lie at next
@@ -37,7 +38,7 @@ const (
 	unionKind             // the tag of a member or zero, and a map or the address of any other value
 )
 
-type direction uint16
+type direction uint8
 
 const (
 	inDecoding direction = 1 << iota
@@ -73,7 +74,8 @@ const (
 )
 
 // A hole is work that the host leaves to the guest: a foreign value, a map, or a union that holds none of its members.
-// One that is at no address asks for count spare values.
+// One that is at no address asks for count spare values. If it has a count of entries, it is a lot: it asks for so many arrays of count values.
+// The guest answers lots by making them the members of the shape of text, each with a list of its arrays as its values.
 type hole struct {
 	shape    address
 	at       address

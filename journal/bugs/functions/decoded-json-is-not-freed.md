@@ -6,7 +6,7 @@
 
 **Cause.** The guest allocated spare values in arrays of up to 32 KiB, which many conversions shared. To the collector an array is one object, so one live element kept all that the dead ones pointed to.
 
-**Fix.** A type that holds pointers gets exactly as many spares as one conversion needs, and the guest lets go of them afterwards. Numbers and the bytes of strings still share arrays. A function must be built again. [The parts of one text](parts-of-one-json-text-are-freed-together.md) still share theirs.
+**Fix.** A type that holds pointers gets exactly as many spares as one conversion needs, and the guest lets go of them afterwards. A function must be built again. [The parts of one text](parts-of-one-json-text-are-freed-together.md) still shared theirs.
 
 **Test.** `TestWhatJSONAllocatesIsFreed`.
 

@@ -3,7 +3,6 @@
 package json
 
 import (
-	"internal/abi"
 	"internal/bytealg"
 	"reflect"
 	"runtime"
@@ -130,20 +129,18 @@ func decodeInHost(data []byte, v any) outcome {
 	}
 	root := (*description)(pointer.element)
 	var few [6]hole // spare most conversions an allocation
-	for wanted, room := []hole(nil), few[:]; ; room = nil {
+	var wanted, lots []hole
+	for room := few[:]; ; room = nil {
 		// The host's writes pass no barrier. The collector will find the spares anyway, but it would miss a pointer that is overwritten.
 		if writeBarrier.enabled && !root.valueAt(at).IsZero() {
 			return declined
 		}
-		holes, ok := askToDecode(data, root, at, room)
+		holes, ok := askToDecode(data, root, at, lots, room)
 		if !ok {
 			return declined
 		}
 		if len(holes) > 0 && holes[0].at == nil {
-			wanted = holes
-			for i := range wanted {
-				(*description)(wanted[i].shape).replenish(int(wanted[i].count))
-			}
+			wanted, lots = supply(holes)
 			continue
 		}
 		for i := range wanted {
@@ -160,9 +157,10 @@ func decodeInHost(data []byte, v any) outcome {
 	}
 }
 
-func askToDecode(data []byte, root *description, at address, room []hole) (holes []hole, ok bool) {
+func askToDecode(data []byte, root *description, at address, lots, room []hole) (holes []hole, ok bool) {
+	textShape.members, textShape.count = address(unsafe.SliceData(lots)), uint32(len(lots))
 	length := hostDecode(address(unsafe.SliceData(data)), uint32(len(data)), address(textShape), address(root), at)
-	if length <= 0 {
+	if textShape.members, textShape.count = nil, 0; length <= 0 { // that write shows the lots to a collector at work
 		return nil, length == 0
 	}
 	count := int(uintptr(length) / unsafe.Sizeof(hole{}))
@@ -172,15 +170,42 @@ func askToDecode(data []byte, root *description, at address, room []hole) (holes
 		room = make([]hole, count)
 	}
 	hostTake(address(&room[0]))
+	runtime.KeepAlive(lots) // only the holes point at a map's entries
 	return room[:count], true
 }
 
-// replenish allocates spares: more each time, so that a long scan rarely decodes a value twice.
-// But conversions share no array that holds pointers, since one live value would keep alive all that the others point to.
+// supply allocates what the host has asked for, and gives the requests for spares and the answers to lots.
+func supply(requests []hole) (wanted, lots []hole) {
+	n := 0
+	for n < len(requests) && requests[n].entries.count == 0 {
+		n++
+	}
+	lots = append(lots, requests[n:]...)
+	for i := range lots {
+		typ, arrays := typeWord((*description)(lots[i].shape).typ), make([]address, lots[i].entries.count)
+		for j := range arrays {
+			arrays[j] = newArray(typ, int(lots[i].count))
+		}
+		lots[i].entries.values = address(&arrays[0])
+	}
+	for i := range n { // last, since another goroutine may run at any allocation, and take the spares
+		(*description)(requests[i].shape).replenish(int(requests[i].count))
+	}
+	return requests[:n], lots
+}
+
+// sharedBytes is how much more of a call's strings and numbers may share arrays. So it bounds what the live ones keep of the dead.
+var sharedBytes = 4 << 20
+
+// replenish allocates spares: more each time if they may be shared, so that a long scan rarely decodes a value twice.
 func (d *description) replenish(count int) {
 	const leastBytes, mostBytes = 256, 32 << 10
-	if size := max(1, int(d.size)); !(*abi.Type)(typeWord(d.typ)).Pointers() {
+	if size := max(1, int(d.size)); !d.apart {
 		count = max(count, min(max(4*d.allocated, leastBytes/size), mostBytes/size))
+		if d.apart = count*size > sharedBytes; d.apart {
+			return // the host will ask again, for each apart
+		}
+		sharedBytes -= count * size
 	}
 	d.spares = newArray(typeWord(d.typ), count)
 	d.next, d.spare, d.allocated = d.spares, uint32(count), count

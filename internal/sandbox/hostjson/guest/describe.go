@@ -3,6 +3,7 @@
 package json
 
 import (
+	"internal/abi"
 	"reflect"
 	"slices"
 	"strings"
@@ -86,6 +87,7 @@ func describe(t reflect.Type) *description {
 	d := &description{typ: t, pointer: typeWord(reflect.PointerTo(t))}
 	descriptions[typeWord(t)] = d
 	d.size, d.kind = uint32(t.Size()), kindOf(t)
+	d.apart = (*abi.Type)(typeWord(t)).Pointers() // or one live value would keep alive all that its neighbours point to
 	if d.size == 8 && t.Kind() != reflect.Interface {
 		zero := reflect.Zero(t).Interface()
 		d.direct = (*interfaceValue)(address(&zero)).data == nil

@@ -4,6 +4,7 @@ package main
 import (
 	"encoding/json"
 	"strconv"
+	"strings"
 
 	"tagalong/guest"
 )
@@ -18,10 +19,16 @@ type item struct {
 var _ = guest.Define("decoder", guest.Strict).
 	Read("pointers", guest.NoPlayers, convert[*item](`{}`, false)).
 	Read("lists", guest.NoPlayers, convert[[]string](`["rare","frost","old","blue","small","bound"]`, false)).
+	Read("parts", guest.NoPlayers, convert[[]*item](many(`{}`), false)).
+	Read("rows", guest.NoPlayers, convert[[][]string](many(`["a"]`), false)).
+	Read("words", guest.NoPlayers, convert[[]any](many(`"a"`), false)).
+	Read("pairs", guest.NoPlayers, convert[[]*item](`[{},{}]`, false)).
 	Read("numbers", guest.NoPlayers, convert[int](`7`, true)).
 	Read("items", guest.NoPlayers, convert[item](text, true))
 
 const text = `{"Name":"lantern","Tags":["rare","frost"],"Stats":{"luck":2},"Part":{"Name":"wick"}}`
+
+func many(text string) string { return "[" + strings.Repeat(text+",", 19) + text + "]" }
 
 func convert[T any](text string, back bool) guest.Handler {
 	return func(c *guest.Call) (result []byte, err error) {

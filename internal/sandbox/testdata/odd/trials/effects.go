@@ -76,3 +76,29 @@ func DropTexts() (err error) {
 	}
 	return err
 }
+
+// DropLists is DropParts for slices of several lengths.
+func DropLists() error {
+	var all [][]job
+	err := json.Unmarshal([]byte("["+strings.Repeat("[{}],[{},{}],", jobs/2)+"[{}]]"), &all)
+	for i := range all {
+		if all[i][0].Scratch = make([]byte, scratchBytes); i%100 != 0 {
+			all[i] = nil
+		}
+	}
+	return err
+}
+
+// KeepNames keeps a short string from each of many long texts.
+func KeepNames(texts int) ([]byte, error) {
+	var names []string
+	text := []byte(`{"Name":"n","Body":"` + strings.Repeat("x", 1<<20) + `"}`)
+	for range texts {
+		var letter struct{ Name, Body string }
+		if err := json.Unmarshal(text, &letter); err != nil {
+			return nil, err
+		}
+		names = append(names, letter.Name)
+	}
+	return []byte(strings.Join(names, "")), nil
+}
