@@ -12,38 +12,94 @@ import (
 	"tagalong/internal/tools/localtest"
 )
 
+const greeter = `package main
+
+import (
+	"strings"
+
+	"tagalong/guest"
+)
+
+var _ = guest.Define("chat", guest.Strict).
+	Write("greet", guest.OwnPlayer, greet).
+	Write("greetLater", guest.OwnPlayer, func(c *guest.Call) ([]byte, error) { c.Send("chat", "hall", "greet", c.Argument()); return nil, nil }).
+	Write("hear", guest.NoPlayers, func(*guest.Call) ([]byte, error) { return nil, nil })
+
+func greet(c *guest.Call) ([]byte, error) {
+	for _, name := range strings.Fields(string(c.Argument())) {
+		c.Send("chat", name, "hear", nil)
+	}
+	return nil, nil
+}
+
+func main() {}
+`
+
 func TestAPlayersMessagesCountTowardsItsNewGroups(t *testing.T) {
 	t.Parallel()
 	c, dir := localtest.Up(t, "near-0"), t.TempDir()
 	if r := localtest.Run(t, "init", dir); r.Code != 0 {
 		t.Fatal(r)
 	}
-	if err := os.WriteFile(filepath.Join(dir, "main.go"), []byte(`package main
-
-import "tagalong/guest"
-
-var _ = guest.Define("chat", guest.Strict).
-	Write("greet", guest.OwnPlayer, func(c *guest.Call) ([]byte, error) { c.Send("chat", string(c.Argument()), "hear", nil); return nil, nil }).
-	Write("hear", guest.NoPlayers, func(*guest.Call) ([]byte, error) { return nil, nil })
-
-func main() {}
-`), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, "main.go"), []byte(greeter), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	c.Must("deploy", dir, "--name", "chat")
-	eve := "Bearer " + strings.TrimSpace(c.Must("token", "eve"))
-	knownbug.Shows(t, "messages-create-groups-for-free", func() error {
-		for stranger := 0; stranger < 150; {
-			r := c.Call(c.Names()[0], "chat/eve", "greet", fmt.Sprint(stranger), "Authorization", eve)
+	tokens := map[string]string{}
+	for _, player := range []string{"eve", "bob", "mallory"} {
+		tokens[player] = "Bearer " + strings.TrimSpace(c.Must("token", player))
+	}
+	served := func(player, method, names string) bool {
+		for {
+			r := c.Call(c.Names()[0], "chat/"+player, method, names, "Authorization", tokens[player])
 			switch {
 			case r.Failure() == nil:
-				stranger++
+				return true
 			case strings.Contains(string(r.Body), "groups"):
-				return nil
+				return false
 			case !r.Transient():
 				t.Fatal(r)
 			}
 		}
-		return errors.New("a player has sent to three times as many new groups as it may create")
+	}
+	meetsLimit := func(player, method string) (greeted []string, _ error) {
+		for i := range 150 {
+			name := fmt.Sprint(player, i)
+			if !served(player, method, name) {
+				return greeted, nil
+			}
+			greeted = append(greeted, name)
+		}
+		return nil, errors.New("a player has sent to three times as many new groups as it may create")
+	}
+	await := func(names []string) {
+		for _, name := range names {
+			localtest.Eventually(t, func() error {
+				return c.Do(c.Names()[0], "GET", "/v1/groups/chat/"+name, "").Failure()
+			})
+		}
+	}
+
+	strangers, err := meetsLimit("eve", "greet")
+	if err != nil || len(strangers) < 50 {
+		t.Fatalf("%d calls were served: %v", len(strangers), err)
+	}
+	await(strangers)
+
+	var guild []string
+	for i := range 100 {
+		guild = append(guild, fmt.Sprint("member", i))
+	}
+	if !served("bob", "greet", strings.Join(guild, " ")) {
+		t.Fatal("a call that sends to more groups than the burst can never be made")
+	}
+	await(guild)
+	if !served("eve", "greet", strings.Join(guild, " ")) {
+		t.Error("a player past its allowance can't send to groups that exist")
+	}
+
+	knownbug.Shows(t, "later-runs-create-groups-for-free", func() error {
+		_, err := meetsLimit("mallory", "greetLater")
+		return err
 	})
 }

@@ -16,7 +16,7 @@ import (
 
 // The cluster-wide settings that this package keeps.
 const (
-	playersSetting = "api/players"
+	playersSetting = service.PlayersSetting
 	devKeySetting  = "api/development-key"
 )
 

@@ -12,12 +12,13 @@ import (
 	"strings"
 
 	"tagalong/internal/api/schema"
+	"tagalong/internal/service"
 )
 
 // WithDefaults fills in the limits that are left out.
 func WithDefaults(s schema.Players) schema.Players {
 	s.CallsPerSecond, s.CallBurst = cmp.Or(s.CallsPerSecond, 50), cmp.Or(s.CallBurst, 200)
-	s.GroupsPerHour, s.GroupBurst = cmp.Or(s.GroupsPerHour, 600), cmp.Or(s.GroupBurst, 50)
+	s.GroupsPerHour, s.GroupBurst = cmp.Or(s.GroupsPerHour, service.DefaultGroupsPerHour), cmp.Or(s.GroupBurst, service.DefaultGroupBurst)
 	return s
 }
 

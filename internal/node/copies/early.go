@@ -78,6 +78,8 @@ func (r *replica) finishEarly(q *Request, run *run) {
 	switch {
 	case r.ownerOutOfReach() && !mutant.On("a site answers early in a cut"): // since the run began
 		r.enqueue(q)
+	case len(r.keeper.invoker.NewReceivers(q.Call, r, run.outcome.Effects)) > 0: // the owner charges for those
+		r.forward(q, "")
 	case run.outcome.Err != nil || !blind || !r.hasRoom(len(run.outcome.Result)) || r.pendingLog(q, run) != nil:
 		r.forward(q, "")
 	default:

@@ -60,7 +60,7 @@ func (g *group) sizesFor(c *route.Call, d *state.Draft) (before, after int64) {
 	return before - was.Causes - was.Mail, after - is.Causes - is.Mail
 }
 
-// answerUnlessFits refuses or puts off a run that its group has no room for, and reports whether it did.
+// answerUnlessFits refuses or puts off a run that its group has no room for, or its player no allowance, and reports whether it did.
 func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *state.Draft, effects []function.Effect) bool {
 	before, after := g.sizesFor(c, d)
 	tooLarge := invoke.CheckGrowth(g.Group, before, after)
@@ -79,7 +79,7 @@ func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *s
 	if err != nil {
 		s.refuse(g, c, job, function.Outcome{Err: err})
 	}
-	return err != nil
+	return err != nil || s.answerUnlessPaid(g, c, effects)
 }
 
 // awaitsRoomForMail lets a group that is full of mail take more only from one that is as full. So the fullest of a ring can always send,

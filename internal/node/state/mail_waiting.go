@@ -44,3 +44,9 @@ func QueueExceeds(keys Keys, to Group, bytes int) bool {
 	}
 	return bytes < 0
 }
+
+// HasSentTo reports whether a group remembers any message to a receiver.
+func HasSentTo(keys Keys, to Group) bool {
+	_, exists := channelTo(keys, to)
+	return exists
+}

@@ -4,7 +4,7 @@
 
 **How it showed.** 400 offers to made-up players created 801 groups in 11 s.
 
-**Cause.** Each offer sends to two names that the player chooses, and [no player is charged for a group that a message creates](../security/messages-create-groups-for-free.md).
+**Cause.** Each offer sends to two names that the player chooses, and [no player was charged for a group that a message creates](../security/messages-create-groups-for-free.md).
 
 **Fix.** A mailbox makes 25 offers in five minutes, which comes to the platform's own 600 groups an hour.
 

@@ -1,13 +1,17 @@
-# No player is charged for a group that a message creates
+# No player was charged for a group that its call's message created
 
-**Found by** an independent tester (a model), through [the example's mailbox](../examples/mailbox-passes-limit-on-new-groups.md). It is open.
+**Found by** an independent tester (a model), through [the example's mailbox](../examples/mailbox-passes-limit-on-new-groups.md).
 
-**How it shows.** If a method sends to a name from its argument, a player creates a group with each call, past `groups_per_hour`.
+**How it showed.** If a method sent to a name from its argument, a player created a group with each call, past `groups_per_hour`.
 
 **Cause.** The entry charges only for the group that is called. A message is delivered later, from another node, with no trace of the player.
 
-**Fix to try.** Have a reply count the receivers that its group has never sent to, charge for them, and refuse such sends once the allowance is spent. But a sender can't tell a new group from one that is only new to it, so a first message to a guild of a hundred would use up an honest player's allowance. Until then such a method must count its own sends, as the mailbox does.
+**Fix.** The owner keeps an allowance of its own for each player. A write pays for each receiver that its group has not sent to, and is repaid if the delivery finds that group there. Once the allowance is spent, the owner first asks the directory, and refuses the call only if it doesn't find a receiver. So only calls are refused: no saved message is held or dropped, and no format changed. A far site leaves such a write to the owner.
 
-**Weighed, and not built.** The sender's owner does learn which messages gave birth, so it could charge the player afterwards. To refuse the sends of a player in debt would stop its trades and purchases for minutes after one honest message to a guild. To hold back only the births would let one player fill a shared group's outbox. And neither covers a send by a timer, by another message or at a causal site, unless each of those stores its player.
+One call may overdraw the allowance, or one that sends to more new groups than the burst could never be made. The debt is repaid at the usual rate.
 
-**Test.** `TestAPlayersMessagesCountTowardsItsNewGroups` is expected to fail.
+**Test.** `TestAPlayersMessagesCountTowardsItsNewGroups`, `TestAPlayerPaysOnlyForTheReceiversThatItCreates` and `TestAPlayerIsRepaidOnceForAReceiverThatExisted`.
+
+**Cost.** Past its allowance, a player's first send to a group takes a lookup and a second run, and is refused while the directory is out, or if that run picks other receivers. If a group moves before its messages leave, the old owner repays nothing. Like an entry's, the allowance is only in memory, and each lane of each node has its own.
+
+**Not chosen.** To hold back the births would let one player fill a shared group's outbox. To refuse all sends of a player in debt would stop its trades with groups that exist. [Sends by later runs](later-runs-create-groups-for-free.md) are not covered.

@@ -24,6 +24,7 @@ type Outbox struct {
 	waiting        map[state.Group]count
 	forgetCountsAt time.Duration
 	errands        errands
+	allowances     allowances
 }
 
 // Owner is the way to change a group.
@@ -44,6 +45,8 @@ type Group struct {
 	laps         int8        // how often the search has yet to pass the last receiver
 	searching    bool        // it is among the searches
 	tidying      bool
+	charged      map[state.Group]*allowance // for receivers that may yet turn out to exist
+	found        []state.Group              // see Found
 }
 
 // New makes an outbox.

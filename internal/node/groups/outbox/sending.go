@@ -155,7 +155,7 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 			case err == nil && deployed && slices.ContainsFunc(batch, state.Attempt.Unposted) && !mutant.On("a message leaves while it counts as unposted"):
 				o.lookUp(p)
 			case err == nil && deployed:
-				o.post(p)
+				o.post(g, p)
 			case err != nil && (err.Code == call.NotFound || err.Code == call.BadRequest || err.Code == call.TooLarge):
 				p.bounce(state.Bounce{Cause: err.Detail, Version: o.VersionOf(to), Missing: true})
 			default:
@@ -206,10 +206,11 @@ func (p *posting) progressIn(result []byte) *state.Progress {
 }
 
 // post calls the receiver.
-func (o *Outbox) post(p *posting) {
+func (o *Outbox) post(g *Group, p *posting) {
 	d := o.Catalog.Current(p.to.Public().Function)
 	c := p.call(d.Version)
 	o.Router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true, Yields: true, Timeout: route.TimeoutFor(len(c.Argument))}, func(answer *route.Answer) {
+		g.settleCharge(p.to, answer)
 		o.deliveries.note(p.to, answer.Err == nil || answer.Deleted || answer.Level != 0, o.Now())
 		switch {
 		case answer.Deleted:

@@ -1,0 +1,109 @@
+package outbox
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+)
+
+// A player pays for each receiver that is new to the group which it calls, and gets that back if the receiver turns out to exist.
+// Only calls are refused for it, so no message that has been saved ever waits.
+
+const rememberedPlayers = 8192
+
+// allowances counts the groups that recent players' messages may still create.
+type allowances struct {
+	setting        []byte
+	perHour, burst float64
+	players        *simplelru.LRU[string, *allowance]
+}
+
+type allowance struct {
+	groups float64 // below zero after a call that took more than was left
+	at     time.Duration
+}
+
+// follow starts every player afresh if the limits have changed, as entries do.
+func (as *allowances) follow(setting []byte) {
+	if as.players != nil && bytes.Equal(setting, as.setting) {
+		return
+	}
+	var limits struct {
+		PerHour float64 `json:"groups_per_hour"`
+		Burst   float64 `json:"group_burst"`
+	}
+	_ = json.Unmarshal(setting, &limits) // with no setting, the defaults hold
+	perHour, burst := cmp.Or(limits.PerHour, service.DefaultGroupsPerHour), cmp.Or(limits.Burst, service.DefaultGroupBurst)
+	if as.setting = setting; perHour != as.perHour || burst != as.burst {
+		as.perHour, as.burst = perHour, burst
+		as.players, _ = simplelru.NewLRU[string, *allowance](rememberedPlayers, nil) // fails only on a size below one
+	}
+}
+
+func (as *allowances) of(player string, now time.Duration) *allowance {
+	a, known := as.players.Get(player)
+	if !known {
+		a = &allowance{as.burst, now}
+		as.players.Add(strings.Clone(player), a)
+	}
+	a.groups, a.at = min(a.groups+(now-a.at).Hours()*as.perHour, as.burst), now
+	return a
+}
+
+func (o *Outbox) allowanceOf(player string) *allowance {
+	o.allowances.follow(o.Catalog.Setting(service.PlayersSetting))
+	return o.allowances.of(player, o.Now())
+}
+
+// MayCreate reports whether a player has any of its allowance left. One call may then take more, or a large one could never be made.
+func (o *Outbox) MayCreate(player string) bool { return o.allowanceOf(player).groups >= 1 }
+
+// Found tells the group that some receivers exist, for the call that is about to run again. They are in order.
+func (g *Group) Found(receivers []state.Group) { g.found = receivers }
+
+// Unpaid leaves out the new receivers that have been found, or that a run which was then refused has paid for.
+func (g *Group) Unpaid(receivers []state.Group) []state.Group {
+	if len(receivers) == 0 {
+		return nil
+	}
+	defer g.Found(nil)
+	return slices.DeleteFunc(receivers, func(to state.Group) bool {
+		_, found := slices.BinarySearch(g.found, to)
+		return found || g.charged[to] != nil
+	})
+}
+
+// Charge comes just before a player's write that sends to new receivers.
+func (o *Outbox) Charge(g *Group, player string, receivers []state.Group) {
+	if g.charged == nil {
+		g.charged = map[state.Group]*allowance{}
+	}
+	a := o.allowanceOf(player)
+	a.groups -= float64(len(receivers))
+	for _, to := range receivers {
+		g.charged[to] = a
+	}
+}
+
+// settleCharge takes in what an attempt has shown of its receiver's birth, if anything.
+func (g *Group) settleCharge(to state.Group, answer *route.Answer) {
+	a, created := g.charged[to], answer.Created || answer.MayHaveCreated
+	if a == nil || !created && answer.Err != nil && !answer.Deleted {
+		return
+	}
+	if !created {
+		a.groups++
+	}
+	if delete(g.charged, to); len(g.charged) == 0 {
+		g.charged = nil
+	}
+}
