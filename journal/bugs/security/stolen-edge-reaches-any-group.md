@@ -7,9 +7,21 @@ It is [kept from the platform](../../decisions/clients/containing-a-stolen-edge.
 
 **Cause.** A call between nodes carries no proof of who made it. A seat takes an update from any sender, and the directory takes a config from any.
 
-**What would narrow it.** Owners could check the caller's token, once for each token. Seats could hear only the voters of a config that they hold or the directory confirms, and the directory only a voter of the last.
-That would confine the edge to its own seats, to the groups that tokens passing through it may call, and to the receivers of their messages. The last is still wide: a forged trade can fill any inventory.
-A full fix needs a protocol that bears nodes which lie, or keeps edges from holding state. None of this was built.
+**What has a fix that has not been built.** Its reach to *any* group is no law of nature, so this bug is not marked "No fix". These need no protocol that bears lying nodes, but each changes the messages between nodes, or their cost:
+
+| it can | a fix |
+| --- | --- |
+| call any method as anyone, or copy any group | Owners check the caller's token, once for each token |
+| overwrite or delete replicas of groups that it has no part in, or their entries | Seats hear only the voters of a config that they hold or the directory confirms, and the directory only a voter of the last |
+| forge messages and a feed's changes in those groups' names | The receiver checks that the sending node is a voter of that group |
+| read the whole directory, and others' logs and status | Only regionals may ask, as for operators' calls |
+| fill the directory and the root's list | A quota for each edge |
+| draw players by a false place | An operator approves each change of place |
+| use tokens that pass through it | Clients sign each request, and send no token |
+| set the time ahead, with a second one | Only regionals vouch for the time, at the cost of waiting for them |
+
+That would confine the edge to its own seats, to the groups that its callers may call, and to the receivers of their messages. The last is still wide: a forged trade can fill any inventory.
+The rest needs a protocol that bears nodes which lie, or keeps edges from holding state.
 
 **Why no check closes it.** A group must be able to move to the edge where its players are, and its owner runs its calls alone. So a thief can become an owner by asking as a sound edge would, and each harm then looks like a sound owner's work:
 
