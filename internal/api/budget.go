@@ -14,7 +14,7 @@ const (
 	// A player that holds less than modestBytes of a budget may take the last of it. A server or the admin counts as several.
 	modestBytes  = 32 << 10
 	serverWeight = 4
-	// One that holds muchBytes has nobody closed, and may be closed itself.
+	// One that holds muchBytes has nobody closed.
 	// No claim counts for more, so a first one of any size may fill three quarters.
 	muchBytes = 8 * modestBytes
 )
@@ -34,9 +34,10 @@ func (p payer) weigh(bytes int) int {
 	return bytes
 }
 
-// A budget bounds bytes in use. When it is short, that costs those who hold most: they are refused first, and may lose waiting calls or a connection.
+// A budget bounds bytes in use. When it is short, that costs those who hold most: they are refused first, and may lose waiting calls, watches or a connection.
 type budget struct {
 	what     string // fills it
+	lasts    bool   // what fills it is asked for again once it has been evicted
 	limit    int64
 	used     atomic.Int64
 	refusals players.Streak
@@ -52,7 +53,7 @@ type budget struct {
 	ofCalls, ofConnections search
 }
 
-// A stakeholder is a payer on one connection, or on none if no close would free its bytes. For a player, those are its calls in flight.
+// A stakeholder is a payer on one connection, or on none if no close would free its bytes. For a player, those are its calls in flight, or its watches.
 type stakeholder struct {
 	payer
 	conn *clientConn
@@ -176,6 +177,11 @@ func (c *counter) take(n int64) bool {
 		return false
 	}
 	return true
+}
+
+// spares reports whether there is one more for a player that has so many. The last are for those who have few.
+func (c *counter) spares(held int64) bool {
+	return c.used.Load() <= int64(quota.Ceiling(int(c.limit), int(held), 2))
 }
 
 func (c *counter) give(n int64) { c.used.Add(-n) }

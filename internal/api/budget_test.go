@@ -47,17 +47,41 @@ func TestNoCrowdOfPlayersFillsTheRoomForCalls(t *testing.T) {
 	}
 }
 
+// Clients ask again for each watch that they lose, so evictions must come to rest.
 func TestNoCrowdOfPlayersFillsTheRoomForWatches(t *testing.T) {
-	b := budget{limit: 24 << 20}
-	for i := range 1000 {
-		watcher := callsOf(i)
-		for watcher.conn = new(clientConn); b.held[watcher.payer] < muchBytes && b.take(watcher, socketCallBytes); {
-			b.stakes[watcher] = stake{bytes: b.held[watcher.payer]} // since long ago
+	const crowd = 700
+	b := budget{limit: 24 << 20, lasts: true}
+	tick := func() (ended int) {
+		for i := range crowd {
+			for ; b.collect(callsOf(i), socketCallBytes); ended++ {
+				b.give(callsOf(i), socketCallBytes)
+			}
+		}
+		b.ofCalls = search{}
+		return ended
+	}
+	for round, ended := 0, 1; ended > 0; round++ {
+		if ended = 0; round == 20 {
+			t.Fatal("the players keep ending each other's watches")
+		}
+		for i := range crowd {
+			for b.held[callsOf(i).payer] < muchBytes && b.take(callsOf(i), socketCallBytes) {
+			}
+			if ended += tick(); !b.take(callsOf(-1), socketCallBytes) {
+				t.Fatalf("beside %d players, one that holds nothing is refused", i)
+			}
+			b.give(callsOf(-1), socketCallBytes)
 		}
 	}
+}
+
+func TestANewcomerFindsRoomAmongItsEquals(t *testing.T) {
+	b := budget{limit: 24 << 20}
 	knownbug.Shows(t, "crowd-of-small-holders-fills-a-node", func() error {
-		if !b.take(callsOf(-1), socketCallBytes) {
-			return errors.New("a player that holds nothing is refused")
+		for i := range 3000 {
+			if !b.take(callsOf(i), httpCallBytes) {
+				return errors.New("a player that holds nothing is refused")
+			}
 		}
 		return nil
 	})
@@ -88,7 +112,7 @@ func TestAPlayersNewConnectionBeginsNoNewGrace(t *testing.T) {
 }
 
 func TestOnlyAPlayerThatHoldsMuchIsEvicted(t *testing.T) {
-	for each, evicts := range map[int]bool{9 * socketCallBytes: false, 100 * socketCallBytes: false, 1 << 20: true} {
+	for each, evicts := range map[int]bool{9 * socketCallBytes: false, modestBytes: false, 100 * socketCallBytes: true, 1 << 20: true} {
 		b := budget{limit: 16 << 20}
 		watcher := func(i int) stakeholder {
 			return stakeholder{payer{role: player, name: strconv.Itoa(i)}, &clientConn{tcp: loopback(t)}}

@@ -27,12 +27,11 @@ func (s search) rulesOut(weight int, now time.Time) bool {
 
 // evictFor frees room that a larger holder has. Waiting calls go first, since their connections can stay.
 func (b *budget) evictFor(who stakeholder, held, claim int) bool {
-	now, heavy := time.Now(), quota.Outweighs(held+claim)
-	if b.evictCalls(max(heavy, modestBytes), now) {
+	now, heavy := time.Now(), max(quota.Outweighs(held+claim), modestBytes)
+	if b.evictCalls(heavy, now) {
 		return true
 	}
-	// Each newcomer of an honest crowd must not have one of its like closed, who then comes back.
-	if heavy = max(heavy, muchBytes); who.role == 0 {
+	if who.role == 0 {
 		heavy = 2 * (held + claim)
 	}
 	return held < muchBytes && b.evictConnection(heavy, now)
@@ -62,6 +61,9 @@ func (b *budget) evictCalls(above int, now time.Time) bool {
 	enough := b.evicted + int(b.limit/64)
 	for _, h := range heavy {
 		s, half := b.stakes[h.stakeholder], min(h.bytes/2, h.inCalls)
+		if b.lasts { // or it would hold less than others, and have them evicted in turn
+			half = min(half, h.bytes-above)
+		}
 		s.owed += half
 		b.owed.Add(int64(half))
 		if b.stakes[h.stakeholder], b.evicted = s, b.evicted+half; b.evicted >= enough {
@@ -97,7 +99,7 @@ func (b *budget) settle(s *stake, n int) {
 	b.owed.Add(-int64(paid))
 }
 
-// evictConnection closes the fullest connection of the largest holder, if that weighs more than so much.
+// evictConnection closes the fullest connection of the largest holder, if that weighs more than so much. A server or an operator must hold much.
 func (b *budget) evictConnection(above int, now time.Time) bool {
 	if b.ofConnections.rulesOut(above, now) {
 		return false
@@ -118,7 +120,7 @@ func (b *budget) evictConnection(above int, now time.Time) bool {
 			h.fullest = who
 		}
 		holders[who.payer] = h
-		if weighed := who.weigh(h.bytes); weighed >= b.ofConnections.largest {
+		if weighed := who.weigh(h.bytes); weighed >= b.ofConnections.largest && (weighed > muchBytes || who.role == 0 || who.role == player) {
 			b.ofConnections.largest, victim = weighed, h.fullest
 		}
 	}

@@ -138,7 +138,7 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 	}
 	x.limitReading(size)
 	if x.ContentLength <= int64(limit) {
-		if err := x.take(size); err != nil {
+		if err := x.take(allocated(size)); err != nil {
 			return nil, err
 		}
 		var data []byte

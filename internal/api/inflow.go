@@ -174,7 +174,7 @@ func (s *inflow) feed(data []byte) (slowly func()) {
 	kept := len(s.unread) > 0
 	if kept {
 		data = append(s.unread, data...)
-		s.unreadBuffer = max(s.unreadBuffer, len(data))
+		s.unreadBuffer = max(s.unreadBuffer, cap(data))
 	}
 	for used := -1; used != 0 && len(data) > 0 && slowly == nil && !s.stopped; data = data[used:] {
 		used, slowly = s.protocol.consume(data)
@@ -186,7 +186,8 @@ func (s *inflow) feed(data []byte) (slowly func()) {
 	case kept && len(data) > s.unreadBuffer/2:
 		s.unread = data
 	default:
-		s.unread, s.unreadBuffer = slices.Clone(data), len(data)
+		s.unread = slices.Clone(data)
+		s.unreadBuffer = cap(s.unread)
 	}
 	if from, bytes := s.protocol.buffers(s.unreadBuffer); !s.buffered.resize(from, max(bytes-freeBufferBytes, 0)) {
 		s.stopped = true

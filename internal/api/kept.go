@@ -62,7 +62,7 @@ func (s *Server) keep(x *exchange) *keptConn {
 		return nil
 	}
 	k := &keptConn{inflow: inflow{server: s}, home: home, opener: x.who.account, payer: x.who.account, grant: x.who.grant}
-	if k.count(1) <= maxKept {
+	if kept, conn := k.count(1), connOf(x.Request); kept <= maxKept && conn != nil && conn.listener.open.spares(max(kept-1, 0)) {
 		k.clientConn, _ = takeConn(x.w)
 	}
 	if k.clientConn == nil {

@@ -123,11 +123,20 @@ func (l *listener) noteIdle(c *clientConn, idle bool) {
 	if idle {
 		c.idle = l.idle.PushBack(c)
 	}
-	if l.idle.Len() > l.maxIdle {
+	if l.tooManyIdle() {
 		oldest := l.idle.Remove(l.idle.Front()).(*clientConn)
 		oldest.idle = nil
 		go oldest.tcp.Abort()
 	}
+}
+
+// tooManyIdle keeps idle connections out of the last places too. Some may stay, or no new one would have time to show its token.
+func (l *listener) tooManyIdle() bool {
+	fill := func(places *counter, each int) bool {
+		return !places.spares(1) && int64(l.idle.Len()*each) > places.limit/32
+	}
+	s := l.greeter.Load()
+	return l.idle.Len() > l.maxIdle || fill(&l.open, 1) || s != nil && fill(&s.idle, socketBytes)
 }
 
 type connKey struct{}

@@ -24,6 +24,17 @@ const (
 	playerWatchBytes  = 64 << 10
 )
 
+// allocated is the most memory that the allocator takes for n bytes.
+func allocated(n int) int {
+	const page = 8 << 10
+	return min(n+n/5, (n+page-1)/page*page)
+}
+
+// socketOverhead is what a socket's call takes beside the lengths of its fields.
+func socketOverhead(req *call.Request) int {
+	return socketCallBytes + allocated(len(req.Argument)) - len(req.Argument) + allocated(len(req.Session)) - len(req.Session)
+}
+
 // An account charges memory to a payer in one of the node's budgets and, if that is a player, to its share.
 type account struct {
 	stakeholder

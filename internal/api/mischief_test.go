@@ -179,12 +179,7 @@ func (m *mischief) play(favourite string) {
 			m.Errorf("%s hold more than can be lent", over)
 		}
 	}
-	for _, k := range m.makers { // so that the heap is the node's
-		k.conn, k.unsent = nil, nil
-	}
-	m.awaitHeap(before)
-	m.leave()
-	m.awaitHeap(before)
+	m.weighAndLeave(before)
 }
 
 func (m *mischief) tick() { m.node.Turn(func() { m.room.end(m.over) }) }
@@ -244,15 +239,25 @@ func (m *mischief) serveModestPlayer() {
 	}
 }
 
-// awaitHeap allows for each connection that is still open, which has a place in the node's memory, and for the allocator's rounding.
-func (m *mischief) awaitHeap(before int64) {
+// weighAndLeave wants the charges to cover all the heap that the callers' leaving frees. A connection is charged its place in the node's memory.
+func (m *mischief) weighAndLeave(before int64) {
 	const connectionShare = 48 << 10
-	var grown, allowed int64
-	defer func() { m.Logf("the heap has grown by %d KiB, of %d allowed", grown>>10, allowed>>10) }()
-	apitest.Await(m, "the heap is within the charges", func() bool {
-		grown, allowed = liveHeap()-before, (held(m.node)+api.HeldByStrangers(m.port))*9/8+api.Connections(m.port)*connectionShare+2*mebibyte
-		return grown <= allowed
-	})
+	const ownBytes = 2 * mebibyte // the test's lists and its ends of the connections, and the runtime's ended goroutines
+	for _, k := range m.makers {  // so that the heap is the node's
+		k.conn, k.unsent = nil, nil
+	}
+	beyondCharges := func() int64 {
+		return liveHeap() - held(m.node) - api.HeldByStrangers(m.port) - api.Connections(m.port)*connectionShare
+	}
+	apitest.Await(m, "the heap is within the charges", func() bool { return beyondCharges() <= before+ownBytes })
+	nobodys := min(beyondCharges(), beyondCharges(), beyondCharges()) // the node may be in the midst of a copy
+	m.leave()
+	var after int64
+	apitest.Await(m, "the heap is given back", func() bool { after = liveHeap(); return after <= before+ownBytes })
+	spare := max(before, after) - nobodys // what earlier tests left may have been freed meanwhile
+	if m.Logf("the charges had %d KiB to spare", spare>>10); spare < 0 {
+		m.Error("the callers held more than they were charged for")
+	}
 }
 
 func (m *mischief) leave() {

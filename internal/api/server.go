@@ -136,7 +136,7 @@ func New(cfg Config) *Server {
 	s.alive, s.stop = context.WithCancel(context.Background())
 	memory := int64(cfg.Self.MemoryMiB) << 20
 	s.requests.what, s.requests.limit = "requests in flight", max(cfg.Self.SpareBytes()/8, 16<<20)
-	s.watching.what, s.watching.limit = "watches", s.requests.limit
+	s.watching.what, s.watching.lasts, s.watching.limit = "watches", true, s.requests.limit
 	s.incoming.what, s.incoming.limit = "unfinished messages", max(cfg.Self.SpareBytes()/16, 8<<20)
 	s.answers.what, s.answers.limit = "unread answers", max(cfg.Self.SpareBytes()/16, 16<<20)
 	s.idle.limit = max(memory/4, 16<<20)

@@ -73,7 +73,7 @@ func (k *socket) welcome(who identity) *call.Error {
 	defer k.mu.Unlock()
 	first := k.who == nil
 	if first {
-		if err := who.takeShare(playerSocketBytes); err != nil {
+		if err := k.takeShare(who.account); err != nil {
 			return err
 		}
 		k.who, k.token = &who, ""
@@ -142,4 +142,13 @@ func (k *socket) screen(r *record.Record) bool {
 		return false
 	}
 	return true
+}
+
+func (k *socket) takeShare(who account) *call.Error {
+	if who.player != nil {
+		if held := who.player.Held.Load() / playerSocketBytes; !k.server.idle.spares(held) || !k.listener.open.spares(held) {
+			return call.Errorf(call.Overloaded, "node %s keeps its last sockets for players that have none", k.server.cfg.Self.Name)
+		}
+	}
+	return who.takeShare(playerSocketBytes)
 }

@@ -58,7 +58,7 @@ func (k *socket) caughtUp() { k.flush() }
 func (k *socket) buffers(unread int) (account, int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	bytes := max(unread+len(k.incoming.fragments)-k.incoming.reserved.bytes, 0) + len(k.token) + len(k.grant.renewal)
+	bytes := max(unread+cap(k.incoming.fragments)-k.incoming.reserved.bytes, 0) + len(k.token) + len(k.grant.renewal)
 	for _, node := range k.observed {
 		bytes += len(node)
 	}
@@ -75,7 +75,9 @@ func (k *socket) uploader() account {
 // makeRoom takes a large message's memory as soon as its size is known, or ends the socket.
 func (k *socket) makeRoom(head frame.Head) bool {
 	m := &k.incoming
-	switch size := len(m.fragments) + head.Length; {
+	size := len(m.fragments) + head.Length
+	room := allocated(size + size/4) // a buffer grows by a quarter at a time
+	switch {
 	case m.begun != (head.Kind == frame.Continuation):
 		k.fail(frame.ProtocolError, "a message's frames are out of order")
 	case head.Kind == frame.Text:
@@ -85,11 +87,11 @@ func (k *socket) makeRoom(head frame.Head) bool {
 		k.fail(frame.TooBig, fmt.Sprintf("a message is larger than %d bytes, and no token has been accepted", strangerMessageBytes))
 	case size > record.MaxMessageBytes:
 		k.fail(frame.TooBig, fmt.Sprintf("a message is larger than %d bytes", record.MaxMessageBytes))
-	case size > m.reserved.bytes:
+	case room > m.reserved.bytes:
 		if m.reserved.bytes == 0 { // a fragment doesn't tell how much will follow
 			k.allow(time.Now(), timeToTransfer(record.MaxMessageBytes))
 		}
-		if from := k.uploader(); !m.reserved.resize(from, size) {
+		if from := k.uploader(); !m.reserved.resize(from, room) {
 			k.fail(frame.TryLater, from.node.errFull().Detail)
 		}
 	}

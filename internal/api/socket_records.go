@@ -57,7 +57,7 @@ func (k *socket) refuse(tag uint64, err *call.Error) {
 func (k *socket) call(who *identity, tag uint64, req *call.Request, arrived time.Time) func(service.Node) {
 	c := k.server.newCall(req, arrived)
 	c.client, c.tag = k, tag
-	if err := k.server.admit(&c.ticket, who, socketCallBytes); err != nil {
+	if err := k.server.admit(&c.ticket, who, socketOverhead(&c.Request)); err != nil {
 		c.answer(call.Reply{Err: err})
 		return nil
 	}

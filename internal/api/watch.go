@@ -36,7 +36,7 @@ func (k *socket) watch(who identity, tag uint64, req call.Request) func(service.
 	req.ID, req.Watch, req.ReadOnly, req.Timed = "", true, true, false
 	w := &watch{ticket: ticket{Request: req, arrived: time.Now()}, socket: k, tag: tag}
 	k.server.watchCount.Add(1)
-	if err := cmp.Or(k.server.admit(&w.ticket, &who, socketCallBytes), w.takeShare()); err != nil {
+	if err := cmp.Or(k.server.admit(&w.ticket, &who, socketOverhead(&w.Request)), w.takeShare()); err != nil {
 		w.release(&call.Reply{})
 		k.refuse(tag, err)
 		return nil
@@ -192,6 +192,8 @@ func (w *watch) again(n service.Node, busy bool) {
 		w.release(&call.Reply{})
 	case lapse != nil:
 		w.end(call.Reply{Err: lapse})
+	case w.account.node.collect(w.account.stakeholder, w.bytes):
+		w.end(call.Reply{Err: w.account.node.errFull()})
 	case behind || busy || starved: // a slow client or a busy node skips versions
 		w.rest(starved)
 	default:

@@ -213,11 +213,7 @@ func (s *Conn) Write(data []byte) (int, error) {
 		n, err := s.TCPConn.Write(rest)
 		return taken + n, err
 	default:
-		if last := len(s.backlog) - 1; last >= 0 && len(s.backlog[last])+len(rest) <= smallWriteBytes {
-			s.backlog[last] = append(s.backlog[last], rest...) // or tiny writes would take several times what is counted
-		} else {
-			s.backlog = append(s.backlog, append([]byte(nil), rest...))
-		}
+		s.queue(rest)
 		s.count(int64(len(rest)))
 		if !s.draining {
 			s.draining = true
@@ -225,6 +221,18 @@ func (s *Conn) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
+}
+
+// queue fills each piece of the backlog before it begins the next, so that they take little more memory than is counted.
+func (s *Conn) queue(data []byte) {
+	if last := len(s.backlog) - 1; last >= 0 {
+		piece := s.backlog[last]
+		n := min(len(data), max(cap(piece), smallWriteBytes)-len(piece))
+		s.backlog[last], data = append(piece, data[:n]...), data[n:]
+	}
+	if len(data) > 0 {
+		s.backlog = append(s.backlog, append([]byte(nil), data...))
+	}
 }
 
 func (s *Conn) count(bytes int64) {

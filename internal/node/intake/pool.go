@@ -1,36 +1,51 @@
 package intake
 
 import (
-	"slices"
+	"github.com/cespare/xxhash/v2"
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/quota"
 )
 
+// A player that holds over one part in heavyShare may lose room to a claim.
+const heavyShare = 256
+
 // A Pool bounds what calls hold while they wait, and keeps the last of it for the groups and players that hold little.
 type Pool struct {
 	Limit int
-	Sum   quota.Sum // of the claims
 
-	busy    int // what the busy groups hold
+	used    quota.Sum // of the claims
+	busy    quota.Sum // what the busy groups hold
 	groups  [buckets]int
-	players [buckets + 1]int // the last is nobody's
+	players map[int]int // not in buckets, or a crowd would have one with each newcomer
+	heavy   map[int]int // those of them that may outweigh a claim
+}
+
+// Share makes one pool of all lanes' that have the name.
+func (p *Pool) Share(name string, share func(string, *quota.Sum)) {
+	share(name, &p.used)
+	share(name+" of busy groups", &p.busy)
 }
 
 // A Claim is a call's part of a Pool.
 type Claim struct {
-	group, player uint16
-	size          int
+	group  uint16
+	player int // a hash, or zero for none
+	size   int
 }
 
 // ClaimOf gives the claim of a call, whose player is empty if it has none.
 func ClaimOf(group call.Group, player string, size int) Claim {
-	return Claim{bucket(group.Function, group.Name), playerBucket(player), size}
+	c := Claim{group: bucket(group.Function, group.Name), size: size}
+	if player != "" {
+		c.player = int(xxhash.Sum64String(player) | 1)
+	}
+	return c
 }
 
 // Take reports whether there was room. A player's share is less than a group's, so that one can't shut the others out of a group.
 func (p *Pool) Take(c Claim) bool {
-	if used := p.Used(); used >= p.Limit || p.Busy(c) && used >= p.Limit/4*3 || c.player != nobody && used > 0 && used+c.size > p.ceiling(c) {
+	if used := p.Used(); used >= p.Limit || p.Busy(c) && used >= p.Limit/4*3 || c.player != 0 && used > 0 && used+c.size > p.ceiling(c) {
 		return false
 	}
 	p.add(c, c.size)
@@ -44,11 +59,22 @@ func (p *Pool) ceiling(c Claim) int {
 		unit := max(room/callerShare>>7, 2) // so that a player with a caller's share is at the last step
 		return quota.Ceiling(room, (held+c.size)/unit, 8)
 	}
-	if p.busy == 0 || p.Busy(c) || held > p.Limit/4/callerShare {
+	busy := p.busy.Total()
+	if busy == 0 || p.Busy(c) || held > p.Limit/4/callerShare {
 		return of(p.Limit)
 	}
 	// Busy groups alone pass most ceilings, so what they leave counts as a pool of its own.
-	return max(of(p.Limit), p.busy+of(p.Limit-p.busy))
+	return max(of(p.Limit), busy+of(p.Limit-busy))
+}
+
+// MustGiveWay reports whether the pool is nearly full, and a claim's player holds more than it could now take. The heavy go first.
+// Claims that end for that keep room free for those who hold little, in whichever lane.
+func (p *Pool) MustGiveWay(c Claim) bool {
+	used := p.Used()
+	if used <= p.Limit-p.Limit/32 || c.player == 0 {
+		return false
+	}
+	return (len(p.heavy) == 0 || p.heavy[c.player] > 0) && used > p.ceiling(Claim{c.group, c.player, 0})
 }
 
 // Busy reports whether the claim's group holds so much that the last quarter is closed to it.
@@ -56,11 +82,15 @@ func (p *Pool) Busy(c Claim) bool { return p.groups[c.group] > p.Limit/4 }
 
 // Outweighing gives the player that holds most, and how much, if it should lose room to a claim. Otherwise held is zero.
 func (p *Pool) Outweighing(c Claim) (player, held int) {
-	// Players share buckets, so in an honest crowd some hold several times the mean.
-	if held = slices.Max(p.players[:buckets]); held <= max(quota.Outweighs(p.players[c.player]+c.size), 4*p.Limit/buckets) {
+	for other, theirs := range p.heavy {
+		if theirs > held || theirs == held && other < player {
+			player, held = other, theirs
+		}
+	}
+	if held <= quota.Outweighs(p.players[c.player]+c.size) {
 		return 0, 0
 	}
-	return slices.Index(p.players[:], held), held
+	return player, held
 }
 
 // IsOf reports whether the claim is of a player that Outweighing has given.
@@ -73,15 +103,26 @@ func (c Claim) Size() int { return c.size }
 func (p *Pool) Give(c Claim) { p.add(c, -c.size) }
 
 // Used is the sum of the claims.
-func (p *Pool) Used() int { return p.Sum.Total() }
+func (p *Pool) Used() int { return p.used.Total() }
 
 func (p *Pool) add(c Claim, n int) {
-	p.Sum.Add(n)
+	p.used.Add(n)
 	if p.Busy(c) {
-		p.busy -= p.groups[c.group]
+		p.busy.Add(-p.groups[c.group])
 	}
 	if p.groups[c.group] += n; p.Busy(c) {
-		p.busy += p.groups[c.group]
+		p.busy.Add(p.groups[c.group])
 	}
-	p.players[c.player] += n
+	if p.players == nil {
+		p.players, p.heavy = map[int]int{}, map[int]int{}
+	}
+	held := p.players[c.player] + n
+	if p.players[c.player] = held; held == 0 {
+		delete(p.players, c.player)
+	}
+	if c.player != 0 && held > p.Limit/heavyShare {
+		p.heavy[c.player] = held
+	} else {
+		delete(p.heavy, c.player)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/quota"
 )
 
 func TestAPoolKeepsRoomForThoseWhoHoldLittle(t *testing.T) {
@@ -25,7 +26,7 @@ func TestAPoolKeepsRoomForThoseWhoHoldLittle(t *testing.T) {
 	for _, c := range append(append(onePlayer, oneGroup...), others...) {
 		p.Give(c)
 	}
-	if p != (Pool{Limit: 1000}) {
+	if p.Used() != 0 || p.busy.Total() != 0 || p.groups != [buckets]int{} || len(p.players)+len(p.heavy) > 0 {
 		t.Error("something is still held")
 	}
 }
@@ -61,5 +62,18 @@ func TestBusyGroupsLeaveRoomForOthersLargeCalls(t *testing.T) {
 		if !p.Take(claim("ann", "ann", 20_000)) || !p.Take(claim("bob", "bob", 300_000)) {
 			t.Errorf("beside %d busy groups, a first call was refused with %d of %d bytes held", groups, p.Used(), p.Limit)
 		}
+	}
+}
+
+func TestABusyGroupLeavesRoomInOtherLanes(t *testing.T) {
+	var sums quota.Sums
+	busy, quiet := Pool{Limit: 31 << 20}, Pool{Limit: 31 << 20}
+	busy.Share("calls", sums.Share)
+	quiet.Share("calls", sums.Share)
+	for i := range 3000 {
+		busy.Take(ClaimOf(call.Group{Function: "f", Name: "hot"}, strconv.Itoa(i%600), 8500))
+	}
+	if !quiet.Take(ClaimOf(call.Group{Function: "f", Name: "own"}, "lone", 200_000)) {
+		t.Errorf("a large call finds no room beside %d bytes", quiet.Used())
 	}
 }

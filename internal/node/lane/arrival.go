@@ -34,7 +34,7 @@ func (l *Lane) openDoor(limits Limits) {
 	l.door = &door{Groups: l.Router.Groups, lane: l}
 	l.Intake = intake.New(l.door, l.Links.Name(l.Self), l.Part(limits.IntakeBytes))
 	l.Intake.Slice, l.places.Limit = l.Slice, limits.InFlight
-	l.Share("calls in flight", &l.places.Sum)
+	l.places.Share("calls in flight", l.Share)
 	l.Router.Groups, l.Runner = l.door, chargedRunner{l.Runner, l}
 }
 

@@ -83,15 +83,16 @@ func (l *Lane) reply(a *route.Answer) call.Reply {
 // A trip is one call at its entry: first to this node's copy of the group, if it has one, and then to the owner.
 type trip struct {
 	passage
-	call    route.Call
-	request copies.Request
-	room    route.Room
-	place   intake.Claim
+	call      route.Call
+	request   copies.Request
+	room      route.Room
+	place     intake.Claim
+	displaced bool // it has given its place up
 
 	// These methods are bound once, since trips are used again.
 	onCopy, onOwner func(*route.Answer)
 	onForward       func(call.Code)
-	recalls         func() bool
+	recalls, evicts func() bool
 }
 
 func (l *Lane) newTrip() *trip {
@@ -99,6 +100,7 @@ func (l *Lane) newTrip() *trip {
 	if t.onOwner == nil {
 		t.onCopy, t.onOwner, t.onForward = t.copyAnswered, t.ownerAnswered, t.forward
 		t.recalls = func() bool { return l.Copies.Recalls(&t.request) }
+		t.evicts = t.mustEnd
 	}
 	return t
 }
@@ -136,7 +138,18 @@ func (t *trip) toOwner() {
 		t.copyAnswered(&route.Answer{Err: full})
 		return
 	}
-	t.lane.Router.SendIn(&t.room, &t.call, t.options, t.onOwner)
+	options := t.options
+	options.Eviction, t.displaced = t.evicts, false
+	t.lane.Router.SendIn(&t.room, &t.call, options, t.onOwner)
+}
+
+// mustEnd frees the call's place at once, so that no more calls end than need to.
+func (t *trip) mustEnd() bool {
+	if places := &t.lane.places; !t.displaced && places.MustGiveWay(t.place) {
+		places.Give(t.place)
+		t.place, t.displaced = intake.Claim{}, true
+	}
+	return t.displaced || t.options.Eviction.Due()
 }
 
 func (t *trip) copyAnswered(a *route.Answer) {

@@ -102,3 +102,31 @@ func TestABusyGroupTakesNoRoomFromAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestAFullEntryTakesPlacesBackFromThoseWhoHoldMany(t *testing.T) {
+	t.Parallel()
+	playOnce(t, strict, func(s *stage) {
+		s.shrink(s.c)
+		s.openTo(function.AnyPlayer)
+		s.settleOn(s.owner, s.a, s.b)
+		defer s.hold(s.c, anyone, wire.Call)()
+		calls := 0
+		wait := func(player int) *call.Reply {
+			calls++
+			read := s.reading(s.g, time.Minute)
+			read.Group.Name, read.Caller = playerNumber(calls).ID, playerNumber(player)
+			return s.start(s.c, read)
+		}
+		for player := range 700 {
+			if err := wait(player).Err; err != nil {
+				s.failf("beside %d players, one that holds nothing gets %v", player, err)
+			}
+			for range 4000 / (player + 1) {
+				if wait(player).Err != nil {
+					break
+				}
+			}
+			s.pass(2 * ms)
+		}
+	})
+}

@@ -1,21 +1,24 @@
 # A crowd of players that each hold little can fill a node (open)
 
-**Found by** a developer (a model). It is what [taking calls back](crowd-of-players-fills-room-for-calls.md) left.
+**Found by** a developer (a model). It is what taking back [calls](crowd-of-players-fills-room-for-calls.md) and [watches and places](crowd-keeps-watches-and-places.md) left.
 
-**How it shows.** With the budget alone, it took this many players to keep a newcomer out, each holding as much as it could without being evicted. The second number is for what they hold on their connections, such as watches or stalled bodies.
+**How it shows.** With the budget for calls alone, it took this many players to keep a newcomer out, each holding as much as it could without being evicted. Watches now follow the same rule.
 
 | the newcomer needs | 256 MiB | 2 GiB |
 | --- | --- | --- |
-| 12 KiB | 771, 167 | 7,969, 1,718 |
-| 128 KiB | 125, 78 | 1,289, 806 |
+| 12 KiB | 771 | 7,969 |
+| 128 KiB | 125 | 1,289 |
 | 300 KiB | 49 | 508 |
 | 1 MiB | 15 | 155 |
 
-**What has no fix.** If a budget holds N calls of some size, N players can each have one there. The newcomer would then be as large a holder as any, and nothing tells it from them. The last two rows are within a quarter of that.
+By the code, it takes about 4,000 to fill the sockets at 2 GiB.
 
-**What is a choice.** A player loses no call while it holds under 32 KiB, and no connection under 256 KiB or in its first second. Without the second of those, [honest watchers closed each other's sockets](../watches/crowd-of-watchers-closes-honest-sockets.md). Without the third, so would clients that read large answers at full speed. By the code, a few players that let go of everything each second can thus make large calls compete with theirs for the room.
-An entry's count of calls that it has passed on has ceilings and no eviction, so some hundreds of players can fill that too.
+**Why there is no fix.** A node's memory holds some number N of calls of a size. Let N players each have one there, and one more come. In one history the N act together. In the other they are honest, and wait for a slow group. The node gets the same bytes under as good tokens at the same times, so it does the same in both. It can't keep N + 1. If it refuses the newcomer, the crowd has kept a player out. If it ends another's call, swap the parts: that one is honest, and the newcomer is of the crowd. The same goes for watches, sockets and answers. Only the login service can know that many players are one.
 
-**To try.** End single watches in place of their connections.
+**What is a choice.** These lower the size of the crowd that it takes. Without them it would be larger, but honest players would end each other's work sooner.
 
-**Test.** `TestNoCrowdOfPlayersFillsTheRoomForWatches` is expected to fail.
+- A player loses nothing while it holds under 32 KiB. The last two rows are within a quarter of N, and the first is two fifths of it.
+- It loses no connection in its first second, in which a staller looks like a client that reads at full speed. Players that let go of everything each second are thus held back only by their ceilings. With those alone, it took 1,718 at 2 GiB to keep out a small call.
+- An owner takes waiting calls back only from players with over 1/256 of its pool, and only within the newcomer's lane. Some hundreds of players can therefore get calls refused that must wait there.
+
+**Test.** `TestANewcomerFindsRoomAmongItsEquals` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `TestOnlyAPlayerThatHoldsMuchIsEvicted`.
 
-**Cost.** Players that each stay under that [can fill a budget](../security/crowd-of-small-holders-fills-a-node.md). A crowd whose players all hold more still takes turns.
+**Cost.** Players that each stay under that could fill a budget, until [watches were ended one by one](../security/crowd-keeps-watches-and-places.md).

@@ -4,9 +4,9 @@ The API's budgets once kept their last quarter for small *requests*. A few playe
 
 **Ceilings.** A payer that would hold under 32 KiB may fill a budget. With each doubling of what it holds, its ceiling falls by a sixteenth, down to a half (`quota.Ceiling`). A server counts as four players, and stops at three quarters. An owner's pools of waiting calls use the same rule for players.
 
-**Eviction.** If a payer that holds under 256 KiB meets its ceiling, the largest holder loses its fullest connection. That holder must have a quarter more, or twice as much among strangers. Unless it is a stranger, it must also have over 256 KiB, and for a second without a break. Its bytes count until they are really free, but up to a quarter of the budget is lent against them.
+**Eviction.** If a payer that holds under 256 KiB meets its ceiling, the largest holder loses its fullest connection. That holder must have a quarter more, or twice as much among strangers. Unless it is a stranger, it must also have over 32 KiB (a server, 1 MiB), and for a second without a break. Its bytes count until they are really free, but up to a quarter of the budget is lent against them.
 
-A call goes on after its connection closes, so a player's calls in flight are [taken back one by one](../../bugs/security/crowd-of-players-fills-room-for-calls.md). A server's calls and watches are never evicted, nor are an operator's requests: one player could otherwise end them at will.
+A call goes on after its connection closes, so a player's calls in flight are [taken back one by one](../../bugs/security/crowd-of-players-fills-room-for-calls.md). So are [its watches](../../bugs/security/crowd-keeps-watches-and-places.md). A server's calls and watches are never evicted, nor are an operator's requests: one player could otherwise end them at will.
 
 A large enough crowd [can still fill a budget](../../bugs/security/crowd-of-small-holders-fills-a-node.md).
 
