@@ -674,6 +674,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A disk could change a block of a loaded module unnoticed](bugs/functions/changed-block-of-loaded-module.md)
 - [A crash showed the player a line of the log](bugs/functions/crash-shows-player-a-log-line.md)
 - [Decoded values kept each other alive](bugs/functions/decoded-json-is-not-freed.md)
+- [Decoding an empty map could crash a Go function](bugs/functions/empty-map-misleads-collector.md)
 - [A restarted node's first two modules raced inside the engine](bugs/functions/first-engines-race.md)
 - [A goroutine encoded a struct as `{}`](bugs/functions/goroutine-encodes-struct-as-empty.md)
 - [One goroutine got another's JSON](bugs/functions/goroutines-get-each-others-json.md)
@@ -689,7 +690,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [`Near` placed a value by another field than its `lat`](bugs/functions/near-reads-another-field.md)
 - [An older Go folder still swapped saves](bugs/functions/old-go-folder-still-swaps-saves.md)
 - [Goroutines of older modules still took each other's answers](bugs/functions/old-go-subfolder-is-not-mended.md)
-- [The parts of one decoded text are freed together](bugs/functions/parts-of-one-json-text-are-freed-together.md)
+- [The parts of one decoded text were freed together](bugs/functions/parts-of-one-json-text-are-freed-together.md)
 - [A Go function ran out of fuel once it was built again](bugs/functions/rebuilt-go-module-runs-out-of-fuel.md)
 - [Go's `select` chose alike in every call](bugs/functions/select-chooses-alike.md)
 - [Recursion with wide frames ran far past the stack's limit](bugs/functions/wide-frames-pass-stack-limit.md)
@@ -749,6 +750,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Memory
 
+- [Callers were charged for lengths, and held capacities](bugs/memory/callers-are-not-charged-for-rounding.md)
 - [Each damaged store stayed in memory](bugs/memory/damaged-stores-stay-in-memory.md)
 - [Deploys while a site was down took edges past their memory](bugs/memory/deploys-beside-absent-site-pass-memory.md)
 - [One page of a feed took a regional past its memory](bugs/memory/feed-page-passes-memory-budget.md)
@@ -871,6 +873,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Bad tokens made every node fetch the login keys once a second](bugs/security/bad-tokens-flood-login-service.md)
 - [A node whose machine boots in a cut serves no player (no fix)](bugs/security/booted-cut-off-node-refuses-players.md)
 - [A causal write's randomness could be searched for](bugs/security/causal-write-has-weak-randomness.md)
+- [A crowd kept its watches and places while newcomers got none](bugs/security/crowd-keeps-watches-and-places.md)
 - [A handful of players filled a node's room for calls](bugs/security/crowd-of-players-fills-room-for-calls.md)
 - [A crowd of players that each hold little can fill a node (open)](bugs/security/crowd-of-small-holders-fills-a-node.md)
 - [A node that is cut off takes calls under an ended token, for up to a day (no fix)](bugs/security/cut-off-node-takes-ended-tokens.md)
@@ -885,9 +888,10 @@ An entry describes the code as it was when it was written, in the words of that 
 - [False receipts used up the room for resent local writes](bugs/security/false-receipts-crowd-out-resends.md)
 - [A token that began past all dates was accepted](bugs/security/far-nbf-is-accepted.md)
 - [A guest's `crypto/rand` had only 64 bits](bugs/security/guest-randomness-has-64-bits.md)
+- [No player is charged for a group that a timer's or a message's run creates (open)](bugs/security/later-runs-create-groups-for-free.md)
 - [A node whose certificate had ended said that it was ready](bugs/security/locked-out-node-says-ready.md)
 - [Subjects that differed in a lone surrogate were one player](bugs/security/lone-surrogates-name-one-player.md)
-- [No player is charged for a group that a message creates](bugs/security/messages-create-groups-for-free.md)
+- [No player was charged for a group that its call's message created](bugs/security/messages-create-groups-for-free.md)
 - [Nodes that missed a rotation together stayed out](bugs/security/nodes-that-miss-a-rotation-together-stay-out.md)
 - [An edge from an earlier cluster wiped a new one](bugs/security/old-clusters-edge-wipes-new-cluster.md)
 - [An old edge wiped a cluster that was founded from the same secrets](bugs/security/old-edge-wipes-cluster-refounded-from-same-secrets.md)
@@ -924,6 +928,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [A call in bulk outlasted its timeout](bugs/serving/bulk-call-outlasts-timeout.md)
 - [A busy group's crowd ended a waiting write in another group](bugs/serving/busy-group-evicts-others-writes.md)
+- [A busy group shut out large writes to groups in other lanes](bugs/serving/busy-group-shuts-out-other-lanes.md)
 - [Beside a busy group, no write of 16 KiB could wait](bugs/serving/busy-group-shuts-out-others-writes.md)
 - [A cut-off entry ignored timeouts](bugs/serving/cut-off-entry-ignores-timeouts.md)
 - [A cut-off node gave valid requests 403 and 404](bugs/serving/cut-off-node-refuses-valid-requests.md)
