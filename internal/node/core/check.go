@@ -129,6 +129,7 @@ func (r *Replica) retire() {
 }
 
 func (t *Table) tickChecks() {
+	t.checks.failed = slices.DeleteFunc(t.checks.failed, func(d *damage) bool { return d.replica.dropped })
 	for _, d := range t.checks.failed {
 		d.inquire()
 	}

@@ -28,6 +28,7 @@ type damage struct {
 	error   state.Checksum
 	awaited []state.VoterID // the other voters that have yet to answer
 	shared  bool            // one of them has the same fault
+	alike   []member.ID     // those that have it at the same position
 	askAt   time.Duration
 }
 
@@ -106,15 +107,29 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 			continue
 		}
 		d.shared = d.shared || f.Error == d.error && !mutant.On("shared fault empties every replica")
+		if f.Error == d.error && f.Position == d.replica.Header.Position {
+			d.alike = append(d.alike, from.ID)
+		}
 		// A sound replica that lags may only have missed the faulty write.
 		d.awaited = slices.DeleteFunc(d.awaited, func(voter state.VoterID) bool { return sender(voter) || t.Retired(voter) })
 		if sound := f.Holds && f.Error == (state.Checksum{}); sound && !f.Position.Less(d.replica.Header.Position) || len(d.awaited) == 0 && !d.shared {
 			d.blame()
 		} else if len(d.awaited) == 0 {
-			t.Log.Error("a group has the same fault on other nodes, so no disk is to blame: restore it from a backup under another name", "group", string(f.Group))
+			t.Log.Error("a group has the same fault on other nodes, so no disk is to blame: restore it from a backup under another name, and delete it", "group", string(f.Group))
 		}
 	}
 }
+
+// Ruined reports whether a quorum holds this replica's state with its fault, and no voter can mend them. Nothing later has then committed, or ever will.
+func (r *Replica) Ruined() bool {
+	return slices.ContainsFunc(r.table.checks.failed, func(d *damage) bool {
+		alike := func(voter state.VoterID) bool { return voter == r.ID || slices.Contains(d.alike, voter.Node) }
+		return d.replica == r && (len(d.awaited) == 0 && r.Header.Config.Quorum(alike) || mutant.On("one damaged replica ends its group"))
+	})
+}
+
+// OnlyValuesDamaged reports whether all the replica's other keys match their checksum.
+func (r *Replica) OnlyValuesDamaged() bool { return r.checksumError().Rest == 0 }
 
 // DroppedAsDamaged is logged for each replica that is emptied. The simulator looks for it.
 const DroppedAsDamaged = "a damaged replica is dropped, and will be copied again"

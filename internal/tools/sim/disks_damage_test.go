@@ -276,20 +276,71 @@ var _ = disksStories.tell(
 	}, []string{"shared fault empties every replica"}},
 )
 
-func TestAGroupWithTheSameFaultEverywhereCanBeDeleted(t *testing.T) {
+// ruin has some voters lose the same value, and restart.
+func (s *stage) ruin(put *request, voters ...*machine) {
+	for _, m := range voters {
+		m.crash()
+		s.lose(m, put)
+	}
+	s.heal()
+	s.pass(5 * time.Second)
+}
+
+func (s *stage) deleteRuined() *call.Error {
+	return s.command(s.b, func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) })
+}
+
+func (s *stage) mustDeleteRuined() {
+	if err := s.deleteRuined(); err != nil {
+		s.failf("the delete fails: %v", err)
+	}
+	s.groups = nil
+	s.await(progressWithin, func() string {
+		for _, m := range s.machines {
+			if m.disk.voterOf(s.g.Group) != nil {
+				return m.Name + " keeps its replica"
+			}
+		}
+		return s.weakness()
+	})
+}
+
+var _ = disksStories.tell(
+	story{"every replica has the same fault, and the group is deleted", strict, func(s *stage) {
+		s.ruin(s.putEverywhere(), s.owner, s.a, s.b)
+		s.mustDeleteRuined()
+	}, nil},
+
+	story{"two replicas have the same fault, the third lags, and the group is deleted", strict, func(s *stage) {
+		s.isolate(s.a)
+		s.ruin(s.putEverywhere(), s.owner, s.b)
+		s.mustDeleteRuined()
+	}, nil},
+
+	story{"one replica is damaged, the others are out, and a delete is tried", strict, func(s *stage) {
+		put := s.putEverywhere()
+		s.isolate(s.owner, s.a)
+		s.b.crash()
+		s.lose(s.b, put)
+		s.b.start()
+		if s.pass(5 * time.Second); s.deleteRuined() == nil {
+			s.failf("one replica has deleted its group")
+		}
+		s.pass(progressWithin)
+	}, []string{"one damaged replica ends its group"}},
+)
+
+func TestAGroupThatHasLostTheSameRecordEverywhereCanBeDeleted(t *testing.T) {
 	t.Parallel()
 	mustShow(t, "shared-fault-blocks-delete", "the delete fails", story{kind: strict, play: func(s *stage) {
-		put := s.putEverywhere()
+		s.putEverywhere()
 		for _, m := range []*machine{s.owner, s.a, s.b} {
 			m.crash()
-			s.lose(m, put)
+			m.disk.keys.Delete(slices.Max(m.disk.keysUnder(slotPrefix(m.disk.voterOf(s.g.Group).Slot))))
 		}
 		s.heal()
 		s.pass(5 * time.Second)
-		if err := s.command(s.b, func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) }); err != nil {
-			s.failf("the delete fails: %v", err)
-		}
-		s.groups = nil
+		s.mustDeleteRuined()
 	}})
 }
 

@@ -6,6 +6,10 @@
 
 **Cause.** A replica that has failed its check neither leads nor votes, and only an owner can delete or replace a group.
 
-**To try.** Let such voters elect an owner that serves nothing but a delete or an import. To take the keys' own sum as true would serve data that is known to be wrong. Nobody has tried either.
+**Fixed in part.** Once every voter has been asked, and a quorum has the same fault at one position, nothing later can commit. Any of those then serves an operator's delete: it records the end in the directory, with the group's counts of messages, and releases the voters.
 
-**Test.** `TestAGroupWithTheSameFaultEverywhereCanBeDeleted` is expected to fail.
+**Open.** That is refused if others would be misled: if the fault is outside the values, so that the counts may be wrong, or if the group has messages to deliver, open streams or a feed. Nor does it work if no quorum is at one position.
+
+**Not chosen.** To take the keys' own sum as true would serve data that is known to be wrong. An owner that is elected only to delete would count damaged voters, and ship a damaged backlog.
+
+**Tests.** Three stories in `disks_damage_test.go`. `TestAGroupThatHasLostTheSameRecordEverywhereCanBeDeleted` is expected to fail.
