@@ -45,15 +45,16 @@ func (n *Node) mostSurvive(voters []state.VoterID) bool {
 }
 
 // unused reports whether a lapsed name of some first voters can have no group that the directory lacks.
-// Their word when the birthplace was dropped will do for their word now.
-func (n *Node) unused(function string, first []state.VoterID, done func(bool)) {
-	most := n.mostSurvive(first)
-	n.empty(function, first, func(emptied bool) {
-		if emptied && (most || mutant.On("a minority's word shows that a name is unused")) {
-			done(true)
-		} else {
-			n.catalog.Cleared(first, done)
+// Their word when the birthplace was dropped will do for their word now. If begun, a silent one may hold a beginning that can never commit.
+func (n *Node) unused(function string, first []state.VoterID, done func(unused, begun bool)) {
+	most, voters, fenced := n.mostSurvive(first), n.survivors(first), n.catalog.Fenced(first)
+	n.canvass(function, first, voters, func(answered func(state.VoterID) bool) {
+		if len(slices.DeleteFunc(voters, answered)) == 0 && (most || mutant.On("a minority's word shows that a name is unused")) {
+			done(true, false)
+			return
 		}
+		shut := fenced && (&state.Config{Voters: first}).Quorum(func(voter state.VoterID) bool { return answered(voter) || n.closedForGood(voter) })
+		n.catalog.Cleared(first, func(cleared bool) { done(cleared || shut, !cleared && shut) })
 	})
 }
 
@@ -73,11 +74,14 @@ func (p places) bearLapsed(group state.Group) {
 		return
 	}
 	p.lapses.bearing[group] = true
-	p.unused(function, minted, func(unused bool) {
+	p.unused(function, minted, func(unused, begun bool) {
 		first := own
 		if voters := p.FirstVoters(group); voters != nil && (unused || mutant.On("lapsed name is born again beside a silent voter")) {
 			first = &directory.Entry{Born: state.Dated(state.NewBorn(group, p.mesh.Rand), p.mesh.Links.CatalogVersion), Config: state.Config{Number: 1, Voters: voters}}
 			first.Level = p.catalog.Current(function).Manifest.Level
+			if begun && !mutant.On("a second birth shares its voters with the first") {
+				first.Config = state.SecondBirth.FirstConfig(voters)
+			}
 		}
 		if first == nil {
 			delete(p.lapses.bearing, group)

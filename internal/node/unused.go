@@ -35,7 +35,7 @@ func (n *Node) refuseUnused(name call.Group, done func(*call.Error)) {
 		if first, _, unsure := n.catalog.FirstEntry(group); first != nil {
 			n.canvass(name.Function, birth.Voters, n.survivors(birth.Voters), func(answered func(state.VoterID) bool) { conclude(first.Config.Quorum(answered)) })
 		} else if _, lapsed := n.catalog.Lapsed(group); lapsed {
-			n.unused(name.Function, birth.Voters, conclude)
+			n.unused(name.Function, birth.Voters, func(unused, _ bool) { conclude(unused) })
 		} else { // it is a chosen name, unless this node lacks the key
 			done(unsure)
 		}

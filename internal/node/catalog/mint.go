@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // The key that signs minted names is made when first needed, and never changes. No backup has it.
@@ -131,6 +132,11 @@ func (k *Catalog) outlastsALoss(voters []state.VoterID) bool {
 		}
 	}
 	return 2*left > len(voters)
+}
+
+// Fenced is true, for good, of first voters that have lost too many disks. One that holds nothing then votes only in a group that the directory has.
+func (k *Catalog) Fenced(voters []state.VoterID) bool {
+	return !k.outlastsALoss(voters) && k.Version() >= version.Third
 }
 
 // stays is false of a draining node too: an operator who has seen it empty may remove it at any moment.

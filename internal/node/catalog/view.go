@@ -39,6 +39,7 @@ type contents interface {
 	MayBearUnlisted(state.Group) bool
 	MintedBeforeThisRun(state.Group) bool
 	MayBeClosed() bool
+	Fenced([]state.VoterID) bool
 	Horizon() minted.Horizon
 	Spent(state.Group) bool
 }

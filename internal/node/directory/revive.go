@@ -19,7 +19,7 @@ func (r Rules) revive(keys function.State, req *Request, now time.Time) function
 	if wire.Decode(outcome.Result, &last) != nil || !last.Deleted() || !r.Admit(req) {
 		return outcome
 	}
-	req.Entry.Config = (last.Config.Generation() + 1).FirstConfig(req.Entry.Config.Voters)
+	req.Entry.Config = last.Config.Generation().Revival().FirstConfig(req.Entry.Config.Voters)
 	value := wire.Encode(&req.Entry)
 	return function.Outcome{Result: value, Effects: []function.Effect{
 		{Op: function.Put, Key: entryKeys + string(req.Group), Value: value},
@@ -36,5 +36,5 @@ func revived(keys function.State, group state.Group) bool {
 
 func livesAgain(stored []byte) bool {
 	var entry Entry
-	return wire.Decode(stored, &entry) == nil && entry.Config.Generation() > 0 && !entry.Deleted()
+	return wire.Decode(stored, &entry) == nil && entry.Config.Generation().Revived() && !entry.Deleted()
 }

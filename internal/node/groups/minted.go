@@ -16,11 +16,12 @@ func (s *Server) MintedBeforeThisRun(name state.Group) bool {
 
 // MustList implements core.Listener.
 func (s *Server) MustList(name state.Group) bool {
-	if !s.Catalog.MayBeClosed() {
+	closed := s.Catalog.MayBeClosed()
+	if !closed && s.Guard.Losses() == 0 {
 		return false
 	}
-	_, shaped := minted.Parse(name)
-	return shaped
+	birth, shaped := minted.Parse(name)
+	return shaped && (closed || s.Catalog.Fenced(birth.Voters) && !mutant.On("a voter that has called a name unused joins its group"))
 }
 
 // lookUp gives a group's entry. If there is none and MustList, it asks for the birth, which a lapsed name is refused.

@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/node/mutant"
 )
 
-// Generation counts the times that a restore has revived a deleted group. Each generation is a Paxos group of its own, with its own voters.
+// Generation rises each time that a restore revives a deleted group. Each generation is a Paxos group of its own, with its own voters.
 // Its configs, rounds and positions are numbered above all those of the one before, so that whatever is left of that loses every comparison.
 type Generation uint32
 
@@ -18,6 +18,15 @@ const (
 	revivedSerials = 1 << 29
 	maxGeneration  = 1<<(64-generationShift) - 1
 )
+
+// SecondBirth is the generation of a minted name that is born elsewhere, while a first voter that may have begun it is silent.
+const SecondBirth Generation = 1
+
+// Revival gives the generation that a restore begins after this one.
+func (g Generation) Revival() Generation { return max(g, SecondBirth) + 1 }
+
+// Revived reports whether a restore began the generation.
+func (g Generation) Revived() bool { return g > SecondBirth }
 
 // Floor lies just below the generation's config numbers, rounds and sequence numbers.
 func (g Generation) Floor() uint64 { return uint64(g) << generationShift }

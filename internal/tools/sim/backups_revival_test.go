@@ -128,7 +128,7 @@ var _ = backupsStories.tell(
 		d.restore()
 		hear()
 		d.goesOn(edges...)
-		d.mustLeaveOnly(1)
+		d.mustLeaveOnly(state.Generation(0).Revival())
 	}, []string{"a deleted group's owner answers by itself"}},
 
 	story{"a revived group comes to a node that has missed its end", strict, func(s *stage) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/wire"
 )
 
@@ -64,26 +65,17 @@ var _ = consensusStories.tell(story{"a first voter goes back to before a minted 
 	}, nil},
 
 	story{"a minted birth that its owner never synced arrives after the name was born elsewhere", strict, func(s *stage) {
-		s.spareOnThree()
-		s.pass(time.Second)
-		free := s.once(s.owner.stallDisk())
-		s.drop(s.owner, s.b, wire.Update)
-		deliver := s.delay(s.owner, s.a, wire.Update, func() { s.begin(s.owner, s.put()) })
-		s.owner.crashKeeping(0)
-		free()
-		unheard := s.drop(s.owner, s.a) // or it would refuse the frames of that run
-		s.owner.start()
-		s.pass(3 * time.Second)
-		s.b.replaceDisk(newDisk())
-		s.b.start()
-		s.pass(5 * time.Second)
-		s.drop(s.c, s.a, wire.Update)
-		s.drop(s.c, s.owner, wire.Update)
-		s.do(s.c, s.put())
-		unheard()
-		deliver()
-		s.pass(10 * ms)
-		s.standAndRead(s.a)
+		s.deliverUnsyncedBirth(func() {
+			s.b.replaceDisk(newDisk())
+			s.b.start()
+		})
+	}, nil},
+
+	story{"a minted birth that its owner never synced arrives after a drain has had the name born elsewhere", strict, func(s *stage) {
+		s.addRegional("r4", "r4", s.b.Metro)
+		s.deliverUnsyncedBirth(func() { s.setStanding(member.Draining, s.b) })
+		s.heal()
+		s.setStanding(member.Active, s.b)
 	}, []string{"unsynced birth is taken after a lapse"}},
 
 	story{"a voter goes back to before a minted birth of which no stored count was stored", strict, func(s *stage) {
@@ -116,4 +108,27 @@ func TestAMintedBirthWhoseFirstVoterIsOutRidesABid(t *testing.T) {
 			t.Fatalf("take %d: %s", seed, failure)
 		}
 	}
+}
+
+// deliverUnsyncedBirth holds back a birth that its owner forgets, until b has left and the name is born elsewhere.
+func (s *stage) deliverUnsyncedBirth(leave func()) {
+	s.spareOnThree()
+	s.pass(time.Second)
+	free := s.once(s.owner.stallDisk())
+	s.drop(s.owner, s.b, wire.Update)
+	deliver := s.delay(s.owner, s.a, wire.Update, func() { s.begin(s.owner, s.put()) })
+	s.owner.crashKeeping(0)
+	free()
+	unheard := s.drop(s.owner, s.a) // or it would refuse the frames of that run
+	s.owner.start()
+	s.pass(3 * time.Second)
+	leave()
+	s.pass(5 * time.Second)
+	s.drop(s.c, s.a, wire.Update)
+	s.drop(s.c, s.owner, wire.Update)
+	s.do(s.c, s.put())
+	unheard()
+	deliver()
+	s.pass(10 * ms)
+	s.standAndRead(s.a)
 }

@@ -10,6 +10,7 @@ A group can also be born so: its entry goes out before the first write has left,
 
 **Not chosen.** Excusing strangers for a replica that has voted since the boot. A deposed owner's late update would count as that.
 
-**To try.** Have a node ask every member of its metro to vouch after each unclean start, or have a change of voters replace any voter that is down.
+**To try.** Have a node ask every member of its metro to vouch after each unclean start, or have a change of voters replace any voter that is down. Both only narrow it: the voter may be out when it is asked, and the node may go down amid the move.
+To close it, each header would have to date its voters by the catalog, since one that was enlisted after the boot can have counted no forgotten vote. A first voter could attest though it is a stranger, if its pass shows that it has vouched for no other run. Neither has been built.
 
 **Tests.** `TestANodeThatHasBootedExcusesANewVoterThatItHasNeverHeardFrom` and `TestARestartedNodeVotesInAGroupThatWasBornAmongStrangers` are expected to fail.

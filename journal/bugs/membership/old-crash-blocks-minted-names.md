@@ -10,6 +10,8 @@
 
 **Open.** The first. With two voters silent, one may be an old disk that led a write which only the other holds. A roll call of each birthplace after a break could rule that out, if the directory also dated its entries. That wasn't built. Undoing the survey would bring back a lost write.
 
+**Rejected on paper.** A roll call misses a write that an old owner has since got back, and that only the two silent voters hold. Bearing every such name elsewhere, as after a lost disk, would be safe. But one regional's restart would then send its metro's spare names through the directory, and refuse them in a cut.
+
 The clients drop spare names within 15 minutes, and a newly minted name is served.
 
 **Test.** The story "a name is minted, the power is cut, and later one of its nodes restarts while another is out". `TestANameFromBeforeAPowerCutBearsTwoOutages` is expected to fail.

@@ -11,7 +11,7 @@
 **Tried.** Ending the wait once most of the set are [closed](clean-removes-spoil-lists-beside-one-outage.md), so that no unlisted group can commit there. That passed the test. But the silent node came back, began the group and entered it in the directory, just before the removals, and the name never answered again.
 The story "an edge that has missed all drains that could end comes back, and bears a name just before the removals" guards against that.
 
-**To try.** The directory would have to refuse that entry, and the silent node give up its voter, before the name is born elsewhere.
+**To try.** The name can now be [born elsewhere](clean-removes-block-unused-name.md). The directory would also have to refuse the silent node's entry, and every shard be searched again once it knows of the closed disks, before the drain ends.
 
 **What ends it.** Bring the node back, or give it up with `remove --dead`.
 
