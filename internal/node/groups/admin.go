@@ -56,6 +56,7 @@ func (s *Server) delete(g *group, c *route.Call) {
 	}
 	buried := state.BarrierOf(g.Keys()) == state.Barrier{Version: c.Began, Imported: true} // a restore's counts have been in a directory before
 	if !buried && !state.RemainsFit(g.Keys()) {
+		s.beginShedding(g)
 		s.Router.Answer(c, route.Refusal(call.Conflict, "%q has over %d MiB of message counts, which is too much to leave in the directory. It forgets the idle ones within minutes: try again then", g.Group, state.MaxRemainsBytes>>20))
 		return
 	}

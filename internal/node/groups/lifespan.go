@@ -151,8 +151,10 @@ func (s *Server) isOverdue(g *group) bool {
 	return mortal && end != 0 && end <= s.Health.Time().UnixMilli()
 }
 
-func (s *Server) mayEnd(g *group) bool {
-	return s.isOverdue(g) && (!state.HasWork(&g.Header, g.Keys(), s.Health.Time().UnixMilli()) || mutant.On("a group ends with work left")) && state.RemainsFit(g.Keys())
+func (s *Server) mayEnd(g *group) bool { return s.isDone(g) && state.RemainsFit(g.Keys()) }
+
+func (s *Server) isDone(g *group) bool {
+	return s.isOverdue(g) && (!state.HasWork(&g.Header, g.Keys(), s.Health.Time().UnixMilli()) || mutant.On("a group ends with work left"))
 }
 
 // isAboutToEnd reports whether a group's end waits only for its messages to arrive, or for the root's word. A tick might send another message.
@@ -163,7 +165,11 @@ func (s *Server) isAboutToEnd(g *group) bool {
 // endIfDue makes a call of it, since it may have to wait for a slow write or for causal sites.
 // It reads the root first: a deploy that this node has missed may have lengthened the life span, and an end can't be undone.
 func (s *Server) endIfDue(g *group) {
-	if g.ending || g.Header.Deleted || !g.Owns() || !s.mayEnd(g) {
+	if g.ending || g.Header.Deleted || !g.Owns() || !s.isDone(g) {
+		return
+	}
+	if !state.RemainsFit(g.Keys()) {
+		s.beginShedding(g)
 		return
 	}
 	g.ending = true

@@ -56,13 +56,21 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 // shedsCounts reports whether a deleted group has yet to forget counts that are too many for the directory, and sees to that.
 // The fourth release deleted such groups.
 func (s *Server) shedsCounts(g *group) bool {
-	if !g.Header.Deleted || !state.TidyIsDue(g.Keys(), math.MaxInt64) || state.RemainsFit(g.Keys()) {
+	if !g.Header.Deleted || state.RemainsFit(g.Keys()) {
 		return false
 	}
 	if g.Owns() && g.freeToWrite() {
+		s.beginShedding(g)
 		s.outbox.Tidy(&g.outbox)
 	}
-	return true
+	return state.TidyIsDue(g.Keys(), math.MaxInt64)
+}
+
+// beginShedding is for a group whose counts stand in the way of its end.
+func (s *Server) beginShedding(g *group) {
+	if d := g.Draft(); g.freeToWrite() && d.ShedCounts(s.Health.Time().UnixMilli()) {
+		s.write(g, d, nil)
+	}
 }
 
 // whenPublishable is whenCommitted, but a deleted group's changes must also have reached its feed, since its voters then go.

@@ -27,7 +27,7 @@ func importableMail(ch Change) bool {
 
 // Needs is the least version of a cluster that can take the archive.
 func (a *Archive) Needs() version.Cluster {
-	if a.Fenced || a.Migrate {
+	if l := new(ledger); a.Fenced || a.Migrate || load(archived(a.Keys), ledgerKey, l) && l.sheds() {
 		return version.Third
 	}
 	for _, ch := range a.Keys {
@@ -72,7 +72,7 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	})
 	for i, ch := range a.Keys {
 		if ch.Key == ledgerKey {
-			a.Keys[i].Value = edited(ch.Value, func(l *ledger) { l.Horizon = 0 })
+			a.Keys[i].Value = edited(ch.Value, func(l *ledger) { l.Horizon, l.Unasked = 0, 0 })
 		} else if renamed {
 			a.Keys[i] = readdressed(ch, a.Source, group)
 		}
@@ -157,6 +157,7 @@ func (d *Draft) importMail(from *Archive, ch Change, now int64) {
 		var theirs ledger
 		wire.MustDecode(ch.Value, &theirs)
 		l.Horizon, l.ArchiveFloor = max(l.Horizon, theirs.Horizon), max(l.ArchiveFloor, theirs.floor())
+		l.Unasked = max(l.Unasked, theirs.Unasked)
 	case sentKeys:
 		var theirs channel
 		wire.MustDecode(ch.Value, &theirs)
@@ -266,7 +267,8 @@ func (a *Archive) Info() ArchiveInfo {
 func (a *Archive) Took(from Group, batch []Attempt) (took int, known bool) {
 	var last receipt
 	if !load(archived(a.Keys), inboxKeys+string(from), &last) {
-		return 0, ledgerOf(archived(a.Keys)).Horizon != countsDropped
+		l := ledgerOf(archived(a.Keys))
+		return 0, l.Horizon != countsDropped && batch[0].Number > l.Unasked
 	}
 	speaksOf := func(a Attempt) bool { return !last.Foreign || a.OutboxMessage.Imported }
 	switch at := slices.IndexFunc(batch, func(a Attempt) bool { return last.Number == a.Number && speaksOf(a) }); {

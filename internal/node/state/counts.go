@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -31,6 +32,10 @@ type ledger struct {
 	TidyAt int64  // when a pass over them is due
 	Cursor string // how far it has got
 	Kept   int64  // how many it has left for the next
+
+	// These are zero before version.Third.
+	Shedding bool   // the pass also forgets senders that don't exist, so that the group can be deleted
+	Unasked  uint64 // the highest number in such a sender's receipt. Up to that, an unknown sender's message may have run
 }
 
 func (l *ledger) Code(c *wire.Coder) {
@@ -40,8 +45,13 @@ func (l *ledger) Code(c *wire.Coder) {
 	for _, field := range []*int64{&l.Failed, &l.Planned, &l.Counts, &l.TidyAt, &l.Kept} {
 		wire.Int(c, field)
 	}
-	wire.String(c, &l.Cursor)
+	if wire.String(c, &l.Cursor); wire.More(c, l.sheds()) {
+		wire.Flags(c, &l.Shedding)
+		wire.Uint(c, &l.Unasked)
+	}
 }
+
+func (l *ledger) sheds() bool { return l.Shedding || l.Unasked != 0 }
 
 func (l *ledger) floor() uint64 { return max(l.Floor, l.ArchiveFloor) }
 
@@ -112,6 +122,17 @@ func (d *Draft) PutOffTidy(now int64) {
 	d.planTidy(l, now)
 }
 
+// ShedCounts plans a pass that forgets all it can, and reports whether none was planned.
+func (d *Draft) ShedCounts(now int64) bool {
+	l := ledgerOf(d)
+	if l.Shedding || d.Cluster < version.Third {
+		return false
+	}
+	l.Shedding, l.Counts, l.Cursor, l.Kept = true, max(l.Counts, manyCounts+1), "", 0
+	d.planTidy(l, now)
+	return true
+}
+
 // IdleSender is a receipt that is old enough to be forgotten.
 type IdleSender struct {
 	From   Group
@@ -167,8 +188,10 @@ func (d *Draft) Tidy(t *Tidying, now int64) {
 	l.Kept += t.kept
 	for _, idle := range t.Senders {
 		var r receipt
-		if key := inboxKeys + string(idle.From); idle.Heard && load(d, key, &r) && r.Number == idle.Number {
-			l.Horizon = max(l.Horizon, r.Number)
+		if key := inboxKeys + string(idle.From); (idle.Heard || idle.Unknown && l.Shedding) && load(d, key, &r) && r.Number == idle.Number {
+			if l.Horizon = max(l.Horizon, r.Number); !idle.Heard {
+				l.Unasked = max(l.Unasked, r.Number)
+			}
 			d.delete(key)
 		} else if !idle.Unknown {
 			l.Kept++
@@ -183,7 +206,7 @@ func (d *Draft) Tidy(t *Tidying, now int64) {
 		}
 	}
 	if l.Cursor = t.next; t.next == "" {
-		l.Counts, l.Kept, l.TidyAt = l.Kept, 0, 0
+		l.Counts, l.Kept, l.TidyAt, l.Shedding = l.Kept, 0, 0, false
 	}
 	d.planTidy(l, now)
 }

@@ -286,8 +286,12 @@ func (r *receipt) Code(c *wire.Coder) {
 func Outcome(keys Keys, from Group, number uint64, imported bool) (bounce *Bounce, fixed bool) {
 	var last receipt
 	if !load(keys, inboxKeys+string(from), &last) || last.Foreign && !imported {
+		l := ledgerOf(keys)
+		if number <= l.Unasked && l.Unasked != 0 {
+			return &Bounce{Unsure: true}, true
+		}
 		// It may be a late copy of an attempt that has been forgotten. If it isn't, its sender will hear this.
-		if horizon := mutant.Zero("forgotten message runs again", ledgerOf(keys).Horizon); number <= horizon {
+		if horizon := mutant.Zero("forgotten message runs again", l.Horizon); number <= horizon {
 			return &Bounce{Horizon: horizon}, true
 		}
 		return nil, false

@@ -81,3 +81,30 @@ var _ = backupsStories.tell(
 		s.demand("delete", deleting)
 	}, []string{"a group leaves counts of any size"}},
 )
+
+func TestAGroupIsDeletedWhoseManySendersDoNotExist(t *testing.T) {
+	t.Parallel()
+	const nameBytes = 8 << 10
+	d := state.NewDraft(state.Header{Level: call.Strict}, noKeys{})
+	for i := range state.MaxRemainsBytes/nameBytes + 1 {
+		d.FixOutcome(state.Group(fmt.Sprintf("kv/%d%*s", i, nameBytes, "")), 7, false, 1)
+	}
+	archive := state.NewArchive(&d.Header)
+	d.Scan("i", "j", func(key, value []byte) bool {
+		archive.Keys = append(archive.Keys, state.Change{Key: string(key), Value: value})
+		return true
+	})
+	playOnce(t, strict, func(s *stage) {
+		hub := named("kv", "hub")
+		for part := range state.Parts(bytes.NewReader(archive.Bytes())) {
+			s.importUnder(0, hub, part)
+		}
+		s.pass(3 * time.Minute)
+		deleting := func(at *node.Node, done func(*call.Error)) { at.Delete(hub, done) }
+		if err := s.command(s.owner, deleting); err == nil || err.Code != call.Conflict {
+			s.failf("the delete gives %v", err)
+		}
+		s.pass(3 * time.Minute)
+		s.demand("delete", deleting)
+	})
+}
