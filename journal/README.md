@@ -260,6 +260,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Backups
 
+- [A group whose many senders didn't exist could never be deleted](bugs/backups/absent-senders-block-delete.md)
 - [A backup after a restore that had failed for some groups passed for a whole one](bugs/backups/backup-after-failed-restore-doubles-items.md)
 - [A backup amid a batch lost the messages that had failed](bugs/backups/backup-amid-batch-loses-messages.md)
 - [An incomplete backup replaced any file named `FILE.partial`](bugs/backups/backup-clobbers-partial-file.md)
@@ -570,6 +571,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An import ran the bad hook whose damage it was to repair](bugs/deploys/import-reruns-withdrawn-hook.md)
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
 - [A rollback that had been given up undid a later deploy](bugs/deploys/late-rollback-undoes-later-deploy.md)
+- [A site's late write, or its read, ran a hook under which nobody had called](bugs/deploys/late-write-runs-withdrawn-hook.md)
 - [A change of level is refused while one first seat is out (open)](bugs/deploys/level-change-waits-for-every-first-seat.md)
 - [After a day without the root, every node refused all calls](bugs/deploys/long-outage-of-root-stops-all-calls.md)
 - [With two edges out, every deploy of a lower bound failed](bugs/deploys/lower-bound-needs-second-try.md)

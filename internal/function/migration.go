@@ -44,6 +44,16 @@ func MigrationSince(versions []Deployment, since uint64) *Deployment {
 	return nil
 }
 
+// HooksDuring lists the versions with a migration, after one that ran some calls, that were current between two of their times.
+func HooksDuring(versions []Deployment, ran uint64, from, to int64) (hooks []uint64) {
+	for i := min(ran, uint64(len(versions))); i < uint64(len(versions)); i++ {
+		if d := &versions[i]; d.At <= to && (i+1 == uint64(len(versions)) || from <= versions[i+1].At) && d.Migrates() {
+			hooks = append(hooks, d.Version)
+		}
+	}
+	return hooks
+}
+
 // CommonAncestor gives the last version from which both the latest and another descend. That is the other, unless a rollback lies between them.
 func CommonAncestor(versions []Deployment, other uint64) uint64 {
 	v := uint64(len(versions))

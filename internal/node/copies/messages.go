@@ -13,7 +13,6 @@ type Subscription struct {
 	Freshness      time.Duration
 	// A site names its stream, by Nonce and Holders until it has an ID, and says what it has Seen.
 	Stream *state.Stream
-	Read   Reads // empty before version.Third
 }
 
 // Code implements wire.Value.
@@ -21,11 +20,8 @@ func (s *Subscription) Code(c *wire.Coder) {
 	s.Position.Code(c)
 	s.Base.Code(c)
 	wire.Int(c, &s.Freshness)
-	streams, read := s.Stream != nil, len(s.Read) > 0
-	if wire.Flags(c, &streams, &read); read {
-		wire.Slice(c, &s.Read)
-	}
-	if streams { // which takes all that follows
+	streams := s.Stream != nil
+	if wire.Flags(c, &streams); streams { // which takes all that follows
 		if c.Reads() {
 			s.Stream = new(state.Stream)
 		}

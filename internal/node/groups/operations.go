@@ -21,7 +21,7 @@ func init() {
 		route.Touch:     (*Server).touch,
 		route.Renumber:  withBody((*Server).renumber),
 		route.Subscribe: withBody((*Server).subscribe),
-		route.Push:      besideEnds(withBody((*Server).push)),
+		route.Push:      besideEnds(withBody((*Server).pushAfterReports)),
 		route.Inspect:   (*Server).inspect,
 		route.Move:      withBody((*Server).move),
 		route.Delete:    (*Server).delete,
@@ -31,6 +31,7 @@ func init() {
 		route.Patch:     dated(withBody((*Server).patch)),
 		route.Hold:      dated(withBody((*Server).holdMessages)),
 		route.Recall:    withBody((*Server).recall),
+		route.Owe:       withBody((*Server).owe),
 		route.Review:    (*Server).review,
 
 		route.DeliverBatch: withBody((*Server).deliverBatch),

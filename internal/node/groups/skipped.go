@@ -6,13 +6,14 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/copies"
+	"tagalong/internal/node/core"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
 )
 
-// A group that nobody calls between a migration's deploy and the one that drops it skips that migration. A causal group's owner can't tell
+// A group that nobody calls between a migration's deploy and the one that drops it skips that migration. Its owner can't tell
 // by itself that nobody has, nor its sites that the owner has gone on. See journal/decisions/deploys/which-migration-is-owed.md.
 
 // unnotedSkip gives a migration that a group has skipped, if its state can say so and has yet to.
@@ -26,7 +27,7 @@ func (s *Server) unnotedSkip(g *group) *function.Deployment {
 // noteSkipped tells a group's sites that it has skipped a migration, so that one which is cut off goes on with the current code.
 // Each must first have said that it holds no write from before that migration, which would need it.
 func (s *Server) noteSkipped(g *group) {
-	if skipped := s.unnotedSkip(g); skipped != nil && len(g.unheardSince(skipped)) == 0 {
+	if skipped := s.unnotedSkip(g); skipped != nil && len(g.unheardSince(skipped)) == 0 && !s.Catalog.Unreported(g.Group) {
 		d := g.Draft()
 		d.Header.SkippedTo = uint32(s.VersionOf(g.Group))
 		s.write(g, d, nil)
@@ -38,62 +39,104 @@ func (g *group) unheardSince(migration *function.Deployment) []state.Stream {
 	return slices.DeleteFunc(state.Streams(g.Keys()), func(each state.Stream) bool { return each.Lease.Floor >= migration.Version })
 }
 
-// awaitsSkip reports whether a call on keys that lack a dropped migration waits to hear if a site was called under that.
+// awaitsSkip reports whether a call on keys that lack a dropped migration waits to hear if the group was called under that.
 // Silence is no sign of a call, so a write then skips the migration. A read need not decide, and gets the old code if it can.
 func (s *Server) awaitsSkip(g *group, c *route.Call, job *invoke.Job) bool {
-	skipped := s.unnotedSkip(g)
-	if skipped == nil || g.Header.Postponed || g.Header.Level != call.Causal {
-		return false
+	why, silent := s.awaitedReport(g, c, 0)
+	if why != nil {
+		s.wait(g, c, why)
+	} else if silent && !job.Write {
+		s.Invoker.Revert(c, job, &g.Header)
 	}
-	streams := g.unheardSince(skipped)
+	return why != nil
+}
+
+// awaitedReport gives what a call waits for before its group skips a migration, or else whether a site is silent. It asks no report of one stream.
+func (s *Server) awaitedReport(g *group, c *route.Call, heard uint64) (why *reason, silent bool) {
+	skipped := s.unnotedSkip(g)
+	switch {
+	case skipped == nil || g.Header.Postponed:
+		return nil, false
+	case s.Catalog.Unreported(g.Group):
+		return forCatalog, false
+	case g.Header.Level != call.Causal:
+		return nil, false
+	}
+	streams := slices.DeleteFunc(g.unheardSince(skipped), func(each state.Stream) bool { return each.ID == heard })
 	if len(streams) == 0 {
-		return false
+		return nil, false
 	}
 	if holder := s.awaitedHolder(streams); c.Entry != 0 && s.Now()-c.Arrived < min(c.Timeout/4, closeWithin/2) && s.Health.Up(holder) {
 		s.urgeSites(g, streams)
-		s.wait(g, c, forHolder.at(s.Links.Name(holder)))
-		return true
+		return forHolder.at(s.Links.Name(holder)), false
 	}
-	if !job.Write {
-		s.Invoker.Revert(c, job, &g.Header)
-	}
-	return false
+	return nil, true
 }
 
-// noteRead has a group owe the migration that a site's read went without. It reports whether the site's renewal may go on.
-func (s *Server) noteRead(g *group, c *route.Call, reads copies.Reads) bool {
-	if len(reads) == 0 || g.Header.Level != call.Causal || state.MigrationPending(&g.Header, g.Keys()) {
-		return true
-	}
-	header := g.Header
-	if uint64(header.SkippedTo) > header.FunctionVersion && len(state.Streams(g.Keys())) == 0 {
-		header.SkippedTo = 0 // no later code has written the group, here or at a site
-	}
-	if !s.Invoker.ReadWithout(g.Group, &header, reads) {
-		return true
+// owe hears from a node that has run a group's calls without some hooks. The node says so again until the state shows what has come of that.
+func (s *Server) owe(g *group, c *route.Call, missed *route.MissedHooks) {
+	latest := s.VersionOf(g.Group)
+	if latest < c.FunctionVersion {
+		s.wait(g, c, forCatalog)
+		return
 	}
 	if !s.mayWrite(g, c) {
-		return false
+		return
 	}
-	if s.Invoker.Migration(g.Group, &g.Header) != nil { // as a call would. If it counted as postponed, a deploy with no hook couldn't mend its failure
-		s.pursueMigration(g, true)
-		return true
+	var hooks []uint64
+	for _, m := range *missed { // the node may not have heard that one was dropped
+		hooks = append(hooks, function.HooksDuring(s.Catalog.Versions(g.Group.Public().Function), m.Version-1, m.At, m.At)...)
 	}
-	d := g.Draft()
-	d.Header.SkippedTo = header.SkippedTo
-	d.Postpone(state.Postponement{})
-	s.write(g, d, nil)
-	return true
+	if d := g.Draft(); s.Invoker.Owe(g.Group, d, hooks) {
+		s.write(g, d, nil)
+	}
+	failed := func() bool { return g.migration != nil && g.migrationOf == latest }
+	begins := slices.Contains(hooks, latest) && !g.Header.NamesNoWriter()
+	if !failed() {
+		s.pursueMigration(g, begins)
+	}
+	if begins && s.Invoker.Migration(g.Group, &g.Header) != nil && !state.MigrationPending(&g.Header, g.Keys()) && !failed() {
+		s.wait(g, c, forSitesToShut)
+	} else {
+		s.replyAfterRead(g, c, core.Linearizable, s.answer(g))
+	}
 }
 
-// oweSkipped has a group owe the migration that it would skip, if a site's write is from before that.
+// oweSkipped treats a site's write of earlier code as a call that was made when it ran. Under a hook, it makes the group owe that.
+// After the hook was dropped, it makes the group skip it.
 func (s *Server) oweSkipped(g *group, m *merge, w *state.Write) {
-	if skipped := s.Invoker.Skipped(g.Group, &m.Header); skipped != nil && w.Record.FunctionVersion < skipped.Version {
-		m.Postpone(state.Postponement{})
+	versions, ran := s.Catalog.Versions(g.Group.Public().Function), w.Record.FunctionVersion
+	if ran >= uint64(len(versions)) || !w.HasCall() {
+		return
+	}
+	s.Invoker.Owe(g.Group, m.Draft, function.HooksDuring(versions, ran, w.Run.Now, w.Run.Now))
+	if s.followsDrop(g, &m.Header, w) && !m.Repeats(w) {
+		m.Header.SkippedTo = uint32(len(versions))
 	}
 }
 
-// rerunAsPresent is mergeNext for a write that has come too late for that. Its effects are of the old form, so its call runs under the group's code.
+// followsDrop reports whether code from before a hook that a state would skip ran a write after that hook's deploy.
+func (s *Server) followsDrop(g *group, header *state.Header, w *state.Write) bool {
+	skipped := s.Invoker.Skipped(g.Group, header)
+	return skipped != nil && s.Catalog.Version() >= version.Third && w.HasCall() && w.Record.FunctionVersion < skipped.Version && w.Run.Now >= skipped.At
+}
+
+// pushAfterReports has such a write wait for the reports of earlier calls, as one at the owner does.
+func (s *Server) pushAfterReports(g *group, c *route.Call, p *copies.Push) {
+	if slices.ContainsFunc(p.Writes, func(w state.Write) bool { return s.followsDrop(g, &g.Header, &w) }) {
+		if c.FunctionVersion <= s.unnotedSkip(g).Version {
+			s.Router.Answer(c, route.Refusal(call.Timeout, "the node has yet to report its calls of %q", g.Group))
+			return
+		}
+		if why, _ := s.awaitedReport(g, c, p.Stream); why != nil {
+			s.wait(g, c, why)
+			return
+		}
+	}
+	s.push(g, c, p)
+}
+
+// rerunAsPresent is mergeNext for a write from before a migration that the group has skipped. Its effects are of the old form, so its call runs under the group's code.
 func (s *Server) rerunAsPresent(g *group, c *route.Call, m *merge, w *state.Write) (alone func()) {
 	present := *w
 	present.Record.FunctionVersion = m.Header.Form()

@@ -19,7 +19,7 @@ const (
 
 // subscribe feeds a copy, and proves to it how fresh the group's state is.
 func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
-	if !s.meetsPast(g, c) || !s.noteRead(g, c, sub.Read) {
+	if !s.meetsPast(g, c) {
 		return
 	}
 	closed := false

@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
-	"tagalong/internal/wire"
 )
 
 func migrationArgument(from, to uint64) []byte {
@@ -92,29 +91,36 @@ func (iv *Invoker) EndMigration(group state.Group, d *state.Draft, ran uint64) {
 	endMigration(iv.versionsOf(group), d, ran, iv.Catalog.Version() >= version.Third)
 }
 
-// Burst is a site's reads in close succession.
-type Burst struct {
-	From, To int64  // Unix milliseconds
-	Version  uint64 // of the function
+// Owe has a state owe the hooks that some of its calls went without, unless later code has written it. It reports whether that is a change.
+func (iv *Invoker) Owe(group state.Group, d *state.Draft, hooks []uint64) bool {
+	return owe(iv.versionsOf(group), d, hooks)
 }
 
-// Code implements wire.Value.
-func (b *Burst) Code(c *wire.Coder) {
-	wire.Int(c, &b.From)
-	wire.Int(c, &b.To)
-	wire.Uint(c, &b.Version)
-}
-
-// ReadWithout reports whether a state lacks a migration that was current when a site read it under an earlier version.
-func (iv *Invoker) ReadWithout(group state.Group, header *state.Header, reads []Burst) bool {
-	return slices.ContainsFunc(reads, func(b Burst) bool { return readWithout(iv.versionsOf(group), header, b) })
-}
-
-func readWithout(versions []function.Deployment, header *state.Header, b Burst) bool {
-	latest := uint64(len(versions))
-	return writtenByOther(header, latest) && slices.ContainsFunc(versions[min(max(header.Form(), b.Version), latest):], func(d function.Deployment) bool {
-		return d.At != 0 && d.At <= b.To && (d.Version == latest || b.From <= versions[d.Version].At) && d.Migrates()
-	})
+// The current version's hook is owed anyway. If it counted as postponed, a deploy with no hook couldn't mend its failure.
+func owe(versions []function.Deployment, d *state.Draft, hooks []uint64) bool {
+	header, latest := d.Header, uint64(len(versions))
+	if len(hooks) == 0 || !writtenByOther(&header, latest) || state.MigrationFailedUnder(&header, d) != 0 {
+		return false
+	}
+	if uint64(header.SkippedTo) > header.FunctionVersion && len(state.Streams(d)) == 0 {
+		header.SkippedTo = 0 // no later code has written the group, here or at a site
+	}
+	hooks = slices.DeleteFunc(slices.Clone(hooks), func(v uint64) bool { return v <= header.Form() || v >= latest || !versions[v-1].Migrates() })
+	// One that a rollback has undone counts for a roll forward, but mustn't bring on another.
+	if lacked, _ := missed(versions, &header); lacked != nil {
+		hooks = slices.DeleteFunc(hooks, func(v uint64) bool { return function.CommonAncestor(versions, v) < versions[v-1].Original() })
+	}
+	if len(hooks) == 0 {
+		return false
+	}
+	original := func(v uint64) uint64 { return versions[v-1].Original() }
+	first := slices.MinFunc(hooks, func(a, b uint64) int { return cmp.Compare(original(a), original(b)) })
+	if owed := state.PostponementOf(&header, d).Version; header.Postponed && (owed == 0 || owed <= latest && original(owed) <= original(first)) {
+		return false
+	}
+	d.Header.SkippedTo = header.SkippedTo
+	d.Postpone(state.Postponement{Version: first})
+	return true
 }
 
 // readers gives the versions up to the last that can read a state without a migration.

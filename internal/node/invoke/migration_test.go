@@ -74,12 +74,10 @@ func TestAReadAtACutOffSiteOwesItsHooksInAnyHistoryOfFiveDeploys(t *testing.T) {
 	visit = func(h history) {
 		for lastRead := slices.Max(h.forms); lastRead <= uint64(len(h.versions)); lastRead++ {
 			d := state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{})
-			if readWithout(h.versions, &d.Header, Burst{1, 1, 1}) {
+			if len(function.HooksDuring(h.versions, 1, 1, 1)) > 0 {
 				t.Fatalf("%sa read from before every hook owes one", h.told)
 			}
-			if readWithout(h.versions, &d.Header, Burst{1, int64(lastRead), 1}) {
-				d.Postpone(state.Postponement{})
-			}
+			owe(h.versions, d, function.HooksDuring(h.versions, 1, 1, int64(lastRead)))
 			h.migrate(t, d)
 		}
 		if len(h.versions) <= 5 {

@@ -96,7 +96,10 @@ func TestAGroupIsDeletedWhoseManySendersDoNotExist(t *testing.T) {
 	})
 	playOnce(t, strict, func(s *stage) {
 		hub := named("kv", "hub")
-		for part := range state.Parts(bytes.NewReader(archive.Bytes())) {
+		for part, err := range state.Parts(bytes.NewReader(archive.Bytes())) {
+			if err != nil {
+				s.failf("the archive can't be read: %v", err)
+			}
 			s.importUnder(0, hub, part)
 		}
 		s.pass(3 * time.Minute)

@@ -39,6 +39,42 @@ func (s *stage) readBeyondHook(localWrites bool, cutFor time.Duration) (g aside,
 	return g, back
 }
 
+// wallBeyondCut gives a wall of any level with a count of 1, whose owner is cut off with its quorum.
+func (s *stage) wallBeyondCut() (g aside, deploy func(export string, release int), back func()) {
+	level := pick(s.rand, call.Strict, call.Bounded, call.Causal)
+	deploy = func(export string, release int) {
+		manifest := functions[export].manifest()
+		manifest.Level, manifest.LocalWrites = level, false
+		s.deployWallAs(export, release, manifest)
+	}
+	deploy("old wall", 1)
+	g = aside{s, named("wall", "park")}
+	g.add(s.owner)
+	g.settle()
+	back = s.isolate(s.owner, s.a)
+	s.pass(pick(s.rand, 0, 6*time.Second))
+	return g, deploy, back
+}
+
+// writeAround has a cut-off site add to a wall before some deploys, or else after them.
+func (s *stage) writeAround(before bool, deploys func()) aside {
+	g := s.oldWallAt(s.c)
+	back := s.isolate(s.c)
+	if s.pass(6 * time.Second); before {
+		g.mustRun(s.c, "add", `{}`, 1, s.c)
+	}
+	s.pass(2 * time.Second)
+	deploys()
+	if s.pass(2 * time.Second); !before {
+		g.mustRun(s.c, "add", `{}`, 1, s.c)
+	}
+	if s.chance(0.3) {
+		s.restart(s.c)
+	}
+	back()
+	return g
+}
+
 // mustEndNew wants a count from the given version, which has the new form.
 func (g aside) mustEndNew(count int, version uint64) {
 	g.pass(10 * time.Second)
@@ -135,6 +171,90 @@ var _ = deploysStories.tell(
 		g.mustEndNew(1, 3)
 	}, nil},
 
+	story{"a group is only called at an owner that is cut off, while a hook comes and goes", causal, func(s *stage) {
+		g, deploy, back := s.wallBeyondCut()
+		deploy("moving wall", 1)
+		g.mustRun(s.owner, "count", `{}`, 1, nil)
+		deploy("new wall", 1)
+		if s.pass(pick(s.rand, 2*time.Second, 30*time.Second)); s.chance(0.5) {
+			s.restart(s.owner)
+		}
+		back()
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"an owner that was cut off while a hook came and went is written as it returns", causal, func(s *stage) {
+		g, deploy, back := s.wallBeyondCut()
+		deploy("moving wall", 1)
+		g.add(s.owner)
+		next, count := "new wall", 302
+		if s.chance(0.5) {
+			next, count = "growing wall", 402
+		}
+		deploy(next, 1)
+		back()
+		for range 300 {
+			g.add(s.owner)
+		}
+		g.mustEndNew(count, 3)
+	}, nil},
+
+	story{"a bad hook comes and goes between two calls at a cut-off owner", causal, func(s *stage) {
+		g, deploy, back := s.wallBeyondCut()
+		g.add(s.owner)
+		s.pass(2 * time.Second)
+		deploy("moving wall", 1)
+		deploy("old wall", 2)
+		s.pass(2 * time.Second)
+		g.add(s.owner)
+		back()
+		g.mustEndNew(3, 3)
+	}, nil},
+
+	story{"a site hears of a bad hook, is cut off, and is read only once that has been dropped", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		s.deployWall("moving wall", 1)
+		s.pass(time.Second)
+		back := s.isolate(s.c)
+		s.deployWall("old wall", 2)
+		s.pass(6 * time.Second)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		s.pass(2 * time.Second)
+		back()
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"a cut-off site is written before a bad hook comes and goes, or after", causal, func(s *stage) {
+		s.writeAround(s.chance(0.5), func() {
+			s.deployWall(pick(s.rand, "moving wall", "failing wall"), 1)
+			s.deployWall("old wall", 2)
+		}).mustEndNew(2, 3)
+	}, nil},
+
+	story{"a cut-off site is written by the old code, after a hook that its group skips", causal, func(s *stage) {
+		g := s.writeAround(false, func() {
+			s.deployWall("growing wall", 1)
+			s.deployWall("new wall", 1)
+		})
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"a cut-off site is read under one hook, and not under a bad one before it", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		back := s.isolate(s.c)
+		s.deployWall("failing wall", 1)
+		s.deployWall("old wall", 2)
+		s.pass(2 * time.Second)
+		s.deployWall("moving wall", 1)
+		if g.mustRun(s.c, "count", `{}`, 1, s.c); s.chance(0.5) {
+			s.deployWall("new wall", 1)
+		} else {
+			s.deployWall("old wall", 2)
+		}
+		back()
+		g.mustEndNew(1, 5)
+	}, nil},
+
 	story{"a failing hook is deployed amid a site's reads, and dropped", causal, func(s *stage) {
 		g := s.oldWallAt(s.c)
 		for i := range 400 {
@@ -177,9 +297,24 @@ func TestAReadAtACutOffSiteOutlastsALaterWrite(t *testing.T) {
 	})
 }
 
-func TestAReadAtACutOffSiteOutlastsManyLaterOnes(t *testing.T) {
+func TestAWriteAtACutOffSiteOwesItsHookAfterALaterWrite(t *testing.T) {
 	t.Parallel()
 	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g := s.oldWallAt(s.c)
+		back := s.isolate(s.c)
+		s.pass(6 * time.Second)
+		s.deployWall("moving wall", 1)
+		g.mustRun(s.c, "add", `{}`, 1, s.c)
+		s.deployWall("new wall", 1)
+		g.add(s.owner)
+		back()
+		return g.endsWith(3)
+	})
+}
+
+func TestAReadAtACutOffSiteOutlastsManyLaterOnes(t *testing.T) {
+	t.Parallel()
+	holds(t, func(s *stage) error {
 		g, back := s.readBeyondHook(true, 0)
 		for range 130 {
 			s.pass(1100 * ms)

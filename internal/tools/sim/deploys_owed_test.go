@@ -39,6 +39,10 @@ func (s *stage) deployWall(export string, release int) { s.deployWallWith(export
 func (s *stage) deployWallWith(export string, release int, localWrites bool) {
 	manifest := functions[export].manifest()
 	manifest.LocalWrites = localWrites
+	s.deployWallAs(export, release, manifest)
+}
+
+func (s *stage) deployWallAs(export string, release int, manifest function.Manifest) {
 	s.mustWork(s.command(s.b, func(at *node.Node, done func(*call.Error)) {
 		at.Deploy("wall", function.Code{Module: fmt.Sprint(export, release), Export: export}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}))

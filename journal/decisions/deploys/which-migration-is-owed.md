@@ -18,11 +18,20 @@ Walk back from the current version to the one that wrote the state. At a rollbac
 
 A rollback is known by its code's hash. A revert that is built with any other change looks like a deploy that drops a finished hook, so a group that was called under the hook still gets it. So would that group with no site out.
 
+## Calls that went without a hook
+A node that is cut off answers by the code that it knows. The group owes each hook that was current at such a call, by the cluster's time, unless later code has written it first.
+
+- Each node logs the seconds in which it answered each group, as an owner, a copy or a site. It drops a page of that once it has read the root.
+- When it learns of a deploy it looks through the log, and tells each such group's owner until that has stored the debt. The owner checks the time again, since the node may not have heard of the drop.
+- Until it has told them, a node lets none of those groups skip a hook, or pass it for a later one.
+- A site's write has its own time, so it counts without the log.
+
+To count every unreported call would need no clock, but would run a withdrawn hook on groups last called just before it.
+
 ## A causal group that skips one
 Its owner and its sites must agree on that, or they write two forms.
 
 - Each site reports the earliest version of its pending writes. Once all are past the hook, the owner stores the version that the group has skipped to. To raise the header's writer instead would need no new format, but a read would then change a later hook's `from`.
 - A call at the owner waits for those reports. If a site with a stream is silent, reads get the old code, and the first write skips the hook. To owe it [ran withdrawn hooks](../../bugs/deploys/withdrawn-hook-runs-on-idle-group.md).
-- The group owes the hook if a site reports a read from while that was current. That goes by the cluster's time: to count every unreported read would run a withdrawn hook on groups last read just before it.
 - A cut-off site that hasn't seen that can't tell a skip from a postponement, and runs the old code.
-- If a site brings a write from before the hook, the group owes the hook after all. If later code has written it meanwhile, the owner runs the write's call under that code.
+- If a site then brings a write of the code from before the hook, the owner runs that call again under the current code.
