@@ -145,7 +145,7 @@ func (k *Catalog) closePages(age time.Duration) {
 		}
 		l.encoded = wire.Append(l.encoded[:0], &p.calls)
 		k.Disk.Set(keyspace.Calls.Numbered(l.lastPage, ""), l.encoded)
-		if k.Health.Isolated() || len(k.Health.Down()) > 0 { // with no sign of a cut, it can wait for the next sync
+		if k.Health.Isolated() || len(k.Health.Out()) > 0 { // otherwise it waits for the next sync, and so delays no takeover
 			k.DirtyLazily()
 		}
 		l.addPage(len(l.encoded), k.Now())
