@@ -88,8 +88,12 @@ func (s shipper) ship(ctx context.Context, built project.Built) error {
 	if err != nil || refusal != nil && (len(names) < 2 || slices.Contains(names, built.Name)) {
 		return cmp.Or(refusal, err)
 	}
+	deploy, err := s.cluster.Deployer(ctx, built.Module)
+	if err != nil {
+		return err
+	}
 	for i, name := range names {
-		deployed, err := s.cluster.Deploy(ctx, name, built.Module, name)
+		deployed, err := deploy(name)
 		if err != nil {
 			return fmt.Errorf("%q: %w\nDeployed: %q. Not tried: %q", name, err, names[:i], names[i+1:])
 		}

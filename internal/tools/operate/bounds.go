@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,8 @@ const boundPollEvery = 5 * time.Second
 // errOvertaken ends a deploy for good: one that came while it waited is the later of the two, and must stand.
 var errOvertaken = errors.New("this command has given up")
 
-// outwaitBound repeats a request for as long as it is refused because a node that is out may go by a longer bound.
-func (c *Cluster) outwaitBound(ctx context.Context, request func(*client.Admin) error) func(*client.Admin) error {
+// outwaitBound repeats a request for as long as it is refused because a node that is out may go by a longer bound. It counts those waits.
+func (c *Cluster) outwaitBound(ctx context.Context, waits *atomic.Int64, request func(*client.Admin) error) func(*client.Admin) error {
 	waited := false
 	return func(a *client.Admin) error {
 		for ; ; waited = true {
@@ -32,7 +33,7 @@ func (c *Cluster) outwaitBound(ctx context.Context, request func(*client.Admin) 
 			if !ok || refusal.Code != client.NoQuorum || refusal.RetryAfter == 0 || refusal.MaybeApplied {
 				return err
 			}
-			if !waited && c.OnWait != nil {
+			if waits.Add(1); !waited && c.OnWait != nil {
 				c.OnWait(refusal.Detail)
 			}
 			select {
@@ -46,20 +47,21 @@ func (c *Cluster) outwaitBound(ctx context.Context, request func(*client.Admin) 
 
 // prepareBounds does the waiting for a restore's deploys, all at once, before any message is held or any function turned back.
 // Whatever else goes wrong is left to those deploys, which know what to make of it.
-func (c *Cluster) prepareBounds(ctx context.Context, deploys []deployStep) error {
+func (c *Cluster) prepareBounds(ctx context.Context, deploys []deployStep) (waited bool, _ error) {
+	var waits atomic.Int64
 	var all errgroup.Group
 	for i, d := range deploys {
 		if i > 0 && deploys[i-1].Name == d.Name { // a notice holds only for the present version
 			continue
 		}
 		all.Go(func() error {
-			return c.Do(ctx, c.outwaitBound(ctx, func(a *client.Admin) error {
+			return c.Do(ctx, c.outwaitBound(ctx, &waits, func(a *client.Admin) error {
 				return a.PrepareBound(ctx, d.Name, cmp.Or(d.Manifest.Bound, call.DefaultBound))
 			}))
 		})
 	}
 	if err := all.Wait(); err != nil && ctx.Err() != nil {
-		return fmt.Errorf("nothing was restored: %w", err)
+		return false, fmt.Errorf("nothing was restored: %w", err)
 	}
-	return nil
+	return waits.Load() > 0, nil
 }

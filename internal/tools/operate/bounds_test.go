@@ -1,14 +1,20 @@
 package operate
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tagalong/client"
+	"tagalong/internal/call"
+	"tagalong/internal/function"
 )
 
 func TestADeployThatHasWaitedUndoesNoLaterOne(t *testing.T) {
@@ -35,5 +41,52 @@ func TestADeployThatHasWaitedUndoesNoLaterOne(t *testing.T) {
 	attempts.Store(0)
 	if _, err := c.Rollback(t.Context(), "board", 1); client.CodeOf(err) != client.Conflict {
 		t.Errorf("the rollback gives %v", err)
+	}
+}
+
+// waitingNode has the first change wait, and gives all other requests to serve.
+func waitingNode(t *testing.T, serve func(r *http.Request, waits int) string) *Cluster {
+	var changes atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet && changes.Add(1) == 1 {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_, _ = io.WriteString(w, `{"applied":"no","code":"no_quorum","retry_after_ms":1}`)
+			return
+		}
+		_, _ = io.WriteString(w, serve(r, min(1, int(changes.Load()))))
+	}))
+	t.Cleanup(server.Close)
+	return ConnectWith([]string{server.URL}, client.Config{})
+}
+
+func TestARestoreThatHasWaitedUndoesNoLaterOne(t *testing.T) {
+	var file bytes.Buffer
+	w, _ := newArchiveWriter(&file)
+	functions := []client.Deployment{{Name: "f", Version: 1, Manifest: function.Manifest{Level: call.Bounded}}}
+	if err := errors.Join(w.putJSON(manifestEntry, manifest{Format: backupFormat, Functions: functions}), w.putJSON(summaryEntry, Summary{Ended: time.Now()}), w.close()); err != nil {
+		t.Fatal(err)
+	}
+	c := waitingNode(t, func(r *http.Request, waits int) string {
+		if r.URL.Path == "/v1/barrier" {
+			t.Error("the restore goes on")
+		}
+		return fmt.Sprintf(`{"for_ms":600000,"barrier":%d}`, waits)
+	})
+	if _, err := c.Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true}); !errors.Is(err, errOvertaken) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAModuleThatHasWaitedUndoesNoLaterDeployOfItsNextFunction(t *testing.T) {
+	c := waitingNode(t, func(_ *http.Request, waits int) string {
+		return `{"functions":[` + strings.Repeat(`{"name":"shop"}`, waits) + `]}`
+	})
+	deploy, err := c.Deployer(t.Context(), nil)
+	if _, failed := deploy("board"); err != nil || failed != nil {
+		t.Fatal(err, failed)
+	}
+	if _, err := deploy("shop"); !errors.Is(err, errOvertaken) {
+		t.Errorf("the second deploy gives %v", err)
 	}
 }

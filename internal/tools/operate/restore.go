@@ -71,7 +71,7 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	if options.Unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
 	}
-	if err := r.plan(ctx); err != nil {
+	if err := r.plan(ctx, true); err != nil {
 		return Restored{}, err
 	}
 	if err := r.run(ctx); client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) {
@@ -145,7 +145,7 @@ type restore struct {
 }
 
 // plan says why the restore can't begin. It changes nothing, but for brief holds.
-func (r *restore) plan(ctx context.Context) (err error) {
+func (r *restore) plan(ctx context.Context, mayWait bool) (err error) {
 	if err = r.readProgress(ctx); err != nil {
 		return err
 	}
@@ -168,10 +168,18 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	if err := r.askAboutLinked(ctx); err != nil {
 		return err
 	}
-	if err := r.askAboutEnded(ctx); err != nil || r.onlyHoldsAreLeft() {
+	if err := r.askAboutEnded(ctx); err != nil || r.onlyHoldsAreLeft() || !mayWait {
 		return err
 	}
-	return r.prepareBounds(ctx, deploys)
+	if waited, err := r.prepareBounds(ctx, deploys); !waited {
+		return err
+	}
+	if now, err := r.restoreProgress(ctx); err != nil {
+		return err
+	} else if now.Barrier != r.progress.Barrier {
+		return fmt.Errorf("another restore has run while this one waited, so %w, and has restored nothing", errOvertaken)
+	}
+	return r.plan(ctx, false) // the wait may have been an hour
 }
 
 // eachSaved reads the file again, and visits the entry that counts of each group.
