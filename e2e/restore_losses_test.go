@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tagalong/client"
 	"tagalong/internal/api/schema"
@@ -244,4 +245,20 @@ func importAsksAboutDroppedHook(t *testing.T, c *localtest.Cluster) {
 	deploy("old", "") // a rollback leaves nothing to ask
 	c.Must("import", "bag/ann", file+"2")
 	wantWallet(t, c, "bag/ann", "200")
+
+	deploy("new", hook("void 0;"))
+	deploy("new", "deadlineMs: 91,")
+	deploy("new", `migrate: (call) => { call.add("new", 1); },`)
+	wantFailure(t, c.Run("import", "bag/ann", file), "migration of version 7")
+	c.Must("import", "bag/ann", file, "--unsure", "migrate")
+	wantWallet(t, c, "bag/ann", "101")
+
+	deploy("old", "lifespanMs: 86_400_000,")
+	c.MustCall("e1", "bag/bob", "add", "")
+	c.Must("export", "bag/bob", file+"3")
+	deploy("old", "lifespanMs: 86_400_000,"+hook(""))
+	deploy("old", "lifespanMs: 1000,")
+	c.Must("import", "bag/bob", file+"3", "--unsure", "keep")
+	time.Sleep(4 * time.Second)
+	wantWallet(t, c, "bag/bob", "100")
 }

@@ -302,6 +302,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An import dropped a message that had never run](bugs/backups/import-drops-unsent-message.md)
 - [A request that an import had undone was answered as saved](bugs/backups/import-keeps-undone-request-ids.md)
 - [An import made a causal group of a function that had become strict](bugs/backups/import-makes-causal-group-of-strict-function.md)
+- [An import skipped a dropped hook while another was deployed](bugs/backups/import-skips-dropped-hook-under-next-hook.md)
 - [A player who was restored from before a dropped hook had no gems](bugs/backups/import-skips-dropped-migration.md)
 - [An import under another name swallowed a message](bugs/backups/import-swallows-waiting-message.md)
 - [An import under another name sent the group's own messages to the old name](bugs/backups/import-under-new-name-misdirects-response.md)
@@ -352,6 +353,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A restore without --overwrite replaced live groups](bugs/backups/restore-overwrites-unasked.md)
 - [A restore renumbered a function's versions](bugs/backups/restore-renumbers-versions-after-upgrade.md)
 - [A restore brought back a withdrawn login key](bugs/backups/restore-revives-withdrawn-login-key.md)
+- [A restore ran a hook that had been withdrawn long before the backup](bugs/backups/restore-runs-long-withdrawn-hook.md)
 - [A restore skipped a postponed migration](bugs/backups/restore-skips-postponed-migration.md)
 - [One edge that was out stopped a restore at a lowered bound](bugs/backups/restore-stops-at-lowered-bound.md)
 - [A restore put a sample in the place of a game's own first version](bugs/backups/restore-swaps-first-version-for-sample.md)
@@ -372,7 +374,10 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A message that a restore had undone ran again](bugs/backups/undone-message-runs-after-restore.md)
 - [A write that a restore had undone ran again](bugs/backups/undone-write-runs-after-restore.md)
 - [A call that lay unread at a paused entry ran after the restore that undid it](bugs/backups/unread-call-runs-after-restore.md)
+- [`import --unsure keep` had a group deleted early](bugs/backups/unsure-keep-applies-shorter-life-span.md)
+- [An import ran a withdrawn hook that had been postponed at the backup](bugs/backups/unsure-keep-ignored-for-postponed-hook.md)
 - [The upgrade migrated groups that the first release had restored](bugs/backups/upgrade-migrates-restored-groups.md)
+- [A restore that had waited overwrote a later one](bugs/backups/waiting-restore-undoes-later-restore.md)
 
 ### Causal
 
@@ -580,6 +585,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A lower bound was deployed as a cut ended for all but one copy](bugs/deploys/lowered-bound-misses-last-of-a-cut.md)
 - [A migration committed twice](bugs/deploys/migration-commits-twice.md)
 - [With two edges out, a deploy that narrowed access exited 1](bugs/deploys/narrowing-deploy-fails-beside-outage.md)
+- [A new owner read old keys with the new code](bugs/deploys/new-owner-reads-old-keys-with-new-code.md)
 - [The next deploy's hook replaced a postponed migration](bugs/deploys/next-hook-replaces-postponed-migration.md)
 - [No node could join after many deploys](bugs/deploys/no-node-can-join-after-many-deploys.md)
 - [Every node compiled and kept every version that had ever been deployed](bugs/deploys/nodes-load-every-old-version.md)
@@ -601,6 +607,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [`--unsure keep` skipped a migration that can't have run](bugs/deploys/unsure-keep-skips-later-migration.md)
 - [Clean stops far apart, or by the second release, stopped a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)
 - [A deploy that had waited out a bound replaced a later hotfix](bugs/deploys/waiting-deploy-undoes-later-deploy.md)
+- [A waiting deploy of a module replaced a later hotfix](bugs/deploys/waiting-module-deploy-undoes-hotfix.md)
 - [A minted group that was only watched never ended](bugs/deploys/watched-minted-group-never-ends.md)
 - [A dead site made a withdrawn hook run on a group that nobody had called](bugs/deploys/withdrawn-hook-runs-on-idle-group.md)
 

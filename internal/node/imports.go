@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -79,9 +80,8 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			done(call.Errorf(call.Conflict, "the archive has yet to get a migration that was postponed, and %q lacks it here: first deploy the code that wrote the archive, and then the code with that migration", group.Function))
 			return
 		}
-		if hook := part.DroppedMigration(n.catalog.Versions(group.Function)); hook != nil && !part.Migrate && n.barrier == 0 && n.catalog.Version() >= version.Third {
-			done(call.Errorf(call.Conflict, "the archive has not had the migration of version %d, which a later deploy has dropped: "+
-				"use `tagalong import --unsure migrate` if the current code needs it, and `--unsure keep` if it was withdrawn", hook.Version))
+		if dropped := part.DroppedMigrations(n.catalog.Versions(group.Function)); len(dropped) > 0 && !part.Migrate && !part.Keep && n.barrier == 0 && n.catalog.Version() >= version.Third {
+			done(askAboutHooks(dropped, part))
 			return
 		}
 		d := n.catalog.Current(group.Function)
@@ -112,11 +112,22 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			n.manage(group, &route.Call{Op: route.Touch}, route.Options{Timeout: installTimeout}, func(*route.Answer) { done(nil) })
 		})
 	}
-	if part.HandedOver || part.Postponed || part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that level, or that code
+	if part.HandedOver || part.Postponed || part.Migrate || part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that level, or that code
 		n.catalog.Refresh(send)
 	} else {
 		send(nil)
 	}
+}
+
+func askAboutHooks(dropped []uint64, part *state.Archive) *call.Error {
+	err := call.Errorf(call.Conflict, "the archive has not had the migration of version %d, which a later deploy has dropped: "+
+		"use `tagalong import --unsure migrate` if the current code needs it, and `--unsure keep` if it was withdrawn", dropped[0])
+	if len(dropped) > 1 && (part.Postponed || part.Undone) {
+		err.Detail += fmt.Sprintf(". The answer also holds for those of versions %v", dropped[1:])
+	} else if len(dropped) > 1 {
+		err.Detail += fmt.Sprintf(". Neither runs those of versions %v: if the keys need one, first deploy a migration that has all the steps, and use `--unsure keep`", dropped[1:])
+	}
+	return err
 }
 
 // mayBeFunctionsLevel reports whether an archive may have its level from another function or version, rather than by choice for its group.

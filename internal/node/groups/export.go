@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 const (
@@ -65,6 +66,9 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	archive := state.NewArchive(&g.Header)
 	archive.Source, archive.Born = g.Group, g.Header.Born
 	archive.Lasting, archive.Mortal = s.lasts(g)
+	if s.Catalog.Version() >= version.Third {
+		archive.FirstOwed = state.PostponementOf(&g.Header, g.Keys()).Version
+	}
 	if unheard != 0 {
 		archive.Unheard = s.Links.Name(unheard)
 	}

@@ -2,6 +2,7 @@ package groups
 
 import (
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/route"
@@ -23,6 +24,9 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case part.Needs() > s.Catalog.Version():
 		s.Router.Answer(c, route.Refusal(call.Conflict, "the archive needs a cluster at version %d: finish the upgrade first", part.Needs()))
 		return
+	case s.Links.CatalogVersion() < c.Began && (part.Migrate || part.Keep || part.FirstOwed != 0):
+		s.wait(g, c, forCatalog)
+		return
 	case !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil):
 		return
 	case part.Overtaken(g.Keys()):
@@ -42,8 +46,9 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	}
 	if c.Restores {
 		d.Raise(state.Barrier{Version: c.Began, Imported: part.Next == ""})
-	} else if part.Next == "" && part.Migrate {
-		s.oweDroppedHook(g, d)
+	}
+	if part.Next == "" {
+		oweHooks(d, part, s.Catalog.Versions(g.Group.Public().Function))
 	}
 	var result []byte
 	if d.Header.Importing {
@@ -58,10 +63,15 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	s.install(g)
 }
 
-// oweDroppedHook gives imported keys the last migration that they have missed. They had no chance of it while it was deployed.
-func (s *Server) oweDroppedHook(g *group, d *state.Draft) {
-	if hook := s.Invoker.Skipped(g.Group, &d.Header); hook != nil && d.Header.FunctionVersion != 0 {
-		d.Postpone(state.Postponement{Version: hook.Version})
+// oweHooks says with which migration imported keys begin: as the saved group would have, unless the operator has said otherwise.
+func oweHooks(d *state.Draft, part *state.Archive, versions []function.Deployment) {
+	switch dropped := part.DroppedMigrations(versions); {
+	case part.Keep && len(dropped) > 0:
+		d.EndMigration()
+	case d.Header.Postponed:
+		d.Postpone(state.Postponement{Version: part.FirstOwedAmong(versions)})
+	case part.Migrate && len(dropped) > 0:
+		d.Postpone(state.Postponement{Version: dropped[0]})
 	}
 }
 

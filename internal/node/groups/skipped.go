@@ -46,7 +46,10 @@ func (s *Server) awaitsSkip(g *group, c *route.Call, job *invoke.Job) bool {
 	if why != nil {
 		s.wait(g, c, why)
 	} else if silent && !job.Write {
-		s.Invoker.Revert(c, job, &g.Header)
+		if refusal := s.Invoker.Revert(c, job, &g.Header); refusal != nil && refusal.Err.Code == call.Timeout { // that code has yet to load
+			s.Router.Answer(c, refusal)
+			return true
+		}
 	}
 	return why != nil
 }

@@ -36,8 +36,10 @@ type Archive struct {
 	HandedOver bool
 	// Postponed says that the state has yet to get a migration, even if a later version has dropped that.
 	Postponed bool
-	// Migrate is the operator's word that the state is to get its DroppedMigration. It needs version.Third.
-	Migrate bool
+	// FirstOwed is the version with the first such migration, in the group's cluster, or zero if all since the writer wait. It needs version.Third.
+	FirstOwed uint64
+	// Migrate and Keep are the operator's word that the state is to get the last of its DroppedMigrations, or none. They need version.Third.
+	Migrate, Keep bool
 	// Undone is as in Header.
 	Undone bool
 	// Lasting says that the function has a life span, which has not begun for this group. It is false before version.Third.
@@ -83,13 +85,16 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Int(c, &a.Horizon)
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
-	lacking, named := a.Unheard != "", a.Source != ""
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone, &a.Mortal, &a.Migrate); lacking {
+	lacking, named, owes := a.Unheard != "", a.Source != "", a.FirstOwed != 0
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone, &a.Mortal, &a.Migrate, &a.Keep, &owes); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
 		wire.String(c, &a.Source)
 		wire.Fixed64(c, &a.Born)
+	}
+	if owes {
+		wire.Uint(c, &a.FirstOwed)
 	}
 	if a.Fenced {
 		wire.Uint(c, &a.Seen)
@@ -228,14 +233,34 @@ func (a *Archive) WriterAmong(versions []function.Deployment) (version uint64) {
 	return version
 }
 
-// DroppedMigration gives the last migration that the state has missed and doesn't owe, or nil.
-// Only an operator knows whether it was dropped because it had done its work, or because it was bad.
-func (a *Archive) DroppedMigration(versions []function.Deployment) *function.Deployment {
-	writer := a.WriterAmong(versions)
-	if writer == 0 || a.HandedOver || a.Postponed || a.Undone || versions[len(versions)-1].Migrates() {
+// FirstOwedAmong gives FirstOwed if a function's versions are numbered as in the group's cluster, and otherwise zero.
+func (a *Archive) FirstOwedAmong(versions []function.Deployment) uint64 {
+	if a.FirstOwed == 0 || a.FirstOwed > uint64(len(versions)) || !versions[a.FirstOwed-1].Migrates() || a.WriterAmong(versions) != a.WriterVersion {
+		return 0
+	}
+	return a.FirstOwed
+}
+
+// DroppedMigrations lists the versions whose migration the state has missed, and the next deploy dropped, latest first.
+// Only an operator knows whether one was dropped because it had done its work, or because it was bad.
+func (a *Archive) DroppedMigrations(versions []function.Deployment) (dropped []uint64) {
+	since := a.WriterAmong(versions)
+	if since == 0 || a.HandedOver {
 		return nil
 	}
-	return function.MigrationSince(versions, writer)
+	if first := a.FirstOwedAmong(versions); first != 0 {
+		since = max(since, versions[first-1].Original()-1)
+	}
+	if a.Postponed || a.Undone {
+		since = function.CommonAncestor(versions, since)
+	}
+	for d := function.MigrationSince(versions, since); d != nil; d = function.MigrationSince(versions, since) {
+		if d.Version < uint64(len(versions)) {
+			dropped = append(dropped, d.Version)
+		}
+		versions = versions[:d.Original()-1]
+	}
+	return dropped
 }
 
 // LacksMigrationAmong reports whether the group would miss a postponed migration under a function's versions.

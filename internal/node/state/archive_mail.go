@@ -27,7 +27,7 @@ func importableMail(ch Change) bool {
 
 // Needs is the least version of a cluster that can take the archive.
 func (a *Archive) Needs() version.Cluster {
-	if l := new(ledger); a.Fenced || a.Migrate || load(archived(a.Keys), ledgerKey, l) && l.sheds() {
+	if l := new(ledger); a.Fenced || a.Migrate || a.Keep || a.FirstOwed != 0 || load(archived(a.Keys), ledgerKey, l) && l.sheds() {
 		return version.Third
 	}
 	for _, ch := range a.Keys {
@@ -81,7 +81,7 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 
 // mayPredateRevival is true of an archive under a revived group's name. Nothing tells an earlier generation's from another cluster's.
 func (a *Archive) mayPredateRevival(h *Header) bool {
-	return h.Config.Generation() > 0 && bornAs(a.Source, h.Born)
+	return h.Config.Generation().Revived() && bornAs(a.Source, h.Born)
 }
 
 // readdressed has a group's mail to itself, such as an endpoint's response, follow it to another name.

@@ -83,8 +83,8 @@ func (r *restore) checkVersion(ctx context.Context, deploys []deployStep) error 
 	return err
 }
 
-func (r *restore) clusterVersion(ctx context.Context) (version.Cluster, error) {
-	status, err := Get(ctx, r.Cluster, func(a *client.Admin) (client.ClusterStatus, error) { return a.Status(ctx, client.StatusQuery{}) })
+func (c *Cluster) clusterVersion(ctx context.Context) (version.Cluster, error) {
+	status, err := Get(ctx, c, func(a *client.Admin) (client.ClusterStatus, error) { return a.Status(ctx, client.StatusQuery{}) })
 	return UpgradeOf(status).Version, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/version"
 )
 
 // Unsure is the operator's word on state from the first release that may or may not have been migrated.
@@ -86,13 +87,12 @@ func (c *Cluster) settleDroppedMigration(ctx context.Context, archive *archives.
 	for _, d := range versionsOf(all, name) {
 		versions = function.Append(versions, d)
 	}
-	switch {
-	case archive.DroppedMigration(versions) == nil:
-	case unsure == Migrate:
-		archive.Migrate = true
-	default:
-		latest := versions[len(versions)-1]
-		archive.Writer, archive.WriterVersion = latest.Code, latest.Version
+	if len(archive.DroppedMigrations(versions)) == 0 {
+		return err
+	}
+	has, err := c.clusterVersion(ctx)
+	if has >= version.Third || unsure == Migrate || archive.Postponed { // an earlier cluster skips it untold
+		archive.Migrate, archive.Keep = unsure == Migrate, unsure == Keep
 	}
 	return err
 }

@@ -103,6 +103,7 @@ var _ = deploysStories.tell(
 		owed := g.export()
 		back()
 		g.mustEndNew(2, 5)
+		undone.Migrate, owed.Migrate = true, true
 		s.mustWork(g.restore(undone))
 		g.mustEndNew(2, 5)
 		s.mustWork(g.restore(owed))
@@ -253,6 +254,46 @@ var _ = deploysStories.tell(
 		}
 		back()
 		g.mustEndNew(1, 5)
+	}, nil},
+
+	story{"a group that has skipped a bad hook is saved while a good one is postponed", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		s.deployWall("failing wall", 1)
+		s.deployWall("old wall", 2)
+		back := g.postponeWall("moving wall")
+		archive := g.export()
+		back()
+		g.mustEndNew(1, 4)
+		s.mustWork(g.restore(archive))
+		g.mustEndNew(1, 4)
+	}, nil},
+
+	story{"an owner that lacks the old code is read beside a silent site, after a hook has been dropped", causal, func(s *stage) {
+		g, back := s.readBeyondHook(true, 0)
+		for release := range 4 { // so that no node loads the first at its start
+			s.deployWall("moving wall", release+2)
+		}
+		s.deployWall("new wall", 2)
+		s.restart(s.owner)
+		for range 10 {
+			s.expect(s.owner.Name, invoking(g.Group, "count", `{}`, ""), `{"count":1}`)
+		}
+		back()
+	}, nil},
+
+	story{"a group is imported that was saved while a bad hook was postponed", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		back := g.postponeWall("moving wall")
+		archive := g.export()
+		back()
+		g.mustEndNew(1, 2)
+		s.deployWall("old wall", 2)
+		if err := g.restore(archive); err == nil || err.Code != call.Conflict {
+			s.failf("an import with no answer gives %v", err)
+		}
+		archive.Keep = true
+		s.mustWork(g.restore(archive))
+		g.mustEndNew(1, 3)
 	}, nil},
 
 	story{"a failing hook is deployed amid a site's reads, and dropped", causal, func(s *stage) {

@@ -103,6 +103,7 @@ var _ = deploysStories.tell(
 		archive := g.export()
 		back()
 		g.mustCount(101)
+		archive.Migrate = true // the operator's answer, if the hook has been dropped
 		s.mustWork(g.restore(archive))
 		g.mustCount(101)
 	}, nil},

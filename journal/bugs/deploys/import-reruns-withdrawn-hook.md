@@ -6,7 +6,7 @@
 
 **Cause.** Every import owed the last hook that it had missed. But a hook that has done its work and one that was bad leave the same history of deploys and calls, so either guess loses data.
 
-**Fix.** The node refuses such an import before it changes anything, and names the version. `--unsure migrate` sets a flag in the archive, by which the group owes the hook. `--unsure keep` names the current code as the archive's writer. After a rollback, or under a version with a hook of its own, there is nothing to ask.
+**Fix.** The node refuses such an import before it changes anything, and names the version. `--unsure migrate` sets a flag in the archive, by which the group owes the hook. `--unsure keep` sets [another](../backups/unsure-keep-applies-shorter-life-span.md). After a rollback there is nothing to ask.
 
 **Test.** "an import asks about a hook that has been dropped", in `TestImportsAndPatchesUndoNothingUnseen`.
 

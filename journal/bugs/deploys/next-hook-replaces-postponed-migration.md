@@ -6,7 +6,7 @@
 
 **Cause.** A state owed one migration at most: the latest.
 
-**Fix.** It [owes every hook since the one that was postponed](../../decisions/deploys/which-migration-is-owed.md), in order. An archive doesn't say which that was, so an imported group owes all since its writer.
+**Fix.** It [owes every hook since the one that was postponed](../../decisions/deploys/which-migration-is-owed.md), in order. An archive [says which that was](../backups/restore-runs-long-withdrawn-hook.md).
 
 **What we got wrong.** We had judged this harmless, since the later hook is told the group's true `from`. But its developer had seen every group answer under the first.
 
