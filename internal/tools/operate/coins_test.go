@@ -115,7 +115,7 @@ func (m *market) delete(g call.Group) {
 }
 
 func (m *market) revive(g call.Group) {
-	next := m.groups[g].Header.Config.Generation() + 1
+	next := m.groups[g].Header.Config.Generation().Revival()
 	delete(m.groups, g)
 	m.group(g).Header.Config = next.FirstConfig(nil)
 	m.revivals++
