@@ -106,12 +106,12 @@ func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, 
 		return
 	}
 	// A jump of the time would end the wait early, so the notice is then given again.
-	var era uint64
+	generation, era := k.Health.Generation(), uint64(0)
 	if k.Version() >= version.Third && !mutant.On("a jump ends the wait for a lower bound") {
-		era = k.Health.Generation() + 1
+		era = generation + 1
 	}
 	if n, announced := k.boundNotice(current); announced && n.Bound <= bound && n.Era == era {
-		k.awaitBound(current, n, func(err *call.Error) { done(wire.Encode(&n), err) })
+		k.awaitBound(current, n, generation, func(err *call.Error) { done(wire.Encode(&n), err) })
 		return
 	}
 	n := boundNotice{current.Version, bound, k.Health.Time().Add(call.DefaultTimeout).UnixMilli(), era} // by when it has committed
@@ -122,7 +122,7 @@ func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, 
 			return
 		}
 		n.At = k.Health.Time().UnixMilli()
-		k.awaitBound(current, n, func(err *call.Error) { done(notice, err) })
+		k.awaitBound(current, n, generation, func(err *call.Error) { done(notice, err) })
 	})
 }
 
@@ -139,11 +139,12 @@ func (k *Catalog) heardByAllButOne(function string, notice uint64, at time.Time)
 
 // awaitBound waits out the lease, since silent nodes may be a group's quorum, which goes on giving proofs.
 // A single one has had no proof since the last of the others heard.
-func (k *Catalog) awaitBound(current *function.Deployment, n boundNotice, done func(*call.Error)) {
+func (k *Catalog) awaitBound(current *function.Deployment, n boundNotice, generation uint64, done func(*call.Error)) {
 	old, notice := k.highestBound(current), k.versions[settingNames+boundNotices+current.Name]
 	over := k.Now() + time.UnixMilli(n.At).Add(old+boundLease).Sub(k.Health.Time())
 	k.rollCall(min(leastWait, over-k.Now()), func(silent []string, lastAnswer time.Duration) {
-		if len(silent) == 1 {
+		// The stored date can't be held against a time that has jumped during the roll call.
+		if len(silent) == 1 && (k.Health.Generation() == generation && k.Health.TimeKnown() || mutant.On("a jump in a roll call ends the wait for a lower bound")) {
 			now := k.Health.Time()
 			over = min(over, k.Now()+k.heardByAllButOne(current.Name, notice, now.Add(lastAnswer-k.Now())).Add(old).Sub(now))
 		}

@@ -80,6 +80,26 @@ var _ = timeStories.tell(
 		s.jump(0)
 	}, []string{"a jump ends the wait for a lower bound"}},
 
+	story{"a jump ahead is accepted during the roll call for a lower bound", bounded, func(s *stage) {
+		s.mustWork(s.deployBound(5 * time.Minute))
+		s.useCopy(s.c)
+		s.isolate(s.c)
+		passed := s.deployBound(call.DefaultBound) == nil
+		setClocks(s.machines, 8*time.Minute)
+		s.pass(3 * time.Second)
+		s.after(s.upTo(2*time.Second), func() {
+			ask(s.b.process, func(at *node.Node) bool {
+				at.AcceptClocks(func(*call.Error) {})
+				return true
+			})
+		})
+		if passed || s.command(s.owner, func(at *node.Node, done func(*call.Error)) { at.PrepareBound("kv", call.DefaultBound, done) }) == nil {
+			s.failf("the wait is over, though a copy may go by the old one for minutes")
+		}
+		s.heal()
+		s.jump(0)
+	}, []string{"a jump in a roll call ends the wait for a lower bound"}},
+
 	story{"a slow call outlasts a jump back", strict, func(s *stage) {
 		a := newAuction(s)
 		s.jump(3 * time.Hour)
