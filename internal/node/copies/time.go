@@ -95,8 +95,20 @@ func (w *pendingWrite) moveEnds(by int64, moved map[string]int64) (changed bool)
 		}
 		changed = changed || sets || follows
 	}
-	w.Effects = effects
+	if w.Effects = effects; mayRunAgain(&w.Write) && !mutant.On("a second run keeps its site's lagging time") {
+		w.Run.Leapt, changed = w.Run.Leapt+by, true
+	}
 	return changed
+}
+
+// mayRunAgain is true of a local write that the owner may run again, at the site's time. That run may set ends though the first set none.
+func mayRunAgain(w *state.Write) bool { return w.Run.Local && len(w.Effects) > 0 }
+
+// MoveEndsOfRerun does for the effects of a second run, on the given state, what their site has done for the first's.
+func MoveEndsOfRerun(effects []function.Effect, before state.Keys, leapt int64) []function.Effect {
+	w := pendingWrite{Write: state.Write{Effects: effects}, newEnds: newEnds(effects, before)}
+	w.moveEnds(leapt, map[string]int64{})
+	return w.Effects
 }
 
 // checkEnds lets the writes go that were made before the time was last checked.

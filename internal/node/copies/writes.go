@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
 )
@@ -98,6 +99,9 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 	var dated []uint32
 	if ran.when == alone && ran.outcome.Observed != 0 {
 		dated = newEnds(w.Effects, latest)
+	}
+	if len(dated) == 0 && mayRunAgain(&w) && !w.Run.Blind && !mutant.On("a write that set no end leaves with its time unchecked") {
+		dated = []uint32{uint32(len(w.Effects))} // which stands for the effects of a second run
 	}
 	before := latest.Header
 	latest.Merge(&w, 0)

@@ -140,6 +140,9 @@ func (s *Server) mergeRerun(g *group, m *merge, w *state.Write, job *invoke.Job,
 		s.logKept(g, w, m.MergeRefusal(&m.stream, w, cause, m.now))
 		return
 	}
+	if w.Run.Leapt > 0 {
+		outcome.Effects = copies.MoveEndsOfRerun(outcome.Effects, m.ViewFor(w), w.Run.Leapt)
+	}
 	m.MergeRerun(&m.stream, w, s.asRun(g, w, job, outcome), m.now)
 }
 

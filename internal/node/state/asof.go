@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
 )
 
@@ -12,9 +14,10 @@ type asOf struct {
 	present  *Draft
 	now, age int64 // the write's, and its copy's
 	stream   uint64
+	write    *Write
 }
 
-func (d *Draft) asOf(w *Write) *asOf { return &asOf{d, w.Run.Now, w.Record.Age, w.From} }
+func (d *Draft) asOf(w *Write) *asOf { return &asOf{d, w.Run.Now, w.Record.Age, w.From, w} }
 
 // differs is false if no such value can exist.
 func (p *asOf) differs() bool { return retentionOf(p.present).latest > p.now }
@@ -23,13 +26,23 @@ func (p *asOf) differs() bool { return retentionOf(p.present).latest > p.now }
 func (p *asOf) between(from, to string) (found []retained) {
 	p.present.Scan(retainedKeys+from, retainedKeys+to, func(key, value []byte) bool {
 		r := retained{key: string(key[len(retainedKeys) : len(key)-8])}
-		if wire.MustDecode(value, &r); r.end() > p.now && r.age >= p.age && !slices.Contains(r.replacedBy, p.stream) {
+		if wire.MustDecode(value, &r); p.endOf(&r) > p.now && r.age >= p.age && !slices.Contains(r.replacedBy, p.stream) {
 			r.stored = bytes.Clone(r.stored)
 			found = append(found, r)
 		}
 		return true
 	})
 	return found
+}
+
+// endOf gives a value's end by the write's time. If its site had already begun the next counter, that end has been put off since.
+func (p *asOf) endOf(r *retained) int64 {
+	addsToNext := func(e function.Effect) bool { return isAdd(&e) && e.At > r.end() && valueKeys+e.Key == r.key }
+	if p.write.Run.Leapt > 0 && slices.Contains(r.writtenBy, p.stream) && slices.ContainsFunc(p.write.Effects, addsToNext) &&
+		!mutant.On("a second run finds a value whose end was put off past it") {
+		return r.end() - p.write.Run.Leapt
+	}
+	return r.end()
 }
 
 // of lists those of one key.

@@ -48,7 +48,7 @@ func (d *Draft) Reset(header *Header, base Keys) {
 // Fork gives an independent draft with the same changes, over another reader of the same state.
 func (d *Draft) Fork(base Keys) *Draft {
 	if past, ok := d.base.(*asOf); ok {
-		base = &asOf{past.present.Fork(base), past.now, past.age, past.stream}
+		base = &asOf{past.present.Fork(base), past.now, past.age, past.stream, past.write}
 	}
 	return &Draft{Header: d.Header, base: base, began: d.began, changes: d.changes.clone()}
 }

@@ -35,6 +35,8 @@ type Run struct {
 	Local bool
 	// Base is how far the site's copy held its stream. The writes between that and this one were pending beneath it.
 	Base uint64
+	// Leapt is how far its site's time has leapt since, in milliseconds. So Now may have lagged by as much (version 7).
+	Leapt int64
 
 	// Unless shared is zero, Argument lacks, at an offset, the value of the effect with that number. See Write.Compact.
 	shared, offset uint64
@@ -48,8 +50,13 @@ func (r *Run) Code(c *wire.Coder) {
 	wire.View(c, &r.Caller.ID)
 	wire.Int(c, &r.Now)
 	wire.Fixed64(c, &r.Seed)
-	shares := r.shared != 0
-	wire.Flags(c, &r.Blind, &shares, &r.Local)
+	shares, leapt := r.shared != 0, r.Leapt != 0
+	if wire.Flags(c, &r.Blind, &shares, &r.Local, &leapt); leapt {
+		wire.Int(c, &r.Leapt)
+		c.Require(func() bool { return 0 < r.Leapt && r.Leapt < endOfTime })
+	} else if c.Reads() {
+		r.Leapt = 0
+	}
 	if wire.Uint(c, &r.Base); shares {
 		wire.Uint(c, &r.shared)
 		wire.Uint(c, &r.offset)

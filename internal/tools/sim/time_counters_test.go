@@ -39,6 +39,28 @@ func (s *stage) healsWithPoints(sign call.Group, want int) {
 	setClocks(s.machines, 0)
 }
 
+// reward sets a key, which has a lifetime only if there are points.
+func reward(c *invocation) object {
+	put := function.Effect{Op: function.Put, Key: c.arg.Key, Value: []byte("x")}
+	if c.count("points") > 0 {
+		put.At = c.endOf(c.arg.Lat)
+	}
+	c.emit(put)
+	return object{}
+}
+
+// freezeAfterResend has a write run on both sides of a cut, so that the owner will run the site's next ones again.
+func (s *stage) freezeAfterResend() call.Group {
+	sign := s.signAt(s.c)
+	s.isolate(s.c)
+	s.pass(3 * time.Second)
+	resent := invoking(sign, "reward", `{"key":"second"}`, s.timedID(0))
+	s.expect(s.c.Name, resent, "{}")
+	s.expect(s.owner.Name, resent, "{}")
+	s.freezeTogether([]*machine{s.c})
+	return sign
+}
+
 // healProbesFirst gives cut-off nodes the time before they can push a write, or take a group over.
 func (s *stage) healProbesFirst(inside []*machine) {
 	var others []wire.Kind
@@ -54,6 +76,35 @@ func (s *stage) healProbesFirst(inside []*machine) {
 
 var _ = timeStories.tell(
 	wokenOwnerMerges,
+
+	story{"the owner runs again a write that a frozen site has dated", causal, func(s *stage) {
+		sign := s.freezeAfterResend()
+		s.expect(s.c.Name, showing(sign, untold), "{}")
+		s.heal()
+		s.lastsTwentySeconds(sign)
+		s.c.skew = 0
+	}, []string{"a second run keeps its site's lagging time"}},
+
+	story{"the owner runs again the writes by which a frozen site has begun two counters in turn", causal, func(s *stage) {
+		sign := s.freezeAfterResend()
+		s.score(s.c, sign, 1, time.Second, 1)
+		s.pass(2 * time.Second)
+		s.score(s.c, sign, 20, 20*time.Second, 20)
+		s.score(s.c, sign, 300, 20*time.Second, 320)
+		s.healsWithPoints(sign, 320)
+	}, []string{"a second run finds a value whose end was put off past it"}},
+
+	story{"only the owner's run of a frozen site's write sets an end", causal, func(s *stage) {
+		sign := s.freezeAfterResend()
+		s.score(s.owner, sign, 1, 0, 1)
+		reward := showing(sign, untold)
+		reward.Method = "reward"
+		s.expect(s.c.Name, reward, "{}")
+		s.heal()
+		s.after(s.upTo(time.Second), s.drop(s.b, s.c, wire.Ping, wire.Pong))
+		s.lastsTwentySeconds(sign)
+		s.c.skew = 0
+	}, []string{"a write that set no end leaves with its time unchecked"}},
 
 	story{"a late add meets the next counter at a new owner whose clock is a little slow", causal, func(s *stage) {
 		sign := s.signAt(s.c)

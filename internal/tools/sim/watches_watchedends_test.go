@@ -22,6 +22,7 @@ func init() {
 			c.emit(function.Effect{Op: function.Put, Key: c.arg.Key, Value: []byte("x"), At: c.endOf(20_000)})
 			return object{}
 		}},
+		"reward": {true, reward},
 		"look": {false, func(c *invocation) object {
 			return object{"shown": slices.DeleteFunc([]string{"first", "second", "third"}, func(key string) bool { return c.text(key) == nil })}
 		}},
