@@ -22,4 +22,10 @@ The site can't tell which writes came before the freeze, so those end late by it
 
 Only a refusal of every local write that uses the time would prevent these, since a site that was frozen sees what any cut-off site does.
 
+**Why a freeze and a boot have no fix.** In one run a cut-off site is frozen for 30 s, sets a key of 20 s, and boots at once. In another it sets the key, is off for 30 s, and boots. The caller brings no time.
+The site's disk and uptime are the same in both, and no other node has seen anything. So is its clock: it is right in both, or has missed the 30 s in both, the second time for lack of a battery.
+The key must be there in the first run and gone in the second. To refuse it would hold up a group after every ordinary crash in a cut.
+
+That proof doesn't cover a boot after the time has followed the clocks ahead. The regionals could keep a record of their steering for such a site. That has not been built.
+
 **Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks", "… after the time has followed the clocks ahead", "… and its process restarts", and three mutants. `TestALocalKeyOutlivesAFreezeAndABootOfItsSite` is expected to fail.
