@@ -1000,6 +1000,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After two regionals were frozen, keys ended when their groups moved](bugs/time/frozen-regionals-end-moved-keys.md)
 - [A node that started with a wrong clock believed it too readily](bugs/time/guesses-of-the-time-end-keys.md)
 - [Half of the regionals' clocks took the date back](bugs/time/half-the-clocks-take-the-date-back.md)
+- [A jump during a roll call ended the wait for a lower bound](bugs/time/jump-amid-roll-call-ends-wait.md)
 - [An accepted jump ended the wait for a lower bound](bugs/time/jump-ends-wait-for-lower-bound.md)
 - [A clock that has missed the same time as a frozen node hides the freeze](bugs/time/lagging-caller-hides-a-freeze.md)
 - [In a flood of reads with large results some time out](bugs/time/large-reads-time-out.md)
@@ -1013,6 +1014,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a restart of every node, one slow clock took a strict group's time back](bugs/time/one-slow-clock-takes-now-back-after-restart.md)
 - [A strict read went back in time under a reused request ID](bugs/time/read-with-reused-id-sees-expired-key.md)
 - [A timer whose method a deploy had renamed never began the migration that mends it](bugs/time/renamed-timer-method-never-migrates.md)
+- [A local write that the owner ran again lost its keys after a freeze](bugs/time/rerun-keeps-lagging-time.md)
 - [A bounded read with no time from its caller could be too old](bugs/time/stopped-clock-serves-stale-read.md)
 - [`time accept` could take the time of one slow clock](bugs/time/time-accept-takes-outvoted-clock.md)
 - [After a long pause, a node ran calls by a time that had drifted](bugs/time/time-drifts-in-a-long-pause.md)
