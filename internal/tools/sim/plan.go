@@ -28,6 +28,7 @@ type plan struct {
 	slowTime    time.Duration // the longest that such a call then runs
 	maxSteps    uint64
 	upgradeFrom version.Cluster // if there are upgrades; zero means the oldest
+	pursued     bool            // an operator keeps trying to finish the upgrade
 	keepsMemory bool            // a crash ends only the process, unless the power is cut
 	trustsDisks bool            // as the operator says of all nodes, from their next start
 	fed         bool            // every function has a feed

@@ -56,7 +56,7 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	case seed >= LevelsFrom:
 		p = p.withOtherLevels(rng)
 	case seed >= TradeFrom:
-		p = p.withTraders(rng)
+		p = p.withTraders(rng).withPursuedUpgrade(seed)
 	case seed >= FedFrom:
 		p = p.withFeeds()
 	case seed >= TrustedDisksFrom:

@@ -50,6 +50,15 @@ func (p plan) withTraders(rng *rand.Rand) plan {
 	return p
 }
 
+// withPursuedUpgrade gives some seeds an operator who finishes an upgrade. About as many others draw the fault by itself,
+// which seldom gets that far, so their releases stay mixed.
+func (p plan) withPursuedUpgrade(seed uint64) plan {
+	if p.pursued = seed%6 == 0; p.pursued && !slices.Contains(p.faults, "upgrade") {
+		p.faults = append(p.faults, "upgrade")
+	}
+	return p
+}
+
 // trade plays the service that traders call, and the operator who meddles with them.
 type trade struct {
 	*follower
@@ -70,7 +79,7 @@ func (f *follower) openTrade() *trade {
 			at.Review(g.Group, service.Review{Action: service.RetryFailed}, func(_ service.Reviewed, err *call.Error) { done(err) })
 		})
 	}
-	if slices.Contains(t.faults, "upgrade") { // which by itself seldom gets as far as the finish
+	if t.pursued {
 		t.after(t.upTo(t.length/2), t.nemesis.pursueUpgrade)
 	}
 	return t
