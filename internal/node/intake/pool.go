@@ -12,14 +12,18 @@ const heavyShare = 256
 
 // A Pool bounds what calls hold while they wait, and keeps the last of it for the groups and players that hold little.
 type Pool struct {
-	Limit int
+	Limit   int
+	Reserve int // the least that busy groups leave to the others. The pool may pass its Limit by that much
 
 	used    quota.Sum // of the claims
-	busy    quota.Sum // what the busy groups hold
+	busy    quota.Sum // what the groups with over a quarter of the Limit hold
 	groups  [buckets]int
 	players map[int]int // not in buckets, or a crowd would have one with each newcomer
 	heavy   map[int]int // those of them that may outweigh a claim
 }
+
+// PoolOfBytes has room for the largest call beside busy groups, though its player may take only half of what they leave.
+func PoolOfBytes(limit int) Pool { return Pool{Limit: limit, Reserve: 3 * call.MaxArgumentBytes} }
 
 // Share makes one pool of all lanes' that have the name.
 func (p *Pool) Share(name string, share func(string, *quota.Sum)) {
@@ -45,7 +49,7 @@ func ClaimOf(group call.Group, player string, size int) Claim {
 
 // Take reports whether there was room. A player's share is less than a group's, so that one can't shut the others out of a group.
 func (p *Pool) Take(c Claim) bool {
-	if used := p.Used(); used >= p.Limit || p.Busy(c) && used >= p.Limit/4*3 || c.player != 0 && used > 0 && used+c.size > p.ceiling(c) {
+	if used := p.Used(); used >= p.extent() || p.Busy(c) && used >= p.Limit/4*3 || c.player != 0 && used > 0 && used+c.size > p.ceiling(c) {
 		return false
 	}
 	p.add(c, c.size)
@@ -64,8 +68,11 @@ func (p *Pool) ceiling(c Claim) int {
 		return of(p.Limit)
 	}
 	// Busy groups alone pass most ceilings, so what they leave counts as a pool of its own.
-	return max(of(p.Limit), busy+of(p.Limit-busy))
+	return max(of(p.Limit), busy+of(p.extent()-busy))
 }
+
+// extent is how full any claim may find the pool.
+func (p *Pool) extent() int { return max(p.Limit, min(p.busy.Total(), p.Limit)+p.Reserve) }
 
 // MustGiveWay reports whether the pool is nearly full, and a claim's player holds more than it could now take. The heavy go first.
 // Claims that end for that keep room free for those who hold little, in whichever lane.
@@ -77,8 +84,8 @@ func (p *Pool) MustGiveWay(c Claim) bool {
 	return (len(p.heavy) == 0 || p.heavy[c.player] > 0) && used > p.ceiling(Claim{c.group, c.player, 0})
 }
 
-// Busy reports whether the claim's group holds so much that the last quarter is closed to it.
-func (p *Pool) Busy(c Claim) bool { return p.groups[c.group] > p.Limit/4 }
+// Busy reports whether the claim's group holds so much that the last quarter is closed to it. One call never does.
+func (p *Pool) Busy(c Claim) bool { return p.groups[c.group] > max(p.Limit/4, p.Reserve/2) }
 
 // Outweighing gives the player that holds most, and how much, if it should lose room to a claim. Otherwise held is zero.
 func (p *Pool) Outweighing(c Claim) (player, held int) {
@@ -107,10 +114,10 @@ func (p *Pool) Used() int { return p.used.Total() }
 
 func (p *Pool) add(c Claim, n int) {
 	p.used.Add(n)
-	if p.Busy(c) {
+	if p.groups[c.group] > p.Limit/4 {
 		p.busy.Add(-p.groups[c.group])
 	}
-	if p.groups[c.group] += n; p.Busy(c) {
+	if p.groups[c.group] += n; p.groups[c.group] > p.Limit/4 {
 		p.busy.Add(p.groups[c.group])
 	}
 	if p.players == nil {

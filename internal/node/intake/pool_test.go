@@ -77,3 +77,30 @@ func TestABusyGroupLeavesRoomInOtherLanes(t *testing.T) {
 		t.Errorf("a large call finds no room beside %d bytes", quiet.Used())
 	}
 }
+
+func TestEverMoreBusyGroupsStretchAPoolOnlySoFar(t *testing.T) {
+	p := PoolOfBytes(4 << 20)
+	for size := call.MaxArgumentBytes + 512; size > 512; size /= 2 {
+		for i := range 1000 {
+			name := strconv.Itoa(size + i)
+			p.Take(ClaimOf(call.Group{Function: "f", Name: name}, name, size))
+		}
+	}
+	if p.Used() > p.Limit+p.Reserve {
+		t.Errorf("it holds %d bytes", p.Used())
+	}
+}
+
+func TestBusyGroupsLeaveRoomForTheLargestCall(t *testing.T) {
+	for mib := 4; mib < 16; mib++ {
+		for groups := 1; groups <= 3; groups++ {
+			p, own := PoolOfBytes(mib<<20), call.Group{Function: "f", Name: "own"}
+			for i := range 3000 {
+				p.Take(ClaimOf(call.Group{Function: "f", Name: strconv.Itoa(i % groups)}, strconv.Itoa(i), 8500))
+			}
+			if !p.Take(ClaimOf(own, "ann", call.MaxArgumentBytes+50_000)) || !p.Take(ClaimOf(own, "bob", 20_000)) {
+				t.Errorf("beside %d busy groups, a call was refused with %d of %d bytes held", groups, p.Used(), p.Limit)
+			}
+		}
+	}
+}

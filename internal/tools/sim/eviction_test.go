@@ -93,11 +93,15 @@ func TestABusyGroupTakesNoRoomFromAnother(t *testing.T) {
 			for i := range 450 {
 				crowd = append(crowd, busy(10+i, 8000+i))
 			}
+			largest := quiet(3, call.MaxArgumentBytes-2)
 			late := quiet(2, 30_000)
 			s.pass(100 * ms)
 			full := slices.ContainsFunc(crowd, func(r *call.Reply) bool { return r.Err != nil && r.Err.Code == call.Overloaded })
 			if early.Err != nil || late.Err != nil || early.Result != nil || !full {
 				s.failf("calls (watches: %v) before and after a crowd's got %v and %v, and the crowd filled its share: %v", watch, early.Err, late.Err, full)
+			}
+			if largest.Err != nil {
+				s.failf("the largest call (a watch: %v) got %v", watch, largest.Err)
 			}
 		})
 	}

@@ -10,4 +10,4 @@
 
 **Test.** `TestBusyGroupsLeaveRoomForOthersLargeCalls` and `TestABusyGroupTakesNoRoomFromAnother`.
 
-**Cost.** Large calls may take half of the last quarter, which used to be kept for small ones. One that needs more than that half, 512 KiB at the smallest owner, is refused while the group is busy.
+**Cost.** Large calls may take half of the last quarter, which used to be kept for small ones. One that needs more than that half, 512 KiB at the smallest owner, was [at first refused](busy-group-shuts-out-largest-calls.md) while the group was busy.
