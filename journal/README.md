@@ -802,6 +802,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The first release's receipt of a dropped message got its group emptied](bugs/messages/first-releases-receipt-gets-group-emptied.md)
 - [Two groups that were full of messages for each other never drained](bugs/messages/full-outboxes-block-each-other.md)
 - [Deleting a causal group dropped a saved message](bugs/messages/group-delete-drops-saved-messages.md)
+- [A `SendOr` that was sent under a long hold didn't come back](bugs/messages/held-sendor-outwaits-its-receiver.md)
 - [Large requests to hung endpoints held up those to a sound one](bugs/messages/hung-endpoint-holds-up-the-others.md)
 - [Hung endpoints used up the regionals' open files](bugs/messages/hung-endpoints-stop-regionals.md)
 - [Two groups' mended messages kept each other from running](bugs/messages/jammed-pair-stays-jammed-after-rollback.md)
@@ -819,6 +820,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A regional that woke sent requests that a restore had undone](bugs/messages/paused-regional-sends-undone-request.md)
 - [A new request passed those that had waited for their endpoint](bugs/messages/request-passes-mended-ones.md)
 - [Responses took a group far past its limit, and then couldn't run](bugs/messages/responses-fill-group-for-good.md)
+- [A restored `SendOr` to a forgotten group doesn't come back](bugs/messages/restored-sendor-meets-forgotten-group.md)
 - [An older failed request cut `Retry-After` short](bugs/messages/retry-after-is-cut-short.md)
 - [Failed timers took a group to 50 MiB, and their retry stopped it](bugs/messages/retry-of-many-timers-stops-group.md)
 - [A `SendOr` that waits until its receiver is forgotten doesn't come back](bugs/messages/sendor-outwaits-its-receiver.md)
@@ -937,6 +939,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 - [A call in bulk outlasted its timeout](bugs/serving/bulk-call-outlasts-timeout.md)
 - [A busy group's crowd ended a waiting write in another group](bugs/serving/busy-group-evicts-others-writes.md)
+- [Beside a busy group, a small owner refused the largest calls](bugs/serving/busy-group-shuts-out-largest-calls.md)
 - [A busy group shut out large writes to groups in other lanes](bugs/serving/busy-group-shuts-out-other-lanes.md)
 - [Beside a busy group, no write of 16 KiB could wait](bugs/serving/busy-group-shuts-out-others-writes.md)
 - [A cut-off entry ignored timeouts](bugs/serving/cut-off-entry-ignores-timeouts.md)

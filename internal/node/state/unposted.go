@@ -1,7 +1,7 @@
 package state
 
 // A forgotten receiver can't say what it took, so a message may come back from one only if its sender knows that it never left.
-// Recording that costs a write before the first attempt, so only messages to names that may be forgotten are marked.
+// Recording that costs a write before the first attempt, so only messages to names that may be forgotten by then are marked.
 
 // MarkUnposted marks the messages that the draft's runs have sent to such names, if they ask to come back.
 func (d *Draft) MarkUnposted(spent func(Group) bool) {

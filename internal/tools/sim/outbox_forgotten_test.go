@@ -72,6 +72,28 @@ var _ = outboxStories.tell(story{
 		}
 	},
 }, story{
+	name: "a payment is sent under a hold that lasts until its pot is forgotten", kind: strict, catches: []string{"a held message counts as posted"},
+	play: func(s *stage) {
+		p := s.openPot()
+		p.holdPayer(24 * time.Hour)
+		p.pay()
+		p.forget(p.pot)
+		if p.holdPayer(0); !p.comesBack() {
+			s.failf("it hasn't come back")
+		}
+	},
+}, story{
+	name: "a payment that was sent under a hold leaves without the regionals", kind: strict,
+	play: func(s *stage) {
+		p := s.openPot()
+		s.expect(s.c.Name, invoking(p.pot, "add", `{"key":"other","n":1}`, "find"), `{"count":1}`)
+		p.holdPayer(2 * time.Second)
+		defer s.cutEdges()()
+		p.pay()
+		s.pass(4 * time.Second)
+		p.mustHaveRun()
+	},
+}, story{
 	name: "a pot with a spent name is paid without the regionals", kind: strict, catches: []string{"only the directory clears a message"},
 	play: func(s *stage) {
 		p := s.openPot()
@@ -125,16 +147,37 @@ func TestAPaymentThatWaitsUntilItsPotIsForgottenComesBack(t *testing.T) {
 	back := false
 	playOnce(t, strict, func(s *stage) {
 		p := s.openPot()
-		p.holdPayer(24 * time.Hour)
+		s.demand("hold", func(n *node.Node, done func(*call.Error)) { n.HoldMessages(p.pot, time.Hour, done) })
 		p.pay()
+		p.holdPayer(24 * time.Hour)
+		s.pass(20 * time.Second)
 		p.forget(p.pot)
 		p.holdPayer(0)
 		back = p.comesBack()
 	})
-	knownbug.Shows(t, "sendor-outwaits-its-receiver", func() error {
-		if !back {
-			return errors.New("it has neither run nor come back")
-		}
-		return nil
+	knownbug.Shows(t, "sendor-outwaits-its-receiver", func() error { return unlessBack(back) })
+}
+
+func TestARestoredPaymentThatAForgottenPotNeverTookComesBack(t *testing.T) {
+	t.Parallel()
+	back := false
+	playOnce(t, strict, func(s *stage) {
+		p := s.openPot()
+		p.holdPayer(24 * time.Hour)
+		p.pay()
+		backup := s.saved(p.payer)
+		p.forget(p.pot)
+		barrier := s.raiseBarrier(1)
+		s.importUnder(barrier, p.payer, backup)
+		s.demand("release", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).HoldMessages(p.payer, 0, done) })
+		back = p.comesBack()
 	})
+	knownbug.Shows(t, "restored-sendor-meets-forgotten-group", func() error { return unlessBack(back) })
+}
+
+func unlessBack(back bool) error {
+	if !back {
+		return errors.New("it has neither run nor come back")
+	}
+	return nil
 }

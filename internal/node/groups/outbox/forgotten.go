@@ -4,19 +4,31 @@ import (
 	"slices"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
 )
 
-// MayBeForgotten reports whether a message to a group is worth marking as unposted.
-func (o *Outbox) MayBeForgotten(to state.Group) bool {
-	return o.Catalog.Version() >= version.Third && o.Catalog.Spent(to) && !mutant.On("no message comes back from a forgotten group")
+// MarkUnposted marks a draft's new messages whose receivers may be forgotten before they leave.
+func (o *Outbox) MarkUnposted(d *state.Draft) {
+	d.MarkUnposted(func(to state.Group) bool {
+		if o.Catalog.Version() < version.Third || mutant.On("no message comes back from a forgotten group") {
+			return false
+		}
+		name, shaped := minted.Parse(to)
+		held := shaped && name.Ends != 0 && state.MessagesHeld(d, o.Health.Time().UnixMilli())
+		return held && !mutant.On("a held message counts as posted") || o.Catalog.Spent(to)
+	})
 }
 
 // lookUp takes the place of post for a batch with unposted messages. They come back if their receiver is forgotten, and are otherwise cleared to leave.
 func (o *Outbox) lookUp(p *posting) {
+	if p.cleared = !o.Catalog.Horizon().Covers(p.to); p.cleared {
+		p.finish(nil)
+		return
+	}
 	o.Router.Remains(p.to, func(_ []byte, err *call.Error) {
 		switch {
 		case err == nil || err.Code == call.Conflict || err.Code == call.NotFound:
