@@ -21,6 +21,11 @@ func (d *Draft) backdate(w *Write, now int64) (all []*backdated) {
 	if !d.retains() || !w.HasCall() || w.Run.Now == 0 || w.Run.Now >= now {
 		return nil
 	}
+	for _, e := range w.Effects {
+		if onValue(e) && e.Op != function.Delete {
+			d.antedate(valueKeys+e.Key, w.Run.Now) // here it may have begun later
+		}
+	}
 	endedSince := func(e function.Effect) bool { return onValue(e) && w.Run.Now < e.At && e.At <= now }
 	past, unswept := d.asOf(w), d.Header.Wake != 0 && d.Header.Wake <= now
 	if !unswept && !past.differs() && !slices.ContainsFunc(w.Effects, endedSince) {
@@ -102,8 +107,10 @@ func (d *Draft) applyBackdated(b *backdated, ran, now int64) {
 	case overwrite < 0:
 	case b.present == nil:
 		d.save(live, left.item)
+		d.antedate(b.key, r.birth.time)
 	default:
 		d.carry(b.key, unseen)
+		d.antedate(b.key, r.birth.time)
 	}
 }
 

@@ -103,10 +103,48 @@ func TestACounterWhoseRenewalsAreSentAgainHasEveryAdd(t *testing.T) {
 			}
 		}
 		g.atSite(prolong(shown, 0))
-		g.now += 1 + r.Int64N(3000)
-		g.mergeWithReruns()
+		g.now++
+		g.mergeSlowly(func() { g.sweepAt(g.now + r.Int64N(1+int64(seed%500))) })
 		if err := g.differsFrom(fmt.Sprint(total, " until 90000")); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestASecondRunSeesACounterThatHasEndedAmidTheMerge(t *testing.T) {
+	for name, c := range map[string]struct {
+		play func(g, other cutGroup) (renewer cutGroup)
+		want string
+	}{
+		"its site had joined it to the next": {func(g, _ cutGroup) cutGroup {
+			g.atSite(putValue("500", 8000))
+			g.atSite(prolong(500, 0))
+			g.sweepAt(4000)
+			g.atOwner(addFor(20, 50_000))
+			return g
+		}, "520 until 90000"},
+		"another site had renewed it later": {func(g, other cutGroup) cutGroup {
+			other.atSite(prolong(500, 0))
+			g.now = 2000
+			g.atSite(putValue("500", 8000))
+			return other
+		}, "500 until 90000"},
+		"its site had added to one that began later": {func(g, _ cutGroup) cutGroup {
+			g.now = 3500
+			g.atSite(addFor(7, 8000))
+			g.atSite(prolong(7, 0))
+			g.sweepAt(4000)
+			g.atOwner(addFor(20, 8000))
+			return g
+		}, "27 until 90000"},
+	} {
+		g := newCutGroup(addFor(500, 3000))
+		renewer := c.play(g, g.cutOffAnother())
+		g.sweepAt(5000)
+		g.push(g.site)
+		g.sweepAt(9000)
+		if renewer.rerun(prolong); g.shows() != c.want {
+			t.Errorf("if %s, the counter is %s", name, g.shows())
 		}
 	}
 }

@@ -54,6 +54,15 @@ func (d *Draft) birthOf(old held) []byte {
 	return wire.Encode(&birth{age: d.Header.Requests.Age})
 }
 
+// antedate notes that a key existed at a time, so that a second run from then on finds it if it ends first.
+func (d *Draft) antedate(key string, at int64) {
+	var born birth
+	if live := d.open(key); live.Expires != 0 && wire.Decode(d.birthOf(live), &born) == nil && at < born.time {
+		born.time = at
+		d.scheduleWith(live.Expires, key, wire.Encode(&born))
+	}
+}
+
 func include(streams []uint64, stream uint64) []uint64 {
 	if slices.Contains(streams, stream) {
 		return streams

@@ -140,8 +140,10 @@ func TestACounterThatIsKeptAliveHasEachResentAddOnce(t *testing.T) {
 }
 
 // mergeWithReruns runs a site's adds and renewals again from its first repeat on, as an owner does.
-func (g cutGroup) mergeWithReruns() {
-	for doubted := false; g.site.pushed < len(g.site.pending); {
+func (g cutGroup) mergeWithReruns() { g.mergeSlowly(func() {}) }
+
+func (g cutGroup) mergeSlowly(between func()) {
+	for doubted := false; g.site.pushed < len(g.site.pending); between() {
 		w := &g.site.pending[g.site.pushed]
 		if repeat := g.draft().Repeats(w); repeat || !doubted {
 			g.push(g.site)
