@@ -17,6 +17,7 @@ Without local writes, one attempt runs, at the owner and after its own causes, a
 With local writes in a cut no fix exists. The site must run its client's attempt after that client's `local` writes. The other side may commit the second client's attempt, and show it, without having heard of those. The first may then neither run again nor undo it.
 
 That assumes that the owner runs an ID which isn't marked fresh while a site is out. It could hold those instead. But every retry after an edge's failure has such an ID, and so has every plain HTTP write, so each outage of a site would stop those clients until it ended.
+Or the site could refuse every such ID that follows an unsaved write, since it can't tell a shared one from any other. Plain HTTP clients would then get one local write in a cut. Any fix refuses one of those two, and [we tried both together](../../decisions/bounded-and-causal/refusing-for-order.md).
 
 Test: `TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen`.
 
@@ -32,7 +33,9 @@ C can be a megabyte that doesn't compress, and Bob has only his results and a to
 | a refusal, for ever | the same, and the service |
 
 Waiting for Alice to send C again is the third answer, since nobody can tell whether she will. To prevent the case, the site would have to refuse E, and so most writes to a shared group while it is cut off.
-Or it would have to hand each writer all the others' unsaved writes, sealed, which no token holds.
+On a cluster, [that refused 17 of two players' 20 puts](../../decisions/bounded-and-causal/refusing-for-order.md). Or it would have to hand each writer all the others' unsaved writes, sealed, which no token holds.
+
+Keeping E for an operator is the second answer until it is retried, and the first after that. So this assumes only that an acknowledged write which its client still holds must take effect.
 
 We tried the second answer in the Go client: a kept write that gets `session_lost` is dropped, and `Flush` names it. Two clients took turns to add to a counter at a cut-off site, ten times in all, and its disk was wiped.
 Seven of the ten acknowledged adds were lost, though both clients still held all theirs. A writer counts as having seen all earlier writes at its site, so most writes have another's as a cause.
@@ -55,7 +58,7 @@ Test: the story "a site stays out until its group has forgotten a request that i
 
 ## A site that restarts while cut off takes no writes
 
-Open. It [reads again](restarted-cut-off-site-refuses-reads.md), and [refuses writes promptly](restarted-site-in-cut-off-domain-hangs-calls.md). Two ways to let it write were thought through, and neither is safe as it stands:
+No fix exists for a node that can't prove its disk to be the latest. It [reads again](restarted-cut-off-site-refuses-reads.md), and [refuses writes promptly](restarted-site-in-cut-off-domain-hangs-calls.md). Two ways to let it write were thought through, and neither is safe as it stands:
 
 | way | against it |
 | --- | --- |
@@ -65,6 +68,6 @@ Open. It [reads again](restarted-cut-off-site-refuses-reads.md), and [refuses wr
 The first was built, with a note on the disk, writes held back until synced, and the watermark as proof of the disk. It [lost `local` writes](../disks/old-folder-at-its-own-path-resumes-sealed-stream.md), and was undone.
 A spare stream, opened ahead and used by one later run, would do if the node could prove that its disk is no old copy. Cut off, it often can't.
 
-No way is safe in every case. A node that starts in a cut sees the same whether its disk is the latest, or an old copy whose later self has ended all its streams. In the second case a migration, a delete or an import may have committed since, and the write that it took would be dropped or merged wrongly. To prevent that, no stream could ever end. A fix would need proof of the disk's age from outside the disk.
+No way is safe in every case. A node that starts in a cut sees the same whether its disk is the latest, or an old copy whose later self has ended all its streams. In the second case a migration, a delete or an import may have committed since, and the write that it took would be dropped or merged wrongly. To prevent that, no stream could ever end. A fix would need proof of the disk's age from outside the disk. After a boot in a cut there is none. After a mere restart the watermark may be one, so that case could be narrowed, though our attempt failed.
 
 Test: `TestASiteThatRestartsWhileCutOffTakesLocalWrites`.

@@ -8,7 +8,7 @@
 
 **Fix.** In part. A site's early writes that have yet to commit may grow the group by a sixteenth of the room that its copy shows. Any more goes to the owner. So each site can still add up to 512 KiB to a group that is filled at that moment. To rule that out, leases would have to reserve room, which absent sites would then hold. That was not built.
 
-**What any full fix refuses.** An owner can't tell a far site that has just answered a write from one that has not. So while that site is out, the owner would have to refuse writes that fit the group. Or else no far site may answer early a write that adds a byte. We prefer the excess, which is bounded and loses nothing.
+**No fix** exists while far sites answer early. An owner can't tell a far site that has just answered a write from one that has not. So while that site is out, the owner would have to refuse writes that fit the group. Or else no far site may answer early a write that adds a byte. That would end the feature, since every write that makes a key adds some. We prefer the excess, which is bounded and loses nothing. From cluster version 7, only calls with no request ID can cause it.
 
 **Test.** `TestAFarSiteLeavesALargeShareOfItsGroupsRoomToTheOwner`. For the rest, `TestASmallEarlyWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled` is expected to fail.
 

@@ -10,4 +10,4 @@
 
 **Test.** The story "a site stays out until its group has forgotten requests, and loses its disk", and `TestAGroupThatHasOutlastedASiteKeepsAsManyResendsAsThatCouldHold`.
 
-**Cost.** Cluster version 7. Receipts aren't signed, so a stream takes only as many resends as its site could have held, which is 16 MiB. A player can [use that up](../security/false-receipts-crowd-out-resends.md).
+**Cost.** Cluster version 7. Receipts weren't signed, so a stream took only as many resends as its site could have held, which is 16 MiB. A player [could use that up](../security/false-receipts-crowd-out-resends.md).

@@ -6,8 +6,8 @@
 
 **Cause.** The group has forgotten IDs of that age, so it can't tell these writes from repeats. When it forgot none, it filled up and refused all writes.
 
-**What any fix costs.** Any of the requests that the group has run meanwhile may have lost its answer, and been repeated at the site. To apply the site's writes exactly once, the group must tell those from all others, which takes some bits for each. With bounded room and an outage of any length, it must in the end refuse writes, or leave some of the site's in doubt.
+**No fix** exists in bounded room, unless ordinary writes are refused. Any of the requests that the group has run meanwhile may have lost its answer, and been repeated at the site. To apply the site's writes exactly once, the group must tell those from all others, which takes some bits for each. With bounded room and an outage of any length, it must in the end refuse writes, or leave some of the site's in doubt.
 
-**Not built.** The doubt could be narrowed. Two attempts of one request are never both marked fresh, so a group that pinned only the records of unmarked calls could still merge the site's fresh ones.
+**Not built.** The doubt could be narrowed. Two attempts of one request are never both marked fresh, so a group that pinned only the records of unmarked calls could still merge the site's fresh ones. But a cut's first local writes are usually those that the site had forwarded, and all that follow may rest on them.
 
 **Test.** `TestAWriteFromALongAbsentSiteNeedsNoOperator` is expected to fail. It checks the owner's rule, with no network.

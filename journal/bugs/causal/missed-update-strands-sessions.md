@@ -14,4 +14,4 @@
 
 **Cost.** Cluster version 7, and a few bytes in each forwarded causal call. If a site's calls to one group overlap, each answer repeats the changes of a round trip, up to 16 KiB. We didn't measure that on a cluster.
 
-**What is left.** If more than that is on its way, it isn't sent again: each answer could otherwise carry megabytes, and jam the link. `TestASiteThatMissesALargeUpdateServesItsSessionsWhenCutOff` is expected to fail.
+**What is left.** If more than that is on its way, it isn't sent again: each answer could otherwise carry megabytes, and jam the link. The other way is to hold each answer until the copy has caught up, as is done briefly for a client with no standby. A cut would then leave a saved write unanswered, where today its client is answered and can go on at any other entry. We built neither. `TestASiteThatMissesALargeUpdateServesItsSessionsWhenCutOff` is expected to fail.

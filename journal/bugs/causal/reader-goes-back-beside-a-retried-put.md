@@ -23,6 +23,8 @@ That missed [three cases with no fault](reader-goes-back-with-owner-in-reach.md)
 
 That assumes that both sides take and show the puts. If the owner held repeats while a site is out, it would stop every client that has retried after an edge's failure. If the site hid overwrites, presence there would freeze at a player's second update. A function that prefers that declares no local writes.
 
+So any fix refuses one of two ordinary calls: at the site, a first attempt that overwrites a pending put, or its reader; or outside, a retry whose first answer was lost. The owner can't tell that retry from one whose first attempt never arrived. We [tried the second on a cluster](../../decisions/bounded-and-causal/refusing-for-order.md).
+
 **Test.** The simulator's stories "a put is repeated at a site that has another pending", "a repeat overtakes…" and "a client overwrites its own pending puts…". The two `TestNoReaderGoesBack…` tests, with local writes and either site cut off, are expected to fail.
 
 **What we got wrong.** Sending repeats to the owner isn't enough: the owner's run may commit before the first site's earlier writes, and send that site's readers back. And we long looked for a rule that makes one of the two attempts pay, where it is the reader who must.

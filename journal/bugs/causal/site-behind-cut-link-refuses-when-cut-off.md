@@ -6,6 +6,6 @@
 
 **Cause.** Calls, renewals and pushes get round a cut link, but an owner [feeds a copy only directly](one-cut-link-holds-causal-calls.md). So the node has no copy, or one that its clients' sessions have outrun.
 
-**Not tried.** Updates and snapshots could take the way that the renewal took. They, their acknowledgements and their pacing all assume a direct link, and voters share that code.
+**Not tried.** Updates and snapshots could take the way that the renewal took. They, their acknowledgements and their pacing all assume a direct link, and voters share that code. A mistake there could lose data, and this bug takes two faults in a row and loses none, so we left it.
 
 **Test.** `TestANodeBehindACutLinkGoesOnServingOnceCutOff` in the simulator is expected to fail. It has the first form.

@@ -89,7 +89,7 @@ The moves that seemed to stall for seconds [were miscounted](../../bugs/tools/mo
 ## What remains
 
 - Seed 42001 has up to 842 `session_behind` refusals in a slow run, and under ten in a quick one. Some such calls waited at an edge that was out, for writes that their session had seen elsewhere.
-  We guess that a client stays tied to that site after another has answered it too, but didn't trace it.
+  We [traced that later](../../bugs/clients/overlapping-calls-split-a-session.md).
 - Two syncs in flight were [tried](../storage/sync-steps.md) only where a request took 0.3 ms. With syncs of 2 ms they [save 0.4 ms](slack-in-a-crowd.md) of each commit.
 - At this size `park` fills all twelve cores. A third of its calls enter at another node than their owner, since a group that is on time doesn't move.
 - With nine nodes on one core, `overload` had 93% of its peak in time at twice the capacity, and 16% at five times. Edges with no queue of their own refuse nothing, and take the core.
