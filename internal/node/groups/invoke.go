@@ -146,7 +146,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	if s.triggerOf(c).spend(d, c, job); outcome.Observed != 0 {
 		d.Reach(outcome.Observed, now)
 	}
-	d.Apply(outcome.Effects, now)
+	d.ApplyAsOf(outcome.Effects, job.Now.UnixMilli(), now)
 	if s.answerUnlessFits(g, c, job, d, outcome.Effects) {
 		return
 	}

@@ -108,7 +108,9 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 				return
 			}
 			d, now := g.draftRetry(w), s.Health.Time().UnixMilli()
-			if d.Merge(s.asRun(g, w, job, &outcome), now); outcome.Observed != 0 {
+			run := s.asRun(g, w, job, &outcome)
+			run.Run.Now = max(job.Now.UnixMilli(), 0)
+			if d.Merge(run, now); outcome.Observed != 0 {
 				d.Reach(outcome.Observed, now)
 			}
 			s.endRetry(g, c, k, d, cmp.Or(outcome.Err, invoke.CheckSize(g.Group, &g.Header, &d.Header), invoke.CheckSends(g.Group, &g.Header, g.Keys(), outcome.Effects)))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 )
 
 // backdated is a site's write of one key, as of the time at which it ran. It matters if that key, or the value that the write gave it, has expired since.
@@ -26,6 +27,25 @@ func (d *Draft) backdate(w *Write, now int64) (all []*backdated) {
 			d.antedate(valueKeys+e.Key, w.Run.Now) // here it may have begun later
 		}
 	}
+	return d.meetingEnds(w, now)
+}
+
+// ApplyAsOf is Apply for the owner's own run. A key may have ended since that began, and a cut-off site may have prolonged it.
+func (d *Draft) ApplyAsOf(effects []function.Effect, ran, now int64) {
+	var late []*backdated
+	if 0 < ran && ran < now && d.retains() && !mutant.On("an owner's run misses a key that ends meanwhile") {
+		if late = d.meetingEnds(&Write{Effects: effects, Run: Run{Now: ran}}, now); len(late) > 0 && !hasStreams(d) {
+			late = nil
+		}
+	}
+	d.Apply(effects, now)
+	for _, b := range late {
+		d.applyBackdated(b, ran, now)
+	}
+}
+
+// meetingEnds lists a write's keys that have ended since it ran.
+func (d *Draft) meetingEnds(w *Write, now int64) (all []*backdated) {
 	endedSince := func(e function.Effect) bool { return onValue(e) && w.Run.Now < e.At && e.At <= now }
 	past, unswept := d.asOf(w), d.Header.Wake != 0 && d.Header.Wake <= now
 	if !unswept && !past.differs() && !slices.ContainsFunc(w.Effects, endedSince) {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"testing"
+
+	"tagalong/internal/function"
 )
 
 // afterRounds has a cut-off site renew a counter, which so many others then follow at the owner.
@@ -146,5 +148,23 @@ func TestASecondRunSeesACounterThatHasEndedAmidTheMerge(t *testing.T) {
 		if renewer.rerun(prolong); g.shows() != c.want {
 			t.Errorf("if %s, the counter is %s", name, g.shows())
 		}
+	}
+}
+
+func TestAnOwnersRunCountsInACounterThatEndsMeanwhile(t *testing.T) {
+	for want, slow := range map[string]function.Effect{"601 until 90000": addTo(500, 3000), "1 until 90000": deletion} {
+		g := newCutGroup(addFor(1, 3000))
+		g.atSite(prolong(1, 0))
+		g.atOwner(addTo(100, 3000))
+		effects := []function.Effect{slow}
+		Values{g.keys, 2990}.Witness(effects, 0)
+		g.now = 3010
+		g.change(func(d *Draft) {
+			d.ApplyAsOf(effects, 2990, g.now)
+			d.Header.Version++
+		})
+		g.mustShow(t, "absent")
+		g.converge(g.site)
+		g.mustShow(t, want)
 	}
 }

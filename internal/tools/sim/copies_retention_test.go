@@ -32,4 +32,18 @@ var _ = copiesStories.tell(
 		g.retry(g.awaitKept(1, "more values have expired")...)
 		g.mustHaveCounts(`{"purse":0,"safe":1}`)
 	}, nil},
+
+	story{"an add is running at the owner as a counter ends, which a cut-off site has prolonged", causal, func(s *stage) {
+		release := s.strand(s.counting("open", 1, time.Minute))
+		s.stranded(s.counting("renew", 0, 2*time.Minute))
+		s.do(s.owner, s.counting("renew", 0, 150*ms))
+		s.slowCalls, s.slowTime = 1, 1600*ms
+		s.begin(s.owner, s.counting("hit", 20, 0))
+		s.pass(20 * ms)
+		s.slowCalls = 0
+		s.pass(3 * time.Second)
+		release()
+		s.pass(5 * time.Second)
+		s.mustPeek(s.owner, "21")
+	}, []string{"an owner's run misses a key that ends meanwhile"}},
 )
