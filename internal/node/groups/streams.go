@@ -65,12 +65,12 @@ func (s *Server) noteStream(g *group, theirs *state.Stream) {
 			d.Open(&stream, s.VersionOf(g.Group))
 		}
 	} else if stream, open := state.StreamByID(d, theirs.ID); open {
-		renewed := s.renewLease(g, &stream, theirs.Lease)
+		renewed, recruited := s.renewLease(g, &stream, theirs.Lease), stream.Recruit(theirs)
 		if theirs.Seen > stream.Seen+seenStep || stream.Seen < g.mustBeSeen && theirs.Seen >= g.mustBeSeen {
 			stream.Seen, stream.Heard = theirs.Seen, g.Header.Version
 			d.SetStream(&stream)
 			d.ForgetFormer()
-		} else if renewed {
+		} else if renewed || recruited {
 			d.SetStream(&stream)
 		}
 	}

@@ -47,6 +47,15 @@ func (s *Stream) Code(c *wire.Coder) {
 	}
 }
 
+// Recruit gives a stream that has no buddies those that its site asks for, and reports whether it did. They never change after that.
+func (s *Stream) Recruit(asked *Stream) bool {
+	if len(s.Holders) != 1 || len(asked.Holders) < 2 || s.Drained != 0 || asked.Nonce != s.Nonce || asked.Holders[0] != s.Holders[0] {
+		return false
+	}
+	s.Holders = asked.Holders
+	return true
+}
+
 // StreamByID finds an open stream.
 func StreamByID(keys Keys, id uint64) (s Stream, open bool) {
 	value, open := keys.Get(streamKeys + bigEndian(id))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/wire"
 )
@@ -20,6 +21,16 @@ var _ = copiesStories.tell(
 		s.isolate(s.c)
 		g.addLocally(s.c)
 	}, []string{"a closed site waits for its next renewal"}},
+
+	story{"a site is cut off just as it finds that it is far", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.slowRadio()
+		s.pass(5 * time.Second)
+		s.mustWork(g.callWith("", s.c, "jot", `{"key":"jotted"}`, "").Err)
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		g.addLocally(s.c)
+	}, []string{"a site ends its stream to get buddies"}},
 )
 
 func TestASiteThatIsCutOffBetweenTwoStreamsTakesLocalWrites(t *testing.T) {
@@ -31,6 +42,20 @@ func TestASiteThatIsCutOffBetweenTwoStreamsTakesLocalWrites(t *testing.T) {
 		s.pass(200 * ms)
 		s.isolate(s.c)
 		s.pass(10 * time.Second)
+		return refused("a write", g.callWith("", s.c, "put", putCause, ""))
+	})
+}
+
+func TestASiteThatIsCutOffAsItReplacesABuddyTakesLocalWrites(t *testing.T) {
+	t.Parallel()
+	shows(t, "cut-amid-new-buddies-stops-local-writes", func(s *stage) error {
+		g := s.farAt(s.c)
+		s.drop(anyone, s.c, wire.Update)
+		s.setStanding(member.Draining, s.d)
+		defer s.setStanding(member.Active, s.d)
+		s.pass(time.Second)
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
 		return refused("a write", g.callWith("", s.c, "put", putCause, ""))
 	})
 }
