@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/wire"
 )
 
@@ -26,6 +27,27 @@ var _ = copiesStories.tell(
 			s.failf("%v", err)
 		}
 	}, []string{"an answer's update follows the last one sent"}},
+
+	story{"many calls overlap at a site that is far from the owner", causal, func(s *stage) {
+		const writes, size = 500, 400
+		g, sent := s.asideAt(s.c), 0
+		s.net.lag = func(from, to *machine, bytes int) time.Duration {
+			if from == s.owner && to == s.c {
+				sent += bytes
+				return 40 * ms
+			}
+			return 0
+		}
+		for range writes {
+			req := invoking(g.Group, "put", putting("k", strings.Repeat("x", size)), s.timedID(0))
+			s.c.process.post(func() { s.c.process.node.Call(req, func(reply call.Reply) { s.mustWork(reply.Err) }) })
+			s.pass(4 * ms)
+		}
+		s.pass(time.Second)
+		if s.net.lag = nil; sent > 8*size*writes {
+			s.failf("the site is sent %d bytes for each write of %d", sent/writes, size)
+		}
+	}, []string{"answers repeat updates without limit"}},
 )
 
 func TestASiteThatMissesALargeUpdateServesItsSessionsWhenCutOff(t *testing.T) {

@@ -12,6 +12,6 @@
 
 **What we tried first.** Beginning at the last acknowledgement alone. Copies acknowledge lazily, so twelve players soon passed the limit on what is sent again.
 
-**Cost.** Cluster version 7, and a few bytes in each forwarded causal call. If a site's calls to one group overlap, each answer repeats the changes of a round trip, up to 16 KiB. We didn't measure that on a cluster.
+**Cost.** Cluster version 7, and a few bytes in each forwarded causal call. If a site's calls to one group overlap, each answer repeats the changes of a round trip, up to 16 KiB. That [jammed a slow link](resent-updates-jam-sites-link.md), so each node now has a share too.
 
-**What is left.** If more than that is on its way, it isn't sent again: each answer could otherwise carry megabytes, and jam the link. The other way is to hold each answer until the copy has caught up, as is done briefly for a client with no standby. A cut would then leave a saved write unanswered, where today its client is answered and can go on at any other entry. We built neither. `TestASiteThatMissesALargeUpdateServesItsSessionsWhenCutOff` is expected to fail.
+**What is left.** If more than that is on its way, or the share is spent, it isn't sent again: each answer could otherwise carry megabytes, and jam the link. The other way is to hold each answer until the copy has caught up, as is done briefly for a client with no standby. A cut would then leave a saved write unanswered, where today its client is answered and can go on at any other entry. We built neither. `TestASiteThatMissesALargeUpdateServesItsSessionsWhenCutOff` is expected to fail.
