@@ -23,6 +23,7 @@ type merge struct {
 	began  uint64 // the stream's position
 	now    int64
 	reruns int
+	labour int
 }
 
 func (s *Server) beginMerge(g *group, id uint64) (m merge, open bool) {
@@ -49,6 +50,10 @@ func (s *Server) push(g *group, c *route.Call, p *copies.Push) {
 		w := &p.Writes[i]
 		if w.Position != m.stream.Position+1 && (!mutant.On("owner commits past a gap") || w.Position <= m.stream.Position) {
 			continue
+		}
+		if m.labour += m.Labour(&m.stream, w); m.labour > state.MaxLabour && m.stream.Position > m.began {
+			s.commitPart(g, c, &m)
+			return
 		}
 		if alone := s.mergeNext(g, c, &m, p, i); alone != nil && m.stream.Position == m.began {
 			alone()

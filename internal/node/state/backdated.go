@@ -13,7 +13,7 @@ type backdated struct {
 	key     string
 	stream  uint64
 	effects []function.Effect
-	found   []retained // that had yet to expire then
+	found   []retained // that had yet to expire then; only the first, for adds that count
 	present []byte     // the key's live value before the merge, or nil
 }
 
@@ -57,9 +57,14 @@ func (d *Draft) meetingEnds(w *Write, now int64) (all []*backdated) {
 		if b == nil {
 			b = &backdated{key: valueKeys + e.Key, stream: w.From}
 			b.present = bytes.Clone(d.openAt(b.key, now).stored)
-			b.found, byKey[e.Key], all = past.of(b.key), b, append(all, b)
+			byKey[e.Key], all = b, append(all, b)
 		}
 		b.effects = append(b.effects, e)
+	}
+	for _, b := range all {
+		if b.found = past.firstOf(b.key); len(b.found) > 0 && (b.overwrite() >= 0 || w.ID != "" && d.Repeats(w)) {
+			b.found = past.of(b.key)
+		}
 	}
 	return slices.DeleteFunc(all, func(b *backdated) bool { return len(b.found) == 0 && !slices.ContainsFunc(b.effects, endedSince) })
 }

@@ -168,3 +168,34 @@ func TestAnOwnersRunCountsInACounterThatEndsMeanwhile(t *testing.T) {
 		g.mustShow(t, want)
 	}
 }
+
+func TestALateAddCostsTheSameHoweverManyCountersFollow(t *testing.T) {
+	allocations := func(rounds int) float64 {
+		g := newCutGroup(addFor(1, 3000))
+		w := g.atSite(addTo(1, 3000))
+		g.sweepAt(4000)
+		for range rounds {
+			g.atOwner(addFor(1, g.now+1))
+			g.sweepAt(g.now + 2)
+		}
+		return testing.AllocsPerRun(1, func() {
+			d := g.draft()
+			d.Cluster = g.cluster
+			d.Merge(w, g.now)
+		})
+	}
+	if few, many := allocations(30), allocations(300); many > 2*few {
+		t.Errorf("the merge allocates %v times, and %v for ten times the counters", few, many)
+	}
+}
+
+func TestAWritesLabourCountsTheCountersThatItGoesThrough(t *testing.T) {
+	g := afterRounds(300)
+	put := g.site.pending[0]
+	add := g.atSite(addTo(1, 90_000))
+	before := g.draft().Labour(&Stream{}, &put)
+	g.push(g.site)
+	if after := g.draft().Labour(&Stream{}, add); before < 300 || after < 200 {
+		t.Errorf("a put that joins 300 counters counts as %d, and an add to them as %d", before, after)
+	}
+}
