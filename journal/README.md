@@ -23,6 +23,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A causal write that can't be merged rightly is kept](decisions/bounded-and-causal/kept-writes.md)
 - [Old code's causal writes go through the migration](decisions/bounded-and-causal/late-writes.md)
 - [A causal write is saved or refused, and a session is told what it has lost](decisions/bounded-and-causal/lost-writes.md)
+- [What it costs to keep local writes in order](decisions/bounded-and-causal/refusing-for-order.md)
 - [A resent write stands in for the first](decisions/bounded-and-causal/resent-writes.md)
 - [Retaining expired values for late writes](decisions/bounded-and-causal/retained-values.md)
 - [Bounded reads when the monotonic clock misses time](decisions/bounded-and-causal/stopped-clocks.md)
@@ -381,6 +382,7 @@ An entry describes the code as it was when it was written, in the words of that 
 
 ### Causal
 
+- [A saved add was lost if it was running as its counter's old end passed](bugs/causal/add-running-at-old-end-is-lost.md)
 - [An add was lost from a counter that was renewed in time](bugs/causal/add-to-renewed-counter-is-lost.md)
 - [An `AddFor` was dropped, and its counter never ended](bugs/causal/addfor-lost-counter-stays.md)
 - [A far site confirmed a result that wasn't stored](bugs/causal/blind-run-goes-by-map-order.md)
@@ -393,6 +395,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [What a causal group still can't do](bugs/causal/causal-limits.md)
 - [A causal session saw a key again after it had ended](bugs/causal/causal-session-sees-ended-key-again.md)
 - [A crashed site with an absent buddy held up backups, deletes and migrations](bugs/causal/crashed-site-waits-for-absent-buddy.md)
+- [A site that is cut off as it replaces a buddy takes no local writes](bugs/causal/cut-amid-new-buddies-stops-local-writes.md)
 - [A site that is cut off between two streams takes no local writes](bugs/causal/cut-between-streams-stops-local-writes.md)
 - [A cut-off node kept a longer bound after a deploy had lowered it](bugs/causal/cut-off-copy-keeps-longer-bound.md)
 - [A cut-off node threw away its copy after two idle minutes](bugs/causal/cut-off-node-drops-idle-causal-group.md)
@@ -414,6 +417,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A key that had ended at a cut-off site showed again elsewhere](bugs/causal/key-ended-at-cut-off-site-shows-again.md)
 - [A late add brought back a count that was deleted](bugs/causal/late-add-brings-back-deleted-count.md)
 - [A late `AddFor` erased a saved put](bugs/causal/late-addfor-erases-saved-put.md)
+- [A site's late adds stalled the owner's node](bugs/causal/late-adds-scan-all-later-counters.md)
 - [A late delete took a counter twice](bugs/causal/late-delete-takes-counter-twice.md)
 - [A late local answer made TypeScript keep a write that was saved](bugs/causal/late-local-answer-brings-write-back.md)
 - [A counter that was prolonged in a cut lost a saved add](bugs/causal/late-renewal-drops-saved-add.md)
@@ -435,10 +439,12 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A refused delete left sites unable to take local writes](bugs/causal/refused-delete-closes-sites.md)
 - [A session wasn't told that its write had been set aside](bugs/causal/refused-write-goes-untold.md)
 - [`remove` discarded saved causal writes](bugs/causal/remove-discards-saved-causal-writes.md)
+- [A counter that ended amid a merge lost its saved count](bugs/causal/renewal-ends-amid-merge-loses-count.md)
 - [A write's second run missed keys that had expired since its first](bugs/causal/rerun-misses-keys-that-expired-since.md)
 - [A second run read a value that its own site had replaced](bugs/causal/rerun-reads-replaced-retained-value.md)
 - [A second run saw a key from its future](bugs/causal/rerun-sees-key-from-its-future.md)
 - [A resend ran a kept write after its client's later ones](bugs/causal/resend-of-set-aside-write-lands-last.md)
+- [Answers repeated a round trip's updates, and jammed a site's link](bugs/causal/resent-updates-jam-sites-link.md)
 - [A resent local write was overwritten by an earlier one](bugs/causal/resent-write-loses-to-earlier-write.md)
 - [A site that restarted while cut off refused reads](bugs/causal/restarted-cut-off-site-refuses-reads.md)
 - [A site that restarted in a cut-off domain let its first calls hang](bugs/causal/restarted-site-forwards-instead-of-waiting.md)
@@ -448,6 +454,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a hedged delete, the site's next delete destroyed adds that it never counted](bugs/causal/retried-take-loses-saved-adds.md)
 - [An entry said that a group was deleted, and then answered from its copy](bugs/causal/site-answers-after-its-404.md)
 - [A node behind a cut link refuses a causal group once it is cut off altogether](bugs/causal/site-behind-cut-link-refuses-when-cut-off.md)
+- [A site that was cut off as it turned far took no local writes](bugs/causal/site-turning-far-stops-local-writes.md)
 - [One function's stalled writes made a node refuse every causal write](bugs/causal/stalled-writes-block-all-causal-writes.md)
 - [Writes that the second release left late could be merged wrongly](bugs/causal/stored-late-writes-merge-wrongly.md)
 - [An entry served a strict group from a causal copy](bugs/causal/strict-group-is-served-as-causal.md)
@@ -489,6 +496,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)
 - [One lost write failed every repeat after it](bugs/clients/one-loss-fails-every-repeat.md)
 - [One loss failed two calls, in TypeScript and C#](bugs/clients/one-loss-fails-many-calls.md)
+- [Calls that overlap as a cut begins leave a session that no entry serves](bugs/clients/overlapping-calls-split-a-session.md)
 - [After the phone's date was set, a hedged write failed as bad_request](bugs/clients/phone-clock-step-fails-hedged-write.md)
 - [A read before its repeats stranded a player's writes at a cut-off site](bugs/clients/read-before-repeats-strands-them.md)
 - [Over plain HTTP, a redial kept a call from its third entry](bugs/clients/redial-keeps-call-from-third-entry.md)
