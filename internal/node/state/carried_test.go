@@ -163,7 +163,9 @@ func TestAnOwnersRunCountsInACounterThatEndsMeanwhile(t *testing.T) {
 			d.ApplyAsOf(effects, 2990, g.now)
 			d.Header.Version++
 		})
-		g.mustShow(t, "absent")
+		if err := g.differsFrom("absent"); err != nil {
+			t.Error(err)
+		}
 		g.converge(g.site)
 		g.mustShow(t, want)
 	}
