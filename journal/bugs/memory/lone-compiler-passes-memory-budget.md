@@ -8,4 +8,6 @@
 
 **Why it stays.** A compiler that needs more than the budget either passes it or never finishes. To end it would leave a small edge refusing every call to an ordinary function, on a machine that has the memory. Only compiling elsewhere would avoid both, and nodes have no way to give each other compiled code.
 
+**What was tried.** Collecting the compiler's garbage sooner gains little. On one core, the samples' module peaked at 63 MiB of private memory, and at 56 with `GOGC=10`, for a sixth more time.
+
 **Test.** `TestALoneCompilerKeepsToTheBudget` is expected to fail.

@@ -23,6 +23,7 @@ A heap profile of the causal group's owner, taken after a collection, had 292 Mi
 The other edge had 176 MiB live, in much the same places.
 
 **What was tried.** A build sent any update of over 10 MiB as a snapshot in pieces, which spares the frames. The owner then peaked at 251, 267 and 332 MiB, against 349 and 454. But the other edge rose from 228 to between 237 and 263, and the runs took longer, so that was dropped. No one copy is most of the excess, and refusing the write would refuse what the limits allow.
+Another build handed large frames to the writers uncopied, and gave the log's buffer no slack and freed it at once. The owner peaked at 365, 415 and 438 MiB, against 354 to 356, so that was dropped too.
 A fix would send and log a write in pieces, or share one buffer among the log and the links. Keeping a hash of each key in the index would halve the write, but changes the stored format,
 and isn't enough: with no lifetimes the edge still peaked at 296 MiB.
 
