@@ -3,6 +3,7 @@ package operate
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"tagalong/client"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/service"
 )
 
@@ -26,36 +28,54 @@ func TestARestoreIsMendableOnlyIfAnotherRunCouldPutAGroupInPlace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, source := newWarehouse(t, 3, false)
-			var noted client.RestoreProgress
-			node := httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
-				switch path := r.URL.Path; {
-				case strings.HasPrefix(path, "/v1/bulk/"): // leaves all to be done singly
-				case strings.HasPrefix(path, "/v1/groups/f/1/"):
-					refuse(answer, call.NoQuorum)
-				case path == "/v1/status":
-					var node client.NodeStatus
-					node.Status = &service.Status{SomeStranded: test.stranded}
-					_ = json.NewEncoder(answer).Encode(client.ClusterStatus{Nodes: []client.NodeStatus{node}})
-				case path == "/v1/restore" && r.Method == http.MethodPut:
-					noted = client.RestoreProgress{}
-					_ = json.NewDecoder(r.Body).Decode(&noted)
-				default:
-					w.ServeHTTP(answer, r)
-				}
-			}))
-			defer node.Close()
-			damaged, file := Connect([]string{node.URL}, "token"), new(bytes.Buffer)
-			if !test.saved {
-				source = damaged
-			}
-			if _, err := source.Backup(t.Context(), file); err != nil {
-				t.Fatal(err)
-			}
-			result, err := damaged.Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true})
-			if err != nil || len(result.Failed) != 1 || noted.Stage != schema.Restored || leavesAMix(noted) != test.mendable {
-				t.Errorf("it gave %+v and %v, and noted %+v", result, err, noted)
+			if noted := restoreBesideSilentGroup(t, test.saved, service.Status{SomeStranded: test.stranded}); leavesAMix(noted) != test.mendable {
+				t.Errorf("it noted %+v", noted)
 			}
 		})
 	}
+}
+
+func restoreBesideSilentGroup(t *testing.T, saved bool, status service.Status) client.RestoreProgress {
+	w, source := newWarehouse(t, 3, false)
+	var noted client.RestoreProgress
+	node := httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+		switch path := r.URL.Path; {
+		case strings.HasPrefix(path, "/v1/bulk/"): // leaves all to be done singly
+		case strings.HasPrefix(path, "/v1/groups/f/1/"):
+			refuse(answer, call.NoQuorum)
+		case path == "/v1/status":
+			var node client.NodeStatus
+			node.Status = &status
+			_ = json.NewEncoder(answer).Encode(client.ClusterStatus{Nodes: []client.NodeStatus{node}})
+		case path == "/v1/restore" && r.Method == http.MethodPut:
+			noted = client.RestoreProgress{}
+			_ = json.NewDecoder(r.Body).Decode(&noted)
+		default:
+			w.ServeHTTP(answer, r)
+		}
+	}))
+	defer node.Close()
+	damaged, file := Connect([]string{node.URL}, "token"), new(bytes.Buffer)
+	if !saved {
+		source = damaged
+	}
+	if _, err := source.Backup(t.Context(), file); err != nil {
+		t.Fatal(err)
+	}
+	result, err := damaged.Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true})
+	if err != nil || len(result.Failed) != 1 || noted.Stage != schema.Restored {
+		t.Errorf("it gave %+v and %v, and noted %+v", result, err, noted)
+	}
+	return noted
+}
+
+func TestARestoreIsNotMendableForALostGroupThatNoStatusNames(t *testing.T) {
+	t.Parallel()
+	status := service.Status{Stranded: 9, SomeStranded: strings.Fields("e/1 e/2 e/3 e/4 e/5 e/6 e/7 e/8")}
+	knownbug.Shows(t, "many-lost-groups-spoil-backups-after-restore", func() error {
+		if leavesAMix(restoreBesideSilentGroup(t, true, status)) {
+			return errors.New("the restore counts as unfinished")
+		}
+		return nil
+	})
 }

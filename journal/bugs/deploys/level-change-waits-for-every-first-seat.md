@@ -7,6 +7,8 @@
 **Cause.** One first seat that lacks the notice of the change can begin a group at the old level. The others follow an owner without asking whether they would have begun it.
 
 **What was considered, and not built.** Most of each set's word would do if a seat that has the notice refused to follow an unlisted newborn. But the one that began it keeps its seat, and any later roll call enters that group, at the old level, since it can't tell
-a birth that never committed from one that did. Undoing such a birth needs a new rule in the consensus core, whose failure would lose a write. The refusal loses nothing, and the code can be deployed under another name.
+a birth that never committed from one that did.
+
+A fix exists while most of each set answers. The seats would be fenced by the notice, as they are by lost disks, and the name born again in [generation 1](../../../docs/minted-names.md#birth-on-other-voters). But the directory would also have to refuse a roll call's entry at an earlier level, and a silent regional be kept from bearing groups when it returns. A mistake there would lose a write. The refusal loses nothing, and the code can be deployed under another name.
 
 **Test.** `TestALevelChangesBesideAnEdgeThatIsOut` is expected to fail.
