@@ -23,13 +23,22 @@ func (s *share) origin() uint64 {
 
 func (s *share) holds(version uint64) bool { return s.cut < version && version <= s.last }
 
-// holding finds the share that has an add of a stream past its cut.
-func (t *tally) holding(stream, version uint64) *share {
-	if s := t.shareOf(stream); s != nil && s.holds(version) {
+// fits reports whether an echo's adds can be a share's, past its cut. Late adds may go to two counters of a key by turns, so versions alone don't tell.
+func (s *share) fits(e *echo) bool {
+	if !s.holds(e.first) || e.last > s.last {
+		return false
+	}
+	start := e.start()
+	return !e.run || e.last < e.first || (start.version > s.cut || start.total == s.taken) && (e.last < s.last || e.end == s.total)
+}
+
+// holding finds the share that an echo fits.
+func (t *tally) holding(e *echo) *share {
+	if s := t.shareOf(e.stream); s != nil && s.fits(e) {
 		return s
 	}
 	for i := range t.shares {
-		if s := &t.shares[i]; s.origin() == stream && s.holds(version) {
+		if s := &t.shares[i]; s.origin() == e.stream && s.fits(e) {
 			return s
 		}
 	}

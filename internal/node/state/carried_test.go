@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tagalong/internal/function"
+	"tagalong/internal/knownbug"
 )
 
 // afterRounds has a cut-off site renew a counter, which so many others then follow at the owner.
@@ -200,4 +201,45 @@ func TestAWritesLabourCountsTheCountersThatItGoesThrough(t *testing.T) {
 	if after := g.draft().Labour(&Stream{}, add); before < 300 || after < 200 {
 		t.Errorf("a put that joins 300 counters counts as %d, and an add to them as %d", before, after)
 	}
+}
+
+// addByTurns has another site's adds go to a live counter and a retained one by turns. The renewing site has run one of them too.
+func addByTurns(before, after int64, renew func(cutGroup)) error {
+	g := newCutGroup(addFor(1, 3000))
+	other := g.cutOffAnother()
+	g.atSite(putValue("1", 5000))
+	if before != 0 {
+		other.atSite(addTo(before, 3000))
+	}
+	g.now = 3200
+	other.atSite(addFor(100, 7000))
+	early := len(other.site.pending)
+	other.atSite(addTo(4000, 7000)).ID = g.atSite(addTo(4000, 5000)).ID
+	g.atSite(prolong(4001, 0))
+	if g.sweepAt(5500); after != 0 {
+		other.atSite(addTo(after, 7000))
+	}
+	for range early {
+		g.push(other.site)
+	}
+	g.push(g.site)
+	other.rerun(func(_, end int64) function.Effect { return addTo(4000, end) })
+	if after != 0 {
+		g.push(other.site)
+	}
+	g.push(g.site)
+	renew(g)
+	return g.differsFrom(fmt.Sprint(4101+before+after, " until 90000"))
+}
+
+func TestARepeatedAddIsNotLookedForInAnotherCounterOfItsKey(t *testing.T) {
+	if err := addByTurns(20, 0, func(g cutGroup) { g.rerun(prolong) }); err != nil {
+		t.Error(err)
+	}
+	for _, before := range []int64{0, 20} {
+		if err := addByTurns(before, 8, func(g cutGroup) { g.rerun(prolong) }); err != nil {
+			t.Error(err)
+		}
+	}
+	knownbug.Shows(t, "repeated-add-is-taken-from-two-counters", func() error { return addByTurns(0, 8, func(g cutGroup) { g.push(g.site) }) })
 }

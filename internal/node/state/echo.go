@@ -215,7 +215,7 @@ func (d *Draft) noteRepeat(effects []function.Effect, first *Origin) {
 		e, echoes := first.echoOn(key, all, added[key], digest)
 		old := d.open(valueKeys + key)
 		t := decodeTally(old.tally)
-		s := t.holding(e.stream, e.first)
+		s := t.holding(&e)
 		if s == nil || !echoes {
 			continue
 		}
