@@ -442,6 +442,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A session wasn't told that its write had been set aside](bugs/causal/refused-write-goes-untold.md)
 - [`remove` discarded saved causal writes](bugs/causal/remove-discards-saved-causal-writes.md)
 - [A counter that ended amid a merge lost its saved count](bugs/causal/renewal-ends-amid-merge-loses-count.md)
+- [A repeated add is taken from two counters of its key](bugs/causal/repeated-add-is-taken-from-two-counters.md)
 - [A write's second run missed keys that had expired since its first](bugs/causal/rerun-misses-keys-that-expired-since.md)
 - [A second run read a value that its own site had replaced](bugs/causal/rerun-reads-replaced-retained-value.md)
 - [A second run saw a key from its future](bugs/causal/rerun-sees-key-from-its-future.md)
