@@ -410,6 +410,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A deposed owner showed old causal state long after healing](bugs/causal/deposed-owner-shows-old-causal-state.md)
 - [A discarded write ran when its client sent it again](bugs/causal/discarded-write-is-resent-and-runs.md)
 - [A drained buddy never looked empty](bugs/causal/drained-buddy-never-looks-empty.md)
+- [A dropped add made a second run add to a counter from its future](bugs/causal/dropped-add-antedates-next-counter.md)
 - [Early writes take a group past its limit](bugs/causal/early-writes-pass-group-limit.md)
 - [A far site applied a second call under a used ID](bugs/causal/far-site-applies-two-calls-under-one-id.md)
 - [A full owner forgot the copies of a group that was in use](bugs/causal/full-owner-forgets-copies.md)

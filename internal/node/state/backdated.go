@@ -23,7 +23,7 @@ func (d *Draft) backdate(w *Write, now int64) (all []*backdated) {
 		return nil
 	}
 	for _, e := range w.Effects {
-		if onValue(e) && e.Op != function.Delete {
+		if onValue(e) && e.Op != function.Delete && !outlived(&e, now) {
 			d.antedate(valueKeys+e.Key, w.Run.Now) // here it may have begun later
 		}
 	}

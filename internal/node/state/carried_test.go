@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -242,4 +243,18 @@ func TestARepeatedAddIsNotLookedForInAnotherCounterOfItsKey(t *testing.T) {
 		}
 	}
 	knownbug.Shows(t, "repeated-add-is-taken-from-two-counters", func() error { return addByTurns(0, 8, func(g cutGroup) { g.push(g.site) }) })
+}
+
+func TestAnAddThatHasEndedLeavesTheNextCountersBirthAlone(t *testing.T) {
+	g := newCutGroup()
+	other := g.cutOffAnother()
+	g.atSite(addFor(1, 1500))
+	g.now = 3000
+	other.atSite(addFor(500, 90_000))
+	g.sweepAt(5000)
+	g.atOwner(addFor(20, 8000))
+	g.push(g.site)
+	g.sweepAt(9000)
+	other.rerun(func(_, end int64) function.Effect { return addFor(500, cmp.Or(end, 90_000)) })
+	g.mustShow(t, "500 until 90000")
 }
