@@ -38,6 +38,7 @@ type session struct {
 	counts map[key]int64        // the last that it saw
 	last   map[key]*causalWrite // that it made or saw, in a careful group
 	fragile
+	keptSeen
 }
 
 // attempt is an operation on a causal group.
@@ -55,14 +56,19 @@ type attempt struct {
 // its own writes, those that it read, and all that they in turn depended on.
 type causalCheck struct {
 	*group
-	keys   map[key]*causalKey
-	forks  int32
-	lossAt *history.Time // from when a write may be gone; found when first needed
-	all    []*request
+	keys     map[key]*causalKey
+	forks    int32
+	lossAt   *history.Time // from when a write may be gone; found when first needed
+	all      []*request
+	kept     []keptWrite
+	sessions map[uint64]*session // by client
 }
 
 func (g *group) causal(ctx context.Context, requests []*request) *Finding {
 	c := &causalCheck{group: g, keys: map[key]*causalKey{}, all: requests}
+	if found := c.findKept(); found != nil {
+		return found
+	}
 	attempts := c.attempts(requests)
 	byEnd := slices.Clone(attempts)
 	slices.SortStableFunc(byEnd, func(a, b *attempt) int { return cmp.Compare(a.end(), b.end()) })
@@ -123,6 +129,7 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 	slices.SortStableFunc(attempts, func(a, b *attempt) int { return cmp.Compare(a.op.Start, b.op.Start) })
 
 	sessions, latest := map[uint64]*session{}, map[uint64]*attempt{}
+	c.sessions = sessions
 	for i, a := range attempts {
 		client := a.op.Client
 		if sessions[client] == nil || client == 0 {
@@ -174,7 +181,10 @@ func (c *causalCheck) classify(r *request) *causalWrite {
 			}
 		}
 	}
-	if r.rival && !c.careful || r.verb == cas && reruns || slices.ContainsFunc(r.attempts, wasKept) {
+	if i := slices.IndexFunc(r.attempts, wasKept); i >= 0 {
+		w.doubtAt = min(w.doubtAt, r.attempts[i].Start-2*c.clockError)
+	}
+	if r.rival && !c.careful || r.verb == cas && reruns {
 		w.localCas = w.siteRun()
 		w.doubtAt = math.MinInt64
 		return w
@@ -204,7 +214,10 @@ func (c *causalCheck) begin(a *attempt) {
 func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	if a.op.Code == call.SessionLost {
 		a.session.fragile = nil
-		return c.explainLoss(a.op)
+		return c.explainLoss(a)
+	}
+	if a.op.Code == "" {
+		c.meetKept(a)
 	}
 	if a.op.Code != "" || a.verb == unmodelled {
 		return nil

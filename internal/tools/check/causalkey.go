@@ -240,7 +240,7 @@ func (h *causalKey) checkFinal(ctx context.Context) *Finding {
 	for _, w := range h.writes {
 		if w.required {
 			sum += w.n
-		} else {
+		} else if !slices.ContainsFunc(w.attempts, wasKept) {
 			optional.add(w.action, w.start)
 		}
 	}

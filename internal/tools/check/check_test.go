@@ -56,6 +56,8 @@ func parse(t *testing.T, name string, level call.Level, script string) []history
 				op.Epoch = number(value)
 			case "v":
 				op.Version = number(value)
+			case "kept":
+				op.Kept = true
 			default:
 				op.Local, op.Final = op.Local || name == "local", op.Final || name == "final"
 			}
@@ -270,6 +272,39 @@ var scripts = []struct {
 		1 0 1 put {"key":"k","value":"a"} {} node=a «local|»
 		wipe a 2
 		1 3 4 get {"key":"k"} session_lost`},
+	{"write kept though its ID was its own", "kv/g", call.Causal, Durable, `
+		1 0 1 put {"key":"j","value":"a"} {} id=«x|y» node=b
+		2 2 3 put {"key":"k","value":"b"} {} id=x node=a local kept`},
+	{"write kept though its disk was sound", "kv/g", call.Causal, Durable, `
+		1 0 1 put {"key":"k","value":"b"} {} node=a local kept
+		wipe «a|b» 2`},
+	{"spend kept though it rests on saved writes", "inventory/g", call.Causal, Durable, `
+		1 0 1 grant {"item":"a","n":5} {"count":5} node=a «local|»
+		1 2 3 spend {"item":"a","n":2} {"count":3} node=a local kept`},
+	{"kept write lost though its repeat was saved", "inventory/g", call.Causal, Durable, `
+		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
+		1 2 3 spend {"item":"a","n":2} {"count":3} id=x node=a local kept
+		0 4 5 spend {"item":"a","n":2} «function_error|{"count":3}» id=x node=b
+		0 6 7 list {} {"items":{"a":5}} final`},
+	{"kept write takes effect", "inventory/g", call.Causal, Durable, `
+		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
+		1 2 3 spend {"item":"a","n":2} {"count":3} node=a local kept
+		0 4 5 list {} {"items":{"a":«5|3»}} final`},
+	{"session misses its kept write untold", "inventory/g", call.Causal, CausalOrder, `
+		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
+		1 2 3 spend {"item":"a","n":2} {"count":3} id=x node=a local kept
+		1 4 5 list {} «session_lost|session_behind»
+		1 6 7 list {} {"items":{"a":5}} node=b`},
+	{"session lost far from a kept write", "inventory/g", call.Causal, ValidRequest, `
+		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
+		1 2 3 spend {"item":"a","n":2} {"count":3} id=x node=a local kept
+		2 4 5 list {} «{"items":{"a":3}} node=a|{"items":{}} node=b»
+		2 6 7 list {} session_lost`},
+	{"session lost twice for one kept write", "inventory/g", call.Causal, ValidRequest, `
+		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
+		1 2 3 spend {"item":"a","n":2} {"count":3} id=x node=a local kept
+		1 4 5 list {} session_lost
+		1 6 7 list {} «timeout|session_lost»`},
 	{"causal repeat counted twice", "kv/g", call.Causal, AtMostOnce, `
 		1 0 1 add {"key":"k","n":1} {"count":1} id=x node=a local
 		1 3 4 add {"key":"k","n":1} {"count":1} id=x node=b

@@ -42,26 +42,19 @@ func (f fragile) totals() (sum totals) {
 	return sum
 }
 
-// explainLoss demands that session_lost follows the loss of a disk that may have held a write alone, or a write that was kept.
-func (c *causalCheck) explainLoss(op *history.Op) *Finding {
+// explainLoss demands that session_lost follows the loss of a disk that may have held a write alone, or the sight of a write that was kept.
+func (c *causalCheck) explainLoss(a *attempt) *Finding {
 	if c.lossAt == nil {
 		c.lossAt = new(c.firstLoss())
 	}
-	if op.End < *c.lossAt {
-		return violation(ValidRequest, "a session was told that it had lost a write, though no disk had taken one with it", op)
+	if a.op.End < *c.lossAt && !c.tellsOfKept(a) {
+		return violation(ValidRequest, "a session was told that it had lost a write, though no disk had taken one with it", a.op)
 	}
 	return nil
 }
 
-func wasKept(op *history.Op) bool { return op.Local && op.Kept }
-
 func (c *causalCheck) firstLoss() history.Time {
 	first, slack := never, 2*c.clockError
-	for _, r := range c.all {
-		if i := slices.IndexFunc(r.attempts, wasKept); i >= 0 {
-			first = min(first, r.attempts[i].Start-slack)
-		}
-	}
 	for _, loss := range c.losses {
 		exposed := func(op *history.Op) bool {
 			unsaved := op.Local && op.Node == loss.Node || !op.Local && (op.Code != "" || loss.Start-slack <= op.End)
