@@ -635,6 +635,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A dead edge made a later clean restart stop the root](bugs/disks/dead-stranger-spoils-restarts.md)
 - [An emptied replica was copied again only after a write](bugs/disks/emptied-replica-waits-for-a-write.md)
 - [A node panicked when its disk failed as Pebble changed manifests](bugs/disks/failed-folder-sync-panics.md)
+- [Damage from before the upgrade from the first release goes unseen](bugs/disks/first-releases-damage-goes-unseen.md)
 - [After going back to the fourth release, a trusted disk's sound log was taken for torn](bugs/disks/going-back-tears-trusted-log.md)
 - [A group is lost with most of its next voters, once one of them owns it](bugs/disks/handed-over-move-loses-group.md)
 - [`status --wait` passed before a restarted node had read its replicas](bugs/disks/healthy-before-replicas-are-checked.md)

@@ -30,11 +30,14 @@ type clockmaker struct {
 	over      bool
 	calmSince time.Duration // or zero during a fault
 	lastTimes map[*process]time.Time
-	reached   time.Time // the latest true time that most nodes of one kind have been sure of, and so have refused tokens by
+	reached   time.Time         // the latest true time that most nodes of one kind have been sure of, and so have refused tokens by
+	refused   time.Time         // the same, for any one node
+	stopped   map[*machine]bool // by a freeze or a boot, at some time
+	lags      []time.Duration   // of most regionals' clocks, at the last few looks
 }
 
 func (w *world) upsetClocks() {
-	c := &clockmaker{world: w, sent: pick(w.rand, time.Time{}, untold), lastTimes: map[*process]time.Time{}}
+	c := &clockmaker{world: w, sent: pick(w.rand, time.Time{}, untold), lastTimes: map[*process]time.Time{}, stopped: map[*machine]bool{}}
 	c.turnHourglasses()
 	c.watch()
 	w.pass(3 * time.Second)
@@ -70,6 +73,7 @@ func (c *clockmaker) freeze(machines []*machine) {
 	c.traceFault("freezes", machines, missed)
 	for _, m := range machines {
 		resume := m.pause()
+		c.stopped[m] = true
 		c.after(missed, func() {
 			if m.process.bootedAt -= missed; setAfter != 0 {
 				m.skew -= missed
@@ -102,6 +106,7 @@ func (c *clockmaker) boot(machines []*machine) {
 	c.traceFault("boots", machines, outage)
 	for _, m := range machines {
 		m.crashKeeping(0)
+		c.stopped[m] = true
 		m.skew = ahead + pick(c.rand, 0, 0, 0, -outage, -10*365*24*time.Hour, fast)
 		c.after(outage+c.upTo(5*time.Second), m.start)
 	}
@@ -120,17 +125,18 @@ func (c *clockmaker) cutOff(machines []*machine) {
 	rejoin()
 }
 
-// watch demands that no node's time falls, and that one which has heard its peers takes no token that most of them have long refused.
+const looksEvery, heardWithin = 50 * time.Millisecond, 3 * time.Second
+
+// watch demands that no node's time falls, and that one which has heard its peers takes no token that has been refused.
 func (c *clockmaker) watch() {
-	const heardWithin, apart = 3 * time.Second, service.ClockReach + timesAgreeWithin
-	sure := map[member.Kind][]time.Time{}
+	sure, ended := map[member.Kind][]time.Time{}, c.tokensEnded()
 	for _, m := range c.machines {
 		p := m.process
 		if p == nil || p.pauses > 0 {
 			continue
 		}
-		if latest := m.timeOfTokens(); c.calmSince != 0 && c.now-c.calmSince > heardWithin && !latest.IsZero() && c.reached.Sub(latest) > apart {
-			c.failf("%s takes tokens that ended %v ago", m.Name, c.reached.Sub(latest))
+		if latest := m.timeOfTokens(); c.calmSince != 0 && c.now-c.calmSince > heardWithin && !latest.IsZero() && ended.Sub(latest) > timesAgreeWithin {
+			c.failf("%s takes tokens that ended %v ago", m.Name, ended.Sub(latest))
 		}
 		if !ask(p, (*node.Node).SureOfTime) {
 			continue
@@ -144,13 +150,45 @@ func (c *clockmaker) watch() {
 	}
 	for kind, times := range sure {
 		slices.SortFunc(times, time.Time.Compare)
+		c.refused = laterOf(c.refused, times[len(times)-1])
 		if i := len(times) - len(c.allOf(kind))/2 - 1; i >= 0 && times[i].After(c.reached) {
 			c.reached = times[i]
 		}
 	}
 	if !c.over {
-		c.after(50*time.Millisecond, c.watch)
+		c.after(looksEvery, c.watch)
 	}
+}
+
+// tokensEnded gives the time up to which no token may pass any more. Only most regionals' clocks excuse one that a node has refused:
+// the time follows them back within their reach, and stays with them if most nodes of both kinds have stood still (frozen-node-takes-ended-tokens).
+func (c *clockmaker) tokensEnded() time.Time {
+	var lags []time.Duration
+	for _, m := range c.allOf(member.Regional) {
+		lags = append(lags, -m.skew)
+	}
+	slices.Sort(lags)
+	c.lags = append(c.lags[max(len(c.lags)-int(heardWithin/looksEvery), 0):], lags[len(lags)/2])
+	byClocks := epoch.Add(c.now - slices.Max(c.lags))
+	switch {
+	case byClocks.After(c.refused):
+		return c.refused
+	case c.mostStopped(member.Regional) && c.mostStopped(member.Edge):
+		return laterOf(byClocks, c.reached.Add(-service.ClockReach))
+	}
+	return laterOf(byClocks, c.refused.Add(-service.ClockReach))
+}
+
+func (c *clockmaker) mostStopped(kind member.Kind) bool {
+	all := c.allOf(kind)
+	return 2*len(slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return !c.stopped[m] })) > len(all)
+}
+
+func laterOf(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // timeOfTokens is the time that a token must outlast at a running node, or zero if it takes none.

@@ -9,3 +9,7 @@ No fix exists: the site sees the same whether or not the first call was made, an
 **A write is refused on its second run.** It spends what an earlier call gave it at the site, but that call's [run at the owner counts](write-builds-on-a-skipped-run.md), and gave nothing.
 No fix exists: the site can't tell that the earlier call has run elsewhere, so it must take both. The owner can then only set the second aside, or apply a write that its function refuses, which once made coins from nothing.
 `TestALocalWriteOnASoundDiskTakesEffect` is expected to fail.
+
+**It needn't have read that run.** A stricter checker showed this in one seed of 3,422. A spooled write doesn't say which keys it has read, so the owner runs every later one that read anything again. A spend from another counter is then refused if the other side has spent that too. With no skipped run, both would count, and overdraw it.
+The proof above doesn't cover this. Each write could store the keys that it read, but that changes the spool's format only to let an overdraft pass, and has not been built.
+`TestALocalWriteThatReadNothingOfASkippedRunTakesEffect` is expected to fail.

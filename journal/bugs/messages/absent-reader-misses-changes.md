@@ -6,4 +6,4 @@
 
 **Why there is no fix.** While no reader takes them, changes gather without end, and disks are finite. So a shard must in the end either drop the oldest or stop taking new ones. The second fills the groups' backlogs, which leaves the same choice there: drop changes, or refuse the players' writes because a reader is down. A larger shard only puts that off, and is slower to repair.
 
-**Test.** `TestAReaderThatWasAwayGetsEveryChange` is expected to fail. It also demands that the loss is marked.
+**Test.** `TestAReaderThatWasAwayGetsEveryChange` is expected to fail. It also demands that the loss is marked. `TestAFeedThatWasOutOfReachGetsEveryChange` is expected to fail too: there a cut fills a group's backlog of 16 MiB.

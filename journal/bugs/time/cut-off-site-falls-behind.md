@@ -28,4 +28,4 @@ The key must be there in the first run and gone in the second. To refuse it woul
 
 That proof doesn't cover a boot after the time has followed the clocks ahead. The regionals could keep a record of their steering for such a site. That has not been built.
 
-**Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks", "… after the time has followed the clocks ahead", "… and its process restarts", and three mutants. `TestALocalKeyOutlivesAFreezeAndABootOfItsSite` is expected to fail.
+**Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks", "… after the time has followed the clocks ahead", "… and its process restarts", and three mutants. `TestALocalKeyOutlivesAFreezeAndABootOfItsSite` is expected to fail. So is `TestALocalKeyOutlivesABootOfItsSiteAfterTheTimeHasFollowedTheClocks`.

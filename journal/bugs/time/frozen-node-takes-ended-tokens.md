@@ -1,6 +1,6 @@
 # A node whose date was frozen too takes ended tokens as it wakes
 
-**Narrowed, with no fix for the rest.** Found by an independent tester (a model), by reading. The simulator shows the node's time; no real process was tried.
+**Narrowed, with no fix for the other freezes.** Found by an independent tester (a model), by reading. The simulator shows the node's time; no real process was tried.
 
 **How it shows.** A node misses some time on all its clocks, and takes tokens that ended during the freeze.
 
@@ -16,4 +16,6 @@ The caller's time is no evidence against the caller.
 
 The seeds with wrong clocks showed one more case. If most regionals and most edges are frozen together, theirs is the cluster's time, and tokens go by it until most regionals' dates are set. To go by the others would let a minority of wrong clocks refuse every player.
 
-**Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass.
+A stricter check then showed the like after a boot, in one seed of 1,186. All nodes but one edge were off, and most regionals' clocks had missed the stop. With no node left running, that looks just like a short stop. One edge's word could make it 503, but one wrong edge could then refuse every player after a power cut, so that has not been built.
+
+**Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass, and `TestNoTokenOutlivesItsEndAfterAStopThatTheClocksMissed`.

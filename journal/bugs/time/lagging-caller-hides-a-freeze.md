@@ -32,4 +32,4 @@ A regional's word puts the node in doubt. An edge's makes every caller's time co
 **Bounded reads.** A cut-off copy that was frozen sees what one does that has only just been cut off, which must serve until its bound has passed. That has no fix.
 A copy with a peer in reach could await a witness, as a write does. That has not been built: no bounded read would then be answered on the spot.
 
-**Tests.** The story "an owner wakes from a freeze, and at once sets a key for a caller that lags by as much", the two after it, and two mutants. `TestAFrozenCopyKeepsItsBoundForACallerThatLagsByTheFreeze` is expected to fail.
+**Tests.** The story "an owner wakes from a freeze, and at once sets a key for a caller that lags by as much", the two after it, and two mutants. `TestAFrozenCopyKeepsItsBoundForACallerThatLagsByTheFreeze` is expected to fail. So are `TestAFrozenCopyInReachKeepsItsBoundForACallerThatLagsByTheFreeze` and `TestAKeyLastsThoughItsWitnessWasFrozenToo`.

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tagalong/internal/member"
+)
+
+func TestAKeyLastsThoughItsWitnessWasFrozenToo(t *testing.T) {
+	t.Parallel()
+	for witness, entry := range map[string]func(*stage) *machine{
+		"a nearest peer": func(s *stage) *machine { return s.owner },
+		"the entry":      func(s *stage) *machine { return s.c },
+	} {
+		t.Run(witness, func(t *testing.T) {
+			showsAt(t, strict, "lagging-caller-hides-a-freeze", func(s *stage) error {
+				a, frozen := newAuction(s), s.allOf(member.Edge)
+				a.call(entry(s), "look", argument{})
+				s.loseProbes(30*time.Second, frozen...)
+				s.freezeTogether(frozen)
+				_, err := a.try(entry(s), "start", twentySeconds, s.callerAhead(s.owner.skew))
+				setClocks(s.machines, 0)
+				if s.pass(5 * time.Second); err == nil && !a.call(s.a, "look", argument{}).Open {
+					return errors.New("a key of twenty seconds has ended after five")
+				}
+				return nil
+			})
+		})
+	}
+}
+
+// The copy could ask a peer, but answers on the spot.
+func TestAFrozenCopyInReachKeepsItsBoundForACallerThatLagsByTheFreeze(t *testing.T) {
+	t.Parallel()
+	showsAt(t, bounded, "lagging-caller-hides-a-freeze", func(s *stage) error {
+		put := s.put()
+		read := invoking(s.g.Group, "get", `{"key":"`+put.arg.Key+`"}`, "")
+		for range 20 {
+			s.callAt(s.c, read)
+			s.pass(100 * ms)
+		}
+		wake := s.drop(anyone, s.c) // a frozen machine takes no packets
+		s.freeze(s.c, func() {
+			s.stranger().must(put, s.a, failOverWithin)
+			s.pass(frozenFor)
+		}, false)
+		wake()
+		defer setClocks(s.machines, 0)
+		read.Sent = s.callerAhead(s.c.skew)
+		if seen := s.callAt(s.c, read); seen.Err == nil && !strings.Contains(string(seen.Result), `"x"`) {
+			return errors.New("a read has missed a write of fifteen seconds ago")
+		}
+		return nil
+	})
+}
+
+// The key may be short by an eighth and 3 s, so it must last for 14.5 s.
+func TestALocalKeyOutlivesABootOfItsSiteAfterTheTimeHasFollowedTheClocks(t *testing.T) {
+	t.Parallel()
+	showsAt(t, causal, "cut-off-site-falls-behind", func(s *stage) error {
+		s.keepsMemory = false
+		sign := s.signAt(s.c)
+		s.isolate(s.c)
+		setClocks(s.machines, 9*time.Second)
+		s.c.skew = 0
+		s.pass(80 * time.Second)
+		began := s.now
+		s.expect(s.c.Name, showing(sign, time.Time{}), "{}")
+		s.restart(s.c)
+		s.heal()
+		lasts := func(age time.Duration) bool {
+			s.pass(began + age - s.now)
+			seen := s.callAt(s.owner, invoking(sign, "look", "{}", ""))
+			s.mustWork(seen.Err)
+			return strings.Contains(string(seen.Result), "first")
+		}
+		if !lasts(8 * time.Second) {
+			s.failf("the write doesn't reach the owner")
+		}
+		if !lasts(14 * time.Second) {
+			return errors.New("a key of twenty seconds has ended after fourteen")
+		}
+		return nil
+	})
+}
+
+// The stop seems to have taken no time, and one edge's word against that isn't enough.
+func TestNoTokenOutlivesItsEndAfterAStopThatTheClocksMissed(t *testing.T) {
+	t.Parallel()
+	showsAt(t, strict, "frozen-node-takes-ended-tokens", func(s *stage) error {
+		const stop = 30 * time.Second
+		off := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == s.c })
+		s.keepsMemory = false
+		for _, m := range off {
+			m.crashKeeping(0)
+		}
+		s.pass(stop)
+		setClocks(off, -stop)
+		defer setClocks(off, 0)
+		s.heal()
+		if s.pass(10 * time.Second); !s.b.timeOfTokens().IsZero() && s.b.tokensAreLate() > timesAgreeWithin {
+			return fmt.Errorf("a token would outlive its end by %v", s.b.tokensAreLate())
+		}
+		return nil
+	})
+}
