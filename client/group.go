@@ -215,7 +215,7 @@ func (c *Client) remind() {
 		op.group.used = now
 	}
 	maps.DeleteFunc(c.groups, func(_ call.Group, g *group) bool {
-		return !g.followed && !g.causal && g.line.last == nil && now-g.used > 2*recentUse
+		return !g.followed && !g.causal && g.line.last == nil && len(g.line.stops) == 0 && now-g.used > 2*recentUse
 	})
 	c.steer() // lets go of a site that no group needs any more
 	c.approach(false)

@@ -125,7 +125,7 @@ func TestGivenUpCallsHoldUpNoMethodThatIsNew(t *testing.T) {
 				old.ID, old.Once = id(), true
 				<-begin(p, old)
 			}
-			ended := map[string]bool{}
+			ended, stopped := map[string]bool{}, map[string]bool{}
 			r.a.Script(func(req call.Request, done func(call.Reply)) {
 				switch early := slices.ContainsFunc(req.Order.After, func(e call.Earlier) bool { return !ended[e.ID] }); {
 				case req.Method == "look":
@@ -136,8 +136,15 @@ func TestGivenUpCallsHoldUpNoMethodThatIsNew(t *testing.T) {
 					ended[req.ID] = true
 					done(call.Reply{Level: call.Strict})
 				default:
-					if len(ended) != held || slices.Contains(req.Order.Stops, call.AnyID) != (id() != "") {
-						r.Errorf("the write ran after %d calls were settled, and stopped %q", len(ended), req.Order.Stops)
+					for _, id := range req.Order.Stops {
+						stopped[id] = true
+					}
+					if len(req.Order.Stops) == call.MaxStops {
+						done(call.Reply{Err: call.Errorf(call.OutOfTurn, "there may be more"), Path: call.Stopped})
+						return
+					}
+					if len(ended) != held || (len(stopped) == 70) != (id() != "") {
+						r.Errorf("the write ran after %d calls were settled, and %d stopped", len(ended), len(stopped))
 					}
 					done(call.Reply{Level: call.Strict, Saved: call.SavedYes})
 				}

@@ -1,11 +1,9 @@
 package client
 
-import (
-	"maps"
-	"slices"
+import "tagalong/internal/call"
 
-	"tagalong/internal/call"
-)
+// maxKeptStops is how many IDs a line gathers before it stops all of its caller's, which costs that caller's other Clients a round trip.
+const maxKeptStops = 512
 
 // stops are the program's own IDs of writes that have failed. Each may have been the repeat of another Client's write,
 // which may still be on its way. Later writes carry them, until the group says that it has stopped those attempts.
@@ -20,7 +18,7 @@ func (op *operation) noteFailure(err *Error) {
 		return
 	}
 	l, id := &op.group.line, op.request.ID
-	if len(l.stops) == call.MaxStops {
+	if len(l.stops) == maxKeptStops {
 		l.stops, id = nil, call.AnyID
 	}
 	if l.stops == nil {
@@ -29,15 +27,23 @@ func (op *operation) noteFailure(err *Error) {
 	l.stops[id] = l.sendings
 }
 
-func (s stops) ids() []string {
-	if len(s) == 0 {
-		return nil
+// ids gives as many as one attempt can carry.
+func (s stops) ids() (some []string) {
+	for id := range s {
+		if some = append(some, id); len(some) == call.MaxStops {
+			break
+		}
 	}
-	return slices.Sorted(maps.Keys(s))
+	return some
 }
 
 func (s stops) noteAnswer(a *attempt, reply *call.Reply) {
-	if reply.Saved == SavedYes && reply.Path&call.Stopped != 0 {
-		maps.DeleteFunc(s, func(_ string, failedAt uint64) bool { return failedAt < a.sending })
+	if reply.Path&call.Stopped == 0 || reply.Saved != SavedYes && (reply.Err == nil || reply.Err.Code != OutOfTurn) {
+		return
+	}
+	for _, id := range a.request.Order.Stops {
+		if s[id] < a.sending {
+			delete(s, id)
+		}
 	}
 }

@@ -493,6 +493,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The Go client applied a write with another call's argument](bugs/clients/go-http-write-takes-next-calls-argument.md)
 - [The Go client dropped sound sockets on a slow link](bugs/clients/go-uploads-fail-on-slow-link.md)
 - [A write in doubt ran after its session was lost](bugs/clients/hedged-write-runs-after-session-lost.md)
+- [An idle client forgot which IDs it had to stop](bugs/clients/idle-client-forgets-its-stops.md)
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
 - [A delayed write could still land last, after many failures or in a causal group](bugs/clients/late-write-passes-after-64-failures.md)
 - [A delayed write can land on top of a local write that followed its repeat](bugs/clients/late-write-passes-local-write.md)
@@ -519,6 +520,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A Go client retried at an entry that its pool knew to be out](bugs/clients/retry-ignores-a-pools-notice.md)
 - [TypeScript's watches froze on a second dead socket](bugs/clients/second-dead-socket-is-excused.md)
 - [After a second restart, a player could not take its writes from a cut-off site](bugs/clients/second-restart-strands-repeats.md)
+- [Game servers turned each other's writes back long after an outage](bugs/clients/servers-stop-each-other-after-outage.md)
 - [A session that was stored after a flush could fit no site](bugs/clients/stored-session-fits-no-site.md)
 - [Added sessions piled up until the TypeScript client could not call the group](bugs/clients/typescript-added-sessions-wedge-group.md)
 - [The TypeScript client went back in time after a refusal](bugs/clients/typescript-goes-back-after-refusal.md)

@@ -16,6 +16,8 @@ func stopping(level call.Level, refusal call.Code) func(*attempt) {
 			a.refuse(refusal)
 		case len(a.Order.After) > 0:
 			a.refuse(call.OutOfTurn)
+		case len(a.Order.Stops) == call.MaxStops:
+			a.reply(call.Reply{Err: call.Errorf(call.OutOfTurn, "scripted"), Path: call.Stopped})
 		case a.is("unheeded") || givenUp(a):
 			a.answer(level, call.SavedYes)
 		default:
@@ -44,19 +46,23 @@ func unservedRepeat(s *stage) {
 	}
 }
 
+// To stop any ID turns back the writes of all the game's servers, so that is only for a long outage.
 func manyFailedRepeats(s *stage) {
+	const kept = 512
 	s.a.plays(stopping(call.Strict, call.Forbidden))
 	p := s.attach(s.a)
-	for _, count := range []int{call.MaxStops, call.MaxStops + 1, 3*call.MaxStops + 2, 1} {
-		var ids []string
+	for _, count := range []int{call.MaxStops, 3*call.MaxStops + 2, kept + 1, 1} {
+		var ids, stops []string
 		for i := range count {
 			ids = append(ids, fmt.Sprint(i, "-of-", count))
 			p.startWith(g, "put", "refused", timeout, ids[i]).fails("forbidden")
 		}
 		p.call(g, "put", fmt.Sprint(count))
-		stops := s.a.stopsOf(fmt.Sprint(count))
+		for _, a := range s.a.got(with(fmt.Sprint(count))) {
+			stops = append(stops, a.Order.Stops...)
+		}
 		missed := slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(stops, id) })
-		equal(s, "some are not named", len(missed) > 0, count > call.MaxStops)
-		equal(s, "any ID is stopped", slices.Contains(stops, call.AnyID), count > call.MaxStops)
+		equal(s, "some are not named", len(missed) > 0, count > kept)
+		equal(s, "any ID is stopped", slices.Contains(stops, call.AnyID), count > kept)
 	}
 }

@@ -166,5 +166,5 @@ const (
 	Retried                    // the entry sent the call more than once
 	Failover                   // the call waited for a takeover
 	CaughtUp                   // a copy or site was missing or behind, so the owner answered
-	Stopped                    // the owner has stored the Stops of the call's Order, if the call is saved
+	Stopped                    // the owner has stored the Stops of the call's Order, if the call is saved or out of turn
 )

@@ -7,7 +7,7 @@ const OutOfTurn Code = "out_of_turn"
 const MaxAfter = 32
 
 const (
-	// MaxStops bounds an Order's Stops.
+	// MaxStops bounds an Order's Stops. A write that has so many only stores them, and is out of turn, since there may be more.
 	MaxStops = 32
 	// AnyID, among them, stands for all of the caller's request IDs.
 	AnyID = ""

@@ -262,7 +262,7 @@ namespace Tagalong
             if (Finished) return answer;
             Past.Absorb(request, answer, link, connection, place == null ? new(Serial) : new(place.Serial, place.Follows, place.CallOff));
             if (answer.Saved != Saved.None) Past.Handover.NoteSaved(Id, answer.Session);
-            Past.Line.Stops.NoteAnswer(sending, answer);
+            if (order != null) Past.Line.Stops.NoteAnswer(sending, order, answer);
             if (answer.Error is not { } error) return answer;
             if (ChangedNothing(error)) doubtful--;
             if (error.Code == ErrorCode.OutOfTurn)

@@ -97,9 +97,9 @@ namespace Tagalong
         public static Answer ReadError(RecordReader r)
         {
             var (maybeApplied, code, detail, session, _, level) = (r.Flag(), r.Text(), r.Text(), r.Text(), r.Text(), ReadLevel(r));
-            for (var i = 0; i < 3; i++) r.Number(); // the path, the epoch and the version
+            var (path, _, _) = ((Detours)r.Number(), r.Number(), r.Number()); // with the epoch and the version
             var retryAfter = TimeSpan.FromMilliseconds(r.Done ? 0 : Math.Min(r.Number(), int.MaxValue));
-            return new() { FromEntry = true, Level = level, Session = session, Error = new(code, detail, maybeApplied, null, retryAfter) };
+            return new() { FromEntry = true, Level = level, Session = session, Path = path, Error = new(code, detail, maybeApplied, null, retryAfter) };
         }
 
         private static Consistency? ReadLevel(RecordReader r) => r.Number() is >= 1 and <= 3 and var level ? (Consistency)level : null;

@@ -305,9 +305,9 @@ export class Call<T> extends Operation implements Holder {
     if (!this.finished && !(answer instanceof TagalongError) && answer.saved === "local") await this.#place?.head();
     if (this.finished) return answer;
     this.past.absorb(request, answer, link, connection, this.#place ?? { serial: this.#serial });
+    sending?.noteAnswer(answer);
     if (!(answer instanceof TagalongError)) {
       if (answer.saved) this.past.handover.noteSaved(this.id, answer.session);
-      sending?.noteAnswer(answer);
       return answer;
     }
     if (this.#changedNothing(answer)) this.#doubtful--;

@@ -305,7 +305,8 @@ export class Client {
     this.#remindedAt = now;
     const idle = (past: Past) => (past.followed || past.users > 0 ? 0 : now - past.usedAt);
     for (const [key, past] of this.#pasts) {
-      if (!past.causal && !past.line.last && idle(past) > 2 * recentUseMs) this.#pasts.delete(key);
+      if (!past.causal && !past.line.last && past.line.stops.ids.length === 0 && idle(past) > 2 * recentUseMs)
+        this.#pasts.delete(key);
     }
     const recent = [...this.#pasts.values()].filter((past) => idle(past) < recentUseMs);
     this.#approach(recent.sort((a, b) => idle(a) - idle(b)).slice(0, maxApproaches), arriving);

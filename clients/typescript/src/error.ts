@@ -48,6 +48,8 @@ export class Refusal extends TagalongError {
     /** After `session_lost`, the session without what is gone. */
     readonly session: string,
     retryAfterMs: number,
+    /** Its path has `stopped`. */
+    readonly stopped: boolean,
   ) {
     super(code, detail, applied, undefined, retryAfterMs);
   }

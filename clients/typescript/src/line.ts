@@ -1,5 +1,5 @@
 import type { TagalongError } from "./error.js";
-import type { Earlier, Order, Result } from "./records.js";
+import type { Answer, Earlier, Order } from "./records.js";
 import { advance } from "./session.js";
 import { Stops } from "./stops.js";
 
@@ -154,7 +154,7 @@ export class Place {
   }
 
   /** Gives what an attempt says of its place, and ways to tell that it was answered or out of turn. */
-  send(): { order: Order | "read"; noteAnswer(result: Result): void; park(): void } {
+  send(): { order: Order | "read"; noteAnswer(answer: Answer): void; park(): void } {
     const { line, givenUp, callOff } = this;
     const sending = ++line.sendings;
     this.#sending = sending;
@@ -173,7 +173,7 @@ export class Place {
     };
     return {
       order: this.#goesAsRead ? "read" : order,
-      noteAnswer: (result) => line.stops.noteAnswer(sending, result),
+      noteAnswer: (answer) => line.stops.noteAnswer(sending, order.stops, answer),
       park: () => {
         if (sending > line.brokenAt) [line.brokenAt, line.allowed] = [line.sendings, line.sendings + firstWindow];
         this.#parked = true;

@@ -215,8 +215,9 @@ function readError(r: Reader): TagalongError {
   const [code, detail, session] = [r.text() as ErrorCode, r.text(), r.text()];
   r.bytes(); // the node
   const consistency = levels[r.number() - 1];
-  for (let i = 0; i < 3; i++) r.bigint(); // the path, the epoch and the version
-  return new Refusal(code, detail, applied, consistency, session, r.done ? 0 : r.number());
+  const stopped = (r.number() & (1 << detours.indexOf("stopped"))) !== 0;
+  for (let i = 0; i < 2; i++) r.bigint(); // the epoch and the version
+  return new Refusal(code, detail, applied, consistency, session, r.done ? 0 : r.number(), stopped);
 }
 
 /** Gives how many bytes of a stream are whole records, and how long it must grow before one more is. */

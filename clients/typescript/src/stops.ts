@@ -1,6 +1,10 @@
-import type { Result } from "./records.js";
+import { Refusal, TagalongError } from "./error.js";
+import type { Answer } from "./records.js";
 
+/** For one attempt. */
 const maxStops = 32;
+/** How many IDs a line gathers before it stops all of its caller's, which costs that caller's other clients a round trip. */
+const maxKept = 512;
 /** Stands for all of the caller's request IDs. */
 const anyId = "";
 
@@ -12,18 +16,22 @@ export class Stops {
   /** With the line's count of attempts when each failed. */
   readonly #failedAt = new Map<string, number>();
 
+  /** As many as one attempt can carry. */
   get ids(): string[] {
-    return [...this.#failedAt.keys()];
+    return [...this.#failedAt.keys()].slice(0, maxStops);
   }
 
   add(id: string, sendings: number): void {
-    const full = this.#failedAt.size === maxStops;
+    const full = this.#failedAt.size === maxKept;
     if (full) this.#failedAt.clear();
     this.#failedAt.set(full ? anyId : id, sendings);
   }
 
-  noteAnswer(sending: number, { saved, path }: Result): void {
-    if (saved !== "yes" || !path.includes("stopped")) return;
-    for (const [id, failedAt] of this.#failedAt) if (failedAt < sending) this.#failedAt.delete(id);
+  noteAnswer(sending: number, carried: readonly string[], answer: Answer): void {
+    const stored =
+      answer instanceof TagalongError
+        ? answer instanceof Refusal && answer.stopped && answer.code === "out_of_turn"
+        : answer.saved === "yes" && answer.path.includes("stopped");
+    for (const id of stored ? carried : []) if ((this.#failedAt.get(id) ?? 0) < sending) this.#failedAt.delete(id);
   }
 }

@@ -78,10 +78,8 @@ func (s *Server) answerRepeat(g *group, c *route.Call, method string, argument [
 	if record == nil && err == nil {
 		return false
 	}
-	if record != nil && len(c.Order.Stops) > 0 {
-		d := g.Draft()
-		s.stop(d, c)
-		s.write(g, d, nil)
+	if record != nil {
+		s.storeStops(g, c)
 	}
 	a := s.answer(g)
 	if record != nil {

@@ -19,6 +19,9 @@ func (s *Server) wasWrite(c *route.Call) bool {
 // answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did. One that was given up runs only if it still can.
 func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 	outdated := g.Header.CheckWideFence(g.Keys(), c.ID, c.Player(), &c.Order, &c.Past)
+	if len(c.Order.Stops) == call.MaxStops {
+		outdated = call.Errorf(call.OutOfTurn, "its client may have more IDs to stop: send it again with those")
+	}
 	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, c.Player(), &c.Order); {
 	case err != nil && err.Code == call.OutOfTurn:
 		s.Router.Answer(c, &route.Answer{Err: err})
@@ -28,6 +31,7 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 		a.Err = refusalOf(c, err)
 		s.replyFromRecords(g, c, a)
 	case outdated != nil:
+		s.storeStops(g, c)
 		a := s.answer(g)
 		a.Err = outdated
 		s.replyFromRecords(g, c, a)
@@ -63,6 +67,15 @@ func (s *Server) stop(d *state.Draft, c *route.Call) {
 	if len(c.Order.Stops) > 0 && !mutant.On("a write stops nothing") {
 		d.Stop(c.Order.Stops, c.Player(), s.Health.Time().UnixMilli())
 		c.Path |= call.Stopped
+	}
+}
+
+// storeStops is for a write that doesn't run now.
+func (s *Server) storeStops(g *group, c *route.Call) {
+	if len(c.Order.Stops) > 0 {
+		d := g.Draft()
+		s.stop(d, c)
+		s.write(g, d, nil)
 	}
 }
 

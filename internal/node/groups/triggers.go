@@ -45,6 +45,7 @@ func (s *Server) triggerOf(c *route.Call) trigger {
 type requestTrigger struct{ *Server }
 
 func (s requestTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
+	c.Path &^= call.Stopped // an earlier try may have failed to commit
 	// Nothing may depend on a root that rests on one disk.
 	if c.Group == directory.Root && s.Repairs.RootIsShort() && !catalog.FormsCluster(c) {
 		s.wait(g, c, forRootToGrow)

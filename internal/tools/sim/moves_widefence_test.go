@@ -71,6 +71,23 @@ func stopRepeat(level call.Level, byName, repeated bool) func(*stage) {
 	}
 }
 
+func stopManyRepeats(s *stage) {
+	g, gem := s.ungradedInventory(call.Strict), argument{Item: "gem", N: 1}
+	grant := call.Request{Group: g, Method: "grant", Argument: encode(gem), ID: s.newID(), Order: call.Order{Nonce: 2}}
+	for range call.MaxStops {
+		grant.Order.Stops = append(grant.Order.Stops, s.newID())
+	}
+	if reply := s.callAt(s.d, grant); reply.Err == nil || reply.Err.Code != call.OutOfTurn || reply.Path&call.Stopped == 0 {
+		s.failf("a write with a full list of stops ends with %+v", reply)
+	}
+	if code := s.unrecorded(s.c, g, "grant", gem, grant.Order.Stops[0], call.Order{Nonce: 1}); code != call.OutOfTurn {
+		s.failf("the delayed attempt gets %q", code)
+	}
+	if code := s.unrecorded(s.c, g, "grant", gem, s.newID(), call.Order{Nonce: 1}); code != "" {
+		s.failf("another server's write gets %q", code)
+	}
+}
+
 // cutOffInventory gives a causal group whose site at c takes local writes.
 func (s *stage) cutOffInventory(first call.Order) (g call.Group, heal func()) {
 	g = s.ungradedInventory(call.Causal)
@@ -122,5 +139,6 @@ var _ = movesStories.tell(
 	story{"a causal write arrives after the next one has stopped it", inventory, stopRepeat(call.Causal, true, false), nil},
 	story{"a bounded write arrives after the next one has stopped all", inventory, stopRepeat(call.Bounded, false, false), nil},
 	story{"a causal write arrives after a repeat has stopped all", inventory, stopRepeat(call.Causal, false, true), nil},
+	story{"a write arrives after the next one has stopped it among many", inventory, stopManyRepeats, nil},
 	story{"a cut-off site lets a stopped write go on with its session", inventory, stoppedAtCutOffSite, nil},
 )
