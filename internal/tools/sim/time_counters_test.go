@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/member"
 	"tagalong/internal/wire"
 )
 
@@ -189,4 +190,28 @@ var wokenOwnerMerges = story{"a cut-off site adds to a counter, is frozen past i
 	s.freezeTogether([]*machine{s.c, s.d})
 	s.score(s.owner, sign, 1, time.Hour, 1)
 	s.healsWithPoints(sign, 1)
-}, []string{"an owner merges by a time that its group has left"}}
+}, nil}
+
+var _ = timeStories.tell(story{"a voter is frozen past a counter's end, takes over, and gets a cut-off site's add", causal, func(s *stage) {
+	sign := s.signAt(s.c)
+	g, own := &group{Group: sign, level: call.Causal}, s.g
+	s.g = g
+	s.settleOn(s.owner, s.a, s.b)
+	s.g = own
+	s.score(s.c, sign, 1, 20*time.Second, 1)
+	s.pass(3 * time.Second)
+	rejoin := s.isolate(s.c)
+	s.pass(3 * time.Second)
+	s.score(s.c, sign, 500, 20*time.Second, 501)
+	for _, regional := range s.allOf(member.Regional) {
+		s.drop(regional, s.a, wire.Pong) // which would give it the time
+	}
+	s.freezeTogether([]*machine{s.a})
+	s.score(s.owner, sign, 1, time.Hour, 1)
+	s.pass(time.Second) // in which it catches up
+	s.a.campaign(g)
+	s.pass(100 * ms)
+	rejoin()
+	s.pass(5 * time.Second)
+	s.healsWithPoints(sign, 1)
+}, []string{"an owner merges by a time that its group has left"}})

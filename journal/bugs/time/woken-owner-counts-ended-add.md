@@ -14,4 +14,4 @@ One that is further behind first polls its neighbours, as a strict group's owner
 
 **Cost.** While a causal group's time is over 3 s ahead, as after a jump back, its sites' writes wait for one poll that half of the regionals answer.
 
-**Tests.** `TestAnOwnerThatHasJustWokenDropsAnAddToAnEndedCounter`, and the story "a late add meets the next counter at a new owner whose clock is a little slow". Each has a mutant, and gave 501 in place of 1.
+**Tests.** The stories "a voter is frozen past a counter's end, takes over, and gets a cut-off site's add" and "a late add meets the next counter at a new owner whose clock is a little slow". Each has a mutant, and gave 501 in place of 1. `TestAnOwnerThatHasJustWokenDropsAnAddToAnEndedCounter` first showed it, but leaves the takeover to chance, and no longer catches the mutant.
