@@ -379,6 +379,8 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A call that lay unread at a paused entry ran after the restore that undid it](bugs/backups/unread-call-runs-after-restore.md)
 - [`import --unsure keep` had a group deleted early](bugs/backups/unsure-keep-applies-shorter-life-span.md)
 - [An import ran a withdrawn hook that had been postponed at the backup](bugs/backups/unsure-keep-ignored-for-postponed-hook.md)
+- [`import --unsure keep` skipped a hook that it had not named](bugs/backups/unsure-keep-skips-owed-good-hook.md)
+- [`import --unsure migrate` ran a hook that it had not named](bugs/backups/unsure-migrate-runs-replaced-hook.md)
 - [The upgrade migrated groups that the first release had restored](bugs/backups/upgrade-migrates-restored-groups.md)
 - [A restore that had waited overwrote a later one](bugs/backups/waiting-restore-undoes-later-restore.md)
 
@@ -589,7 +591,9 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A node that couldn't load a function kept its groups](bugs/deploys/full-disk-strands-groups-after-deploy.md)
 - [An import ran the bad hook whose damage it was to repair](bugs/deploys/import-reruns-withdrawn-hook.md)
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
+- [A late report of a read ran a withdrawn hook](bugs/deploys/late-report-runs-withdrawn-hook.md)
 - [A rollback that had been given up undid a later deploy](bugs/deploys/late-rollback-undoes-later-deploy.md)
+- [A site's late write brings back a failing hook that was dropped](bugs/deploys/late-write-revives-failing-hook.md)
 - [A site's late write, or its read, ran a hook under which nobody had called](bugs/deploys/late-write-runs-withdrawn-hook.md)
 - [A change of level is refused while one first seat is out (open)](bugs/deploys/level-change-waits-for-every-first-seat.md)
 - [After a day without the root, every node refused all calls](bugs/deploys/long-outage-of-root-stops-all-calls.md)
@@ -617,6 +621,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A migration ran after its deploy had been rolled back](bugs/deploys/rolled-back-migration-still-runs.md)
 - [A shared watch showed a barred player a write from after the deploy](bugs/deploys/shared-watch-skips-new-access-rule.md)
 - [After a deploy shortened a life span, a move or an expiry had the group deleted](bugs/deploys/shorter-life-span-ends-unwritten-group.md)
+- [Before an upgrade was finished, a site's write owed no hook](bugs/deploys/site-write-owes-no-hook-before-finish.md)
 - [A group that always had a message on its way never ended](bugs/deploys/ticking-sender-never-ends.md)
 - [`--unsure keep` skipped a migration that can't have run](bugs/deploys/unsure-keep-skips-later-migration.md)
 - [Clean stops far apart, or by the second release, stopped a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)

@@ -72,12 +72,18 @@ func RolledBackSince(versions []Deployment, since uint64) bool {
 	return slices.ContainsFunc(versions, func(d Deployment) bool { return d.Version > since && d.rollsBackTo != 0 })
 }
 
-// FirstMigrationSince goes back from MigrationSince through the migrations that each was written to follow, as far as those were deployed since.
-func FirstMigrationSince(versions []Deployment, since uint64) (first *Deployment) {
+// MigrationsSince lists MigrationSince and the migrations that each was written to follow, as far as those were deployed since, earliest first.
+func MigrationsSince(versions []Deployment, since uint64) (all []*Deployment) {
 	for d := MigrationSince(versions, since); d != nil; d = MigrationSince(versions[:d.Original()-1], since) {
-		first = d
+		all = append(all, d)
 	}
-	return first
+	slices.Reverse(all)
+	return all
+}
+
+// FirstMigrationSince gives the first of MigrationsSince, or nil.
+func FirstMigrationSince(versions []Deployment, since uint64) *Deployment {
+	return cmp.Or(MigrationsSince(versions, since)...)
 }
 
 // MigrationBetween gives a migration that keys of one version have had and those of another haven't, or nil. After a rollback it may be the earlier's.

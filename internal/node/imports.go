@@ -81,7 +81,7 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			return
 		}
 		if dropped := part.DroppedMigrations(n.catalog.Versions(group.Function)); len(dropped) > 0 && !part.Migrate && !part.Keep && n.barrier == 0 && n.catalog.Version() >= version.Third {
-			done(askAboutHooks(dropped, part))
+			done(askAboutHooks(dropped, *part, n.catalog.Versions(group.Function)))
 			return
 		}
 		d := n.catalog.Current(group.Function)
@@ -119,13 +119,17 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 	}
 }
 
-func askAboutHooks(dropped []uint64, part *state.Archive) *call.Error {
+func askAboutHooks(dropped []uint64, part state.Archive, versions []function.Deployment) *call.Error {
 	err := call.Errorf(call.Conflict, "the archive has not had the migration of version %d, which a later deploy has dropped: "+
 		"use `tagalong import --unsure migrate` if the current code needs it, and `--unsure keep` if it was withdrawn", dropped[0])
 	if len(dropped) > 1 && (part.Postponed || part.Undone) {
 		err.Detail += fmt.Sprintf(". The answer also holds for those of versions %v", dropped[1:])
 	} else if len(dropped) > 1 {
 		err.Detail += fmt.Sprintf(". Neither runs those of versions %v: if the keys need one, first deploy a migration that has all the steps, and use `--unsure keep`", dropped[1:])
+	}
+	part.Keep = true
+	if others := part.Gets(versions); len(others) > 0 {
+		err.Detail += fmt.Sprintf(". It was saved while a migration was postponed, and gets those of versions %v either way", others)
 	}
 	return err
 }

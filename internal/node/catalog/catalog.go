@@ -105,7 +105,6 @@ type Catalog struct {
 	mintings        []*minting
 	withdrawing     map[string]bool // notices
 	lease           lease
-	calls           callLog
 	sealing
 	membership
 	loader
@@ -134,7 +133,6 @@ func Open(m *mesh.Mesh, send Router, self member.Profile, seeds []member.Profile
 		stored[len(stored)-1].summarize()
 		return true
 	})
-	k.openCallLog()
 	k.add(stored)
 	seal, _ := k.Disk.Get(sealRecord)
 	k.seal = slices.Clone(seal)
@@ -225,9 +223,6 @@ func (k *Catalog) addFunction(value []byte) {
 	if delete(k.heldBounds, d.Name); d.Held.Barrier != 0 {
 		k.heldBounds[d.Name] = d.Held
 	}
-	if last := k.Current(d.Name); d.Migrates() || last != nil && last.Migrates() {
-		k.beginReview(&d.Deployment)
-	}
 	k.functions[d.Name] = function.Append(k.functions[d.Name], d.Deployment)
 	k.loadedAll = false
 }
@@ -316,7 +311,6 @@ func (k *Catalog) Tick() {
 		k.renewLease()
 	}
 	k.tickCanvass()
-	k.tickCallLog()
 }
 
 // Durable reports whether the copy, as it is now, would survive a crash.

@@ -49,15 +49,10 @@ type View struct {
 	contents
 	catalog *Catalog
 	lane    *turn.Agenda
-	page    *openPage
 }
 
 // NewView makes a lane's view.
-func (k *Catalog) NewView(lane *turn.Agenda) *View {
-	page := &openPage{latest: map[state.Group]int{}}
-	k.calls.open = append(k.calls.open, page)
-	return &View{k, k, lane, page}
-}
+func (k *Catalog) NewView(lane *turn.Agenda) *View { return &View{k, k, lane} }
 
 // Refresh is that of Catalog.
 func (v *View) Refresh(done func(*call.Error)) { v.RefreshWithin(call.DefaultTimeout, done) }

@@ -61,7 +61,6 @@ func (r *replica) serveBounded(q *Request) {
 	}
 	r.answer(q, &r.Header, job)
 	job.Now = k.Health.Time()
-	k.invoker.Catalog.NoteCall(r.group, job.Version, job.Now)
 	if now := job.Now.UnixMilli(); r.Header.Wake != 0 && r.Header.Wake <= now && !mutant.On("copy ends a key that may have been renewed") {
 		r.serveBesideEnds(q, job, &state.EndWatch{Keys: r, Now: now})
 	} else if outcome, finished := k.invoker.Try(job, r); finished {

@@ -32,21 +32,13 @@ func (r *replica) askLease() (asked state.Lease) {
 			floor = min(floor, w.Record.FunctionVersion)
 		}
 	}
-	if !s.running && !iv.Catalog.Unreported(r.group) { // the owner takes a floor for the site's last word on earlier hooks
+	if !s.running {
 		s.floor = max(s.floor, floor)
 	}
 	if asked.Floor = s.floor; r.needsLease() {
 		asked.Until = 1
 	}
 	return asked
-}
-
-// reportedTo gives the version of a group's function up to which the owner has heard of this node's calls, or zero.
-func (k *Keeper) reportedTo(group state.Group) uint64 {
-	if k.invoker.Catalog.Unreported(group) {
-		return 0
-	}
-	return uint64(len(k.invoker.Catalog.Versions(group.Public().Function)))
 }
 
 // leaseAllows reports whether a request may be answered early under a version. No client can repeat a minted ID.

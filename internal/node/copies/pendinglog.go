@@ -265,7 +265,7 @@ func (sp *pendingLog) push() {
 	}
 	sent, final, through := sp.pushed, p.Final, p.Through
 	sp.pushes++
-	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: k.encode(&p), FunctionVersion: k.reportedTo(sp.Group), Lazy: !urgent}
+	c := &route.Call{Group: sp.Group, Op: route.Push, Argument: k.encode(&p), Lazy: !urgent}
 	k.rooms.Send(c, route.Options{Timeout: pushTimeout(flying + len(c.Argument))}, func(a *route.Answer) {
 		sp.pushes--
 		var result Pushed

@@ -43,7 +43,7 @@ func (k *Keeper) HandIn(records [][]byte, done func(taken []bool)) {
 		}
 		told := taken[first:]
 		first, open = first+len(batch), open+1
-		c := &route.Call{Group: id.Group, Op: route.Push, FunctionVersion: k.reportedTo(id.Group), Argument: wire.Encode(&Push{Stream: id.Stream, Nonce: id.Nonce, Writes: batch})}
+		c := &route.Call{Group: id.Group, Op: route.Push, Argument: wire.Encode(&Push{Stream: id.Stream, Nonce: id.Nonce, Writes: batch})}
 		k.router.Send(c, route.Options{Timeout: pushTimeout(len(c.Argument))}, func(a *route.Answer) {
 			var result Pushed
 			answered := a.Err == nil && wire.Decode(a.Result, &result) == nil

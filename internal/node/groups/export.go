@@ -68,6 +68,7 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	archive.Lasting, archive.Mortal = s.lasts(g)
 	if s.Catalog.Version() >= version.Third {
 		archive.FirstOwed = state.PostponementOf(&g.Header, g.Keys()).Version
+		archive.Owed = s.Invoker.Queued(g.Group, &g.Header, g.Keys())
 	}
 	if unheard != 0 {
 		archive.Unheard = s.Links.Name(unheard)

@@ -24,7 +24,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case part.Needs() > s.Catalog.Version():
 		s.Router.Answer(c, route.Refusal(call.Conflict, "the archive needs a cluster at version %d: finish the upgrade first", part.Needs()))
 		return
-	case s.Links.CatalogVersion() < c.Began && (part.Migrate || part.Keep || part.FirstOwed != 0):
+	case s.Links.CatalogVersion() < c.Began && (part.Migrate || part.Keep || part.FirstOwed != 0 || len(part.Owed) > 0):
 		s.wait(g, c, forCatalog)
 		return
 	case !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil):
@@ -63,15 +63,13 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	s.install(g)
 }
 
-// oweHooks says with which migration imported keys begin: as the saved group would have, unless the operator has said otherwise.
+// oweHooks says which migrations imported keys get: those that the saved group would have, unless the operator has said otherwise.
 func oweHooks(d *state.Draft, part *state.Archive, versions []function.Deployment) {
-	switch dropped := part.DroppedMigrations(versions); {
-	case part.Keep && len(dropped) > 0:
-		d.EndMigration()
-	case d.Header.Postponed:
+	missed, gets := part.MissedMigrations(versions), part.Gets(versions)
+	if d.Header.Postponed && len(gets) == len(missed) {
 		d.Postpone(state.Postponement{Version: part.FirstOwedAmong(versions)})
-	case part.Migrate && len(dropped) > 0:
-		d.Postpone(state.Postponement{Version: dropped[0]})
+	} else if !d.OweOnly(missed, uint64(len(versions)), func(m *function.Deployment) bool { return gets.Has(m.Version) }) {
+		d.EndMigration()
 	}
 }
 

@@ -54,10 +54,6 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) (reverted boo
 		s.nameWriter(g, c, job)
 		return false
 	}
-	if s.Catalog.Unreported(g.Group) { // an earlier hook may have to run first
-		s.wait(g, c, forCatalog)
-		return false
-	}
 	switch progress := s.closeForMigration(g); {
 	case progress == streamsClosed:
 		if refusal := s.Invoker.LoadMigration(g.Group, &g.Header, g.Keys()); refusal != nil { // or the call would come round again for ever

@@ -31,7 +31,6 @@ func init() {
 		route.Patch:     dated(withBody((*Server).patch)),
 		route.Hold:      dated(withBody((*Server).holdMessages)),
 		route.Recall:    withBody((*Server).recall),
-		route.Owe:       withBody((*Server).owe),
 		route.Review:    (*Server).review,
 
 		route.DeliverBatch: withBody((*Server).deliverBatch),

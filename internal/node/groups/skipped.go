@@ -6,14 +6,13 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/copies"
-	"tagalong/internal/node/core"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
 )
 
-// A group that nobody calls between a migration's deploy and the one that drops it skips that migration. Its owner can't tell
+// A group that nobody calls between a migration's deploy and the one that drops it skips that migration. A causal group's owner can't tell
 // by itself that nobody has, nor its sites that the owner has gone on. See journal/decisions/deploys/which-migration-is-owed.md.
 
 // unnotedSkip gives a migration that a group has skipped, if its state can say so and has yet to.
@@ -27,7 +26,7 @@ func (s *Server) unnotedSkip(g *group) *function.Deployment {
 // noteSkipped tells a group's sites that it has skipped a migration, so that one which is cut off goes on with the current code.
 // Each must first have said that it holds no write from before that migration, which would need it.
 func (s *Server) noteSkipped(g *group) {
-	if skipped := s.unnotedSkip(g); skipped != nil && len(g.unheardSince(skipped)) == 0 && !s.Catalog.Unreported(g.Group) {
+	if skipped := s.unnotedSkip(g); skipped != nil && len(g.unheardSince(skipped)) == 0 {
 		d := g.Draft()
 		d.Header.SkippedTo = uint32(s.VersionOf(g.Group))
 		s.write(g, d, nil)
@@ -39,7 +38,7 @@ func (g *group) unheardSince(migration *function.Deployment) []state.Stream {
 	return slices.DeleteFunc(state.Streams(g.Keys()), func(each state.Stream) bool { return each.Lease.Floor >= migration.Version })
 }
 
-// awaitsSkip reports whether a call on keys that lack a dropped migration waits to hear if the group was called under that.
+// awaitsSkip reports whether a call on keys that lack a dropped migration waits to hear if a site was written under that.
 // Silence is no sign of a call, so a write then skips the migration. A read need not decide, and gets the old code if it can.
 func (s *Server) awaitsSkip(g *group, c *route.Call, job *invoke.Job) bool {
 	why, silent := s.awaitedReport(g, c, 0)
@@ -57,12 +56,7 @@ func (s *Server) awaitsSkip(g *group, c *route.Call, job *invoke.Job) bool {
 // awaitedReport gives what a call waits for before its group skips a migration, or else whether a site is silent. It asks no report of one stream.
 func (s *Server) awaitedReport(g *group, c *route.Call, heard uint64) (why *reason, silent bool) {
 	skipped := s.unnotedSkip(g)
-	switch {
-	case skipped == nil || g.Header.Postponed:
-		return nil, false
-	case s.Catalog.Unreported(g.Group):
-		return forCatalog, false
-	case g.Header.Level != call.Causal:
+	if skipped == nil || g.Header.Postponed || g.Header.Level != call.Causal {
 		return nil, false
 	}
 	streams := slices.DeleteFunc(g.unheardSince(skipped), func(each state.Stream) bool { return each.ID == heard })
@@ -76,39 +70,14 @@ func (s *Server) awaitedReport(g *group, c *route.Call, heard uint64) (why *reas
 	return nil, true
 }
 
-// owe hears from a node that has run a group's calls without some hooks. The node says so again until the state shows what has come of that.
-func (s *Server) owe(g *group, c *route.Call, missed *route.MissedHooks) {
-	latest := s.VersionOf(g.Group)
-	if latest < c.FunctionVersion {
-		s.wait(g, c, forCatalog)
-		return
-	}
-	if !s.mayWrite(g, c) {
-		return
-	}
-	var hooks []uint64
-	for _, m := range *missed { // the node may not have heard that one was dropped
-		hooks = append(hooks, function.HooksDuring(s.Catalog.Versions(g.Group.Public().Function), m.Version-1, m.At, m.At)...)
-	}
-	if d := g.Draft(); s.Invoker.Owe(g.Group, d, hooks) {
-		s.write(g, d, nil)
-	}
-	failed := func() bool { return g.migration != nil && g.migrationOf == latest }
-	begins := slices.Contains(hooks, latest) && !g.Header.NamesNoWriter()
-	if !failed() {
-		s.pursueMigration(g, begins)
-	}
-	if begins && s.Invoker.Migration(g.Group, &g.Header) != nil && !state.MigrationPending(&g.Header, g.Keys()) && !failed() {
-		s.wait(g, c, forSitesToShut)
-	} else {
-		s.replyAfterRead(g, c, core.Linearizable, s.answer(g))
-	}
-}
-
 // oweSkipped treats a site's write of earlier code as a call that was made when it ran. Under a hook, it makes the group owe that.
 // After the hook was dropped, it makes the group skip it.
 func (s *Server) oweSkipped(g *group, m *merge, w *state.Write) {
 	versions, ran := s.Catalog.Versions(g.Group.Public().Function), w.Record.FunctionVersion
+	if skipped := s.Invoker.Skipped(g.Group, &m.Header); skipped != nil && ran < skipped.Version && versions[skipped.Version].At == 0 {
+		m.Postpone(state.Postponement{}) // a deploy has no date before version.Third, so the write may be from under any hook
+		return
+	}
 	if ran >= uint64(len(versions)) || !w.HasCall() {
 		return
 	}
@@ -124,13 +93,9 @@ func (s *Server) followsDrop(g *group, header *state.Header, w *state.Write) boo
 	return skipped != nil && s.Catalog.Version() >= version.Third && w.HasCall() && w.Record.FunctionVersion < skipped.Version && w.Run.Now >= skipped.At
 }
 
-// pushAfterReports has such a write wait for the reports of earlier calls, as one at the owner does.
+// pushAfterReports has such a write wait for other sites' earlier writes, as one at the owner does.
 func (s *Server) pushAfterReports(g *group, c *route.Call, p *copies.Push) {
 	if slices.ContainsFunc(p.Writes, func(w state.Write) bool { return s.followsDrop(g, &g.Header, &w) }) {
-		if c.FunctionVersion <= s.unnotedSkip(g).Version {
-			s.Router.Answer(c, route.Refusal(call.Timeout, "the node has yet to report its calls of %q", g.Group))
-			return
-		}
 		if why, _ := s.awaitedReport(g, c, p.Stream); why != nil {
 			s.wait(g, c, why)
 			return

@@ -64,23 +64,41 @@ func nextMigration(versions []function.Deployment, header *state.Header, keys st
 	if failedUnder := state.MigrationFailedUnder(header, keys); postponed(versions, header) == nil || failedUnder != 0 && failedUnder < last.Version {
 		return last
 	}
-	since := header.Form()
-	if first := state.PostponementOf(header, keys).Version; first != 0 && first <= uint64(len(versions)) {
-		since = max(since, versions[first-1].Original()-1)
+	return cmp.Or(append(queued(versions, header, keys), last)...)
+}
+
+// queued lists the migrations that wait behind a postponement, in order.
+func queued(versions []function.Deployment, header *state.Header, keys state.Keys) []*function.Deployment {
+	if postponed(versions, header) == nil {
+		return nil
 	}
-	return cmp.Or(function.FirstMigrationSince(versions, function.CommonAncestor(versions, since)), last)
+	since, p := header.Form(), state.PostponementOf(header, keys)
+	if p.Version != 0 && p.Version <= uint64(len(versions)) {
+		since = max(since, versions[p.Version-1].Original()-1)
+	}
+	return slices.DeleteFunc(lackedSince(versions, since), func(m *function.Deployment) bool { return p.Spared.Has(m.Version) })
+}
+
+func lackedSince(versions []function.Deployment, form uint64) []*function.Deployment {
+	return function.MigrationsSince(versions, function.CommonAncestor(versions, form))
 }
 
 // endMigration follows a version's migration or, with zero, finds that none is owed any more. Only a cluster that remembers can store Undone.
 func endMigration(versions []function.Deployment, d *state.Draft, ran uint64, remembers bool) {
 	h := &d.Header
-	last := postponed(versions, h)
-	rolledBack := h.Postponed && function.RolledBackSince(versions, state.PostponementOf(h, d).Version)
+	last, p := postponed(versions, h), state.PostponementOf(h, d)
+	rolledBack := h.Postponed && function.RolledBackSince(versions, p.Version)
+	rest := slices.DeleteFunc(queued(versions, h, d), func(m *function.Deployment) bool { return m.Version <= ran })
 	if d.EndMigration(); ran != 0 {
 		h.FunctionVersion, h.SkippedTo = ran, 0
 	}
-	if last != nil && last.Version != ran {
+	if len(p.Spared) == 0 && last != nil && last.Version != ran {
 		d.Postpone(state.Postponement{})
+	} else if len(p.Spared) > 0 && len(rest) > 0 {
+		d.Postpone(state.Postponement{Version: rest[0].Version, Spared: p.Spared})
+		if before := rest[0].Original() - 1; before > h.Form() { // or a rollback of the next would leave a spared one as the last that is owed
+			h.SkippedTo = uint32(before)
+		}
 	} else if rolledBack && remembers {
 		h.Undone, h.SkippedTo = true, uint32(len(versions))
 	}
@@ -91,36 +109,36 @@ func (iv *Invoker) EndMigration(group state.Group, d *state.Draft, ran uint64) {
 	endMigration(iv.versionsOf(group), d, ran, iv.Catalog.Version() >= version.Third)
 }
 
-// Owe has a state owe the hooks that some of its calls went without, unless later code has written it. It reports whether that is a change.
-func (iv *Invoker) Owe(group state.Group, d *state.Draft, hooks []uint64) bool {
-	return owe(iv.versionsOf(group), d, hooks)
+// Owe has a state owe the hooks that a site's write went without, and no others, unless later code has written it.
+func (iv *Invoker) Owe(group state.Group, d *state.Draft, hooks []uint64) {
+	owe(iv.versionsOf(group), d, hooks)
 }
 
 // The current version's hook is owed anyway. If it counted as postponed, a deploy with no hook couldn't mend its failure.
-func owe(versions []function.Deployment, d *state.Draft, hooks []uint64) bool {
-	header, latest := d.Header, uint64(len(versions))
-	if len(hooks) == 0 || !writtenByOther(&header, latest) || state.MigrationFailedUnder(&header, d) != 0 {
-		return false
+func owe(versions []function.Deployment, d *state.Draft, hooks []uint64) {
+	header, latest := &d.Header, uint64(len(versions))
+	if !writtenByOther(header, latest) || state.MigrationFailedUnder(header, d) != 0 {
+		return
 	}
-	if uint64(header.SkippedTo) > header.FunctionVersion && len(state.Streams(d)) == 0 {
-		header.SkippedTo = 0 // no later code has written the group, here or at a site
+	for _, v := range hooks {
+		if v <= header.Form() || v >= latest {
+			continue
+		}
+		isHook := func(m *function.Deployment) bool { return m.Original() == versions[v-1].Original() }
+		if lacked, _ := missed(versions, header); lacked == nil && !header.Postponed {
+			d.Postpone(state.Postponement{Version: v}) // a rollback has undone it, but it counts for a roll forward
+		} else if owed := queued(versions, header, d); !slices.ContainsFunc(owed, isHook) {
+			d.OweOnly(lackedSince(versions, header.Form()), latest, func(m *function.Deployment) bool { return isHook(m) || slices.Contains(owed, m) })
+		}
 	}
-	hooks = slices.DeleteFunc(slices.Clone(hooks), func(v uint64) bool { return v <= header.Form() || v >= latest || !versions[v-1].Migrates() })
-	// One that a rollback has undone counts for a roll forward, but mustn't bring on another.
-	if lacked, _ := missed(versions, &header); lacked != nil {
-		hooks = slices.DeleteFunc(hooks, func(v uint64) bool { return function.CommonAncestor(versions, v) < versions[v-1].Original() })
+}
+
+// Queued lists the migrations that wait behind a state's postponement, each by the first version that had its code.
+func (iv *Invoker) Queued(group state.Group, header *state.Header, keys state.Keys) (hooks state.Hooks) {
+	for _, m := range queued(iv.versionsOf(group), header, keys) {
+		hooks = append(hooks, state.Hook(m.Original()))
 	}
-	if len(hooks) == 0 {
-		return false
-	}
-	original := func(v uint64) uint64 { return versions[v-1].Original() }
-	first := slices.MinFunc(hooks, func(a, b uint64) int { return cmp.Compare(original(a), original(b)) })
-	if owed := state.PostponementOf(&header, d).Version; header.Postponed && (owed == 0 || owed <= latest && original(owed) <= original(first)) {
-		return false
-	}
-	d.Header.SkippedTo = header.SkippedTo
-	d.Postpone(state.Postponement{Version: first})
-	return true
+	return hooks
 }
 
 // readers gives the versions up to the last that can read a state without a migration.

@@ -68,19 +68,49 @@ func TestNoCodeMeetsAnotherFormInAnyHistoryOfFiveDeploys(t *testing.T) {
 	visit(history{}.with("first", function.Deployment{}, 0, 1), state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{}))
 }
 
-// The group is only read, at a cut-off site, until some version after which no new hook comes. Its owner hears of that at the end.
-func TestAReadAtACutOffSiteOwesItsHooksInAnyHistoryOfFiveDeploys(t *testing.T) {
+// The group is only written, at a cut-off site, until some version after which no new hook comes. Its owner hears of that at the end.
+func TestWritesAtACutOffSiteOweTheirHooksInAnyHistoryOfFiveDeploys(t *testing.T) {
 	var visit func(h history)
 	visit = func(h history) {
-		for lastRead := slices.Max(h.forms); lastRead <= uint64(len(h.versions)); lastRead++ {
+		for lastWrite := slices.Max(h.forms); lastWrite <= uint64(len(h.versions)); lastWrite++ {
 			d := state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{})
 			if len(function.HooksDuring(h.versions, 1, 1, 1)) > 0 {
 				t.Fatalf("%sa read from before every hook owes one", h.told)
 			}
-			owe(h.versions, d, function.HooksDuring(h.versions, 1, 1, int64(lastRead)))
+			owe(h.versions, d, function.HooksDuring(h.versions, 1, 1, int64(lastWrite)))
 			h.migrate(t, d)
 		}
 		if len(h.versions) <= 5 {
+			for _, next := range h.next() {
+				visit(next)
+			}
+		}
+	}
+	visit(history{}.with("first", function.Deployment{}, 0, 1))
+}
+
+func TestAGroupGetsJustTheHooksThatItOwesInAnyHistoryOfFiveDeploys(t *testing.T) {
+	var visit func(h history)
+	visit = func(h history) {
+		lacked, latest := lackedSince(h.versions, 1), uint64(len(h.versions))
+		for set := range 1 << len(lacked) {
+			picks := func(m *function.Deployment) bool { return set>>slices.Index(lacked, m)&1 == 1 }
+			d := state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{})
+			d.OweOnly(lacked, latest, picks)
+			for _, m := range lacked {
+				if !picks(m) && m.Version != latest {
+					continue
+				}
+				if next := nextMigration(h.versions, &d.Header, d); next != m {
+					t.Fatalf("%sof set %b, version %d's migration doesn't run in its turn", h.told, set, m.Version)
+				}
+				endMigration(h.versions, d, m.Version, true)
+			}
+			if next := nextMigration(h.versions, &d.Header, d); next != nil {
+				t.Fatalf("%sbeside set %b, version %d's migration runs", h.told, set, next.Version)
+			}
+		}
+		if latest <= 5 {
 			for _, next := range h.next() {
 				visit(next)
 			}

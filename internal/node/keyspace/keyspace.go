@@ -22,7 +22,6 @@ const (
 	Voter             Space = 'g'           // group
 	SeenCounts        Space = 'h'           // peer
 	Identity          Space = 'i'
-	Calls             Space = 'j' // page
 	Catalog           Space = 'k' // name
 	UnconfirmedWrites Space = 'l' // peer, batch
 	OwnWrites         Space = 'm'
@@ -37,7 +36,6 @@ const (
 	Witness           Space = 'v'               // peer
 	Wake              Space = env.ScheduleSpace // time, group
 	UncleanStarts     Space = 'x'
-	MissedHooks       Space = 'y' // group. These are the catalog's, and no lane's
 	Partial           Space = 'z' // slot
 )
 

@@ -33,7 +33,6 @@ const (
 	Request      Op = 18 // an Errand, for the node of a shard's owner
 	Patch        Op = 20 // a state.Patch
 	End          Op = 21 // nothing: delete the group if its life is over
-	Owe          Op = 22 // some MissedHooks. From version.Third
 )
 
 // ForOperators reports whether only an operator may ask for the op.
@@ -101,24 +100,6 @@ func (h *Holding) Code(c *wire.Coder) {
 		wire.Flags(c, &h.AtLeast)
 	}
 }
-
-// MissedHook names a version with a migration, and the first time since its deploy at which earlier code ran a call of the group.
-type MissedHook struct {
-	Version uint64
-	At      int64 // Unix milliseconds
-}
-
-// Code implements wire.Value.
-func (m *MissedHook) Code(c *wire.Coder) {
-	wire.Uint(c, &m.Version)
-	wire.Int(c, &m.At)
-}
-
-// MissedHooks are in the order of their versions.
-type MissedHooks []MissedHook
-
-// Code implements wire.Value.
-func (m *MissedHooks) Code(c *wire.Coder) { wire.Slice(c, (*[]MissedHook)(m)) }
 
 // Recalling asks whether the messages to the caller, up to a number, are over and done with.
 type Recalling struct{ Through uint64 }

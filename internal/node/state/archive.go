@@ -38,7 +38,9 @@ type Archive struct {
 	Postponed bool
 	// FirstOwed is the version with the first such migration, in the group's cluster, or zero if all since the writer wait. It needs version.Third.
 	FirstOwed uint64
-	// Migrate and Keep are the operator's word that the state is to get the last of its DroppedMigrations, or none. They need version.Third.
+	// Owed lists all that waited when the group was saved, if that is known. It needs version.Third.
+	Owed Hooks
+	// Migrate and Keep are the operator's word that the state is to get its DroppedMigrations, or not: see Gets. They need version.Third.
 	Migrate, Keep bool
 	// Undone is as in Header.
 	Undone bool
@@ -85,8 +87,8 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Int(c, &a.Horizon)
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
-	lacking, named, owes := a.Unheard != "", a.Source != "", a.FirstOwed != 0
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone, &a.Mortal, &a.Migrate, &a.Keep, &owes); lacking {
+	lacking, named, owes, lists := a.Unheard != "", a.Source != "", a.FirstOwed != 0, len(a.Owed) > 0
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone, &a.Mortal, &a.Migrate, &a.Keep, &owes, &lists); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
@@ -95,6 +97,9 @@ func (a *Archive) Code(c *wire.Coder) {
 	}
 	if owes {
 		wire.Uint(c, &a.FirstOwed)
+	}
+	if lists {
+		a.Owed.Code(c)
 	}
 	if a.Fenced {
 		wire.Uint(c, &a.Seen)
@@ -241,9 +246,8 @@ func (a *Archive) FirstOwedAmong(versions []function.Deployment) uint64 {
 	return a.FirstOwed
 }
 
-// DroppedMigrations lists the versions whose migration the state has missed, and the next deploy dropped, latest first.
-// Only an operator knows whether one was dropped because it had done its work, or because it was bad.
-func (a *Archive) DroppedMigrations(versions []function.Deployment) (dropped []uint64) {
+// MissedMigrations lists the migrations that the state has neither had nor skipped, in order.
+func (a *Archive) MissedMigrations(versions []function.Deployment) []*function.Deployment {
 	since := a.WriterAmong(versions)
 	if since == 0 || a.HandedOver {
 		return nil
@@ -254,13 +258,37 @@ func (a *Archive) DroppedMigrations(versions []function.Deployment) (dropped []u
 	if a.Postponed || a.Undone {
 		since = function.CommonAncestor(versions, since)
 	}
-	for d := function.MigrationSince(versions, since); d != nil; d = function.MigrationSince(versions, since) {
+	return function.MigrationsSince(versions, since)
+}
+
+// DroppedMigrations lists the versions whose migration the state has missed, and the next deploy dropped, latest first.
+// Only an operator knows whether one was dropped because it had done its work, or because it was bad.
+func (a *Archive) DroppedMigrations(versions []function.Deployment) (dropped []uint64) {
+	for _, d := range slices.Backward(a.MissedMigrations(versions)) {
 		if d.Version < uint64(len(versions)) {
 			dropped = append(dropped, d.Version)
 		}
 		versions = versions[:d.Original()-1]
 	}
 	return dropped
+}
+
+// Gets lists those of MissedMigrations that the imported state owes, whatever is deployed next. The operator's word decides on the
+// dropped ones, of which a state that owed none gets only the last. It gets another only if it owed that when it was saved, or may have.
+func (a *Archive) Gets(versions []function.Deployment) (hooks Hooks) {
+	dropped, owing := a.DroppedMigrations(versions), a.Postponed || a.Undone
+	listed := len(a.Owed) > 0 && a.WriterAmong(versions) == a.WriterVersion &&
+		!slices.ContainsFunc(a.Owed, func(h Hook) bool { return h == 0 || h > Hook(len(versions)) || !versions[h-1].Migrates() })
+	for _, m := range a.MissedMigrations(versions) {
+		gets := owing && (!listed || a.Owed.Has(m.Original()))
+		if (a.Migrate || a.Keep) && slices.Contains(dropped, m.Version) {
+			gets = !a.Keep && (owing || m.Version == dropped[0])
+		}
+		if gets {
+			hooks = append(hooks, Hook(m.Version))
+		}
+	}
+	return hooks
 }
 
 // LacksMigrationAmong reports whether the group would miss a postponed migration under a function's versions.

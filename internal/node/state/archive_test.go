@@ -214,6 +214,20 @@ func TestEveryDamagedOrShortArchiveIsRefused(t *testing.T) {
 	}
 }
 
+func FuzzAPostponementIsReadAsItWasWritten(f *testing.F) {
+	f.Add(wire.Encode(&Postponement{Version: 2, Seq: 9}))
+	f.Add(wire.Encode(&Postponement{Version: 2, Spared: Hooks{3, 5}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var written, read Postponement
+		if wire.Decode(data, &written) != nil {
+			return
+		}
+		if err := wire.Decode(wire.Encode(&written), &read); err != nil || read.Version != written.Version || read.Seq != written.Seq || !slices.Equal(read.Spared, written.Spared) {
+			t.Fatalf("%+v is read as %+v, %v", written, read, err)
+		}
+	})
+}
+
 // FuzzImport gives every input a true checksum, and does all that an owner would with the keys that it brings.
 func FuzzImport(f *testing.F) {
 	data := exported(busyGroup())

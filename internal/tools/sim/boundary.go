@@ -15,7 +15,7 @@ const watchedEvery = 7
 // notShared are the types and fields that a lane may change, though the shared parts lead to them.
 var notShared = map[string]bool{
 	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true, "node.Node.views": true, "node.Node.ran": true, "rollback.Guard.views": true, "quota.Sums.all": true,
-	"env.Env": true, "catalog.callLog.open": true,
+	"env.Env": true,
 }
 
 // sharedOnlyInForks may be changed by a lane that runs alone.

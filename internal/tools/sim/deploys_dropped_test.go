@@ -39,6 +39,25 @@ func (s *stage) readBeyondHook(localWrites bool, cutFor time.Duration) (g aside,
 	return g, back
 }
 
+// writeBeyondHook has a cut-off site add to a wall with a count of 1, under a hook.
+func (s *stage) writeBeyondHook(export string) (g aside, back func()) {
+	g = s.oldWallAt(s.c)
+	back = s.isolate(s.c)
+	s.pass(6 * time.Second)
+	s.deployWall(export, 1)
+	s.pass(2 * time.Second)
+	g.mustRun(s.c, "add", `{}`, 1, s.c)
+	s.pass(2 * time.Second)
+	return g, back
+}
+
+func writeBeyondGoodHook(s *stage) {
+	g, back := s.writeBeyondHook("moving wall")
+	s.deployWall("new wall", 1)
+	back()
+	g.mustEndNew(2, 3)
+}
+
 // wallBeyondCut gives a wall of any level with a count of 1, whose owner is cut off with its quorum.
 func (s *stage) wallBeyondCut() (g aside, deploy func(export string, release int), back func()) {
 	level := pick(s.rand, call.Strict, call.Bounded, call.Causal)
@@ -110,28 +129,6 @@ var _ = deploysStories.tell(
 		g.mustEndNew(2, 5)
 	}, nil},
 
-	story{"a group is only read at a cut-off site, while a hook comes and goes", causal, func(s *stage) {
-		g, back := s.readBeyondHook(s.chance(0.5), pick(s.rand, 0, 6*time.Second))
-		s.pass(pick(s.rand, 0, 10*time.Second))
-		back()
-		g.mustEndNew(1, 3)
-	}, nil},
-
-	story{"a cut-off site is read while a hook comes and goes, and restarts", causal, func(s *stage) {
-		g, back := s.readBeyondHook(s.chance(0.5), 6*time.Second)
-		s.pass(2 * time.Second)
-		s.restart(s.c)
-		back()
-		g.mustEndNew(1, 3)
-	}, nil},
-
-	story{"a cut-off site with a stream is read while a hook comes and goes, and the owner is then read", causal, func(s *stage) {
-		g, back := s.readBeyondHook(true, 0)
-		g.mustRun(s.owner, "count", `{}`, 1, nil)
-		back()
-		g.mustEndNew(1, 3)
-	}, nil},
-
 	story{"a bad hook comes and goes with no call, while a site is out", causal, func(s *stage) {
 		g := s.oldWallAt(s.c)
 		back := s.isolate(s.c)
@@ -157,47 +154,6 @@ var _ = deploysStories.tell(
 		g.mustRun(s.c, "count", `{}`, 1, s.c)
 		back()
 		g.mustEndNew(1, 3)
-	}, nil},
-
-	story{"a cut-off site is read under a hook, and again after that is dropped", causal, func(s *stage) {
-		g, back := s.readBeyondHook(s.chance(0.5), 6*time.Second)
-		for range 3 {
-			s.pass(2 * time.Second)
-			g.mustRun(s.c, "count", `{}`, 1, s.c)
-		}
-		if s.pass(2 * time.Second); s.chance(0.5) {
-			s.restart(s.c)
-		}
-		back()
-		g.mustEndNew(1, 3)
-	}, nil},
-
-	story{"a group is only called at an owner that is cut off, while a hook comes and goes", causal, func(s *stage) {
-		g, deploy, back := s.wallBeyondCut()
-		deploy("moving wall", 1)
-		g.mustRun(s.owner, "count", `{}`, 1, nil)
-		deploy("new wall", 1)
-		if s.pass(pick(s.rand, 2*time.Second, 30*time.Second)); s.chance(0.5) {
-			s.restart(s.owner)
-		}
-		back()
-		g.mustEndNew(1, 3)
-	}, nil},
-
-	story{"an owner that was cut off while a hook came and went is written as it returns", causal, func(s *stage) {
-		g, deploy, back := s.wallBeyondCut()
-		deploy("moving wall", 1)
-		g.add(s.owner)
-		next, count := "new wall", 302
-		if s.chance(0.5) {
-			next, count = "growing wall", 402
-		}
-		deploy(next, 1)
-		back()
-		for range 300 {
-			g.add(s.owner)
-		}
-		g.mustEndNew(count, 3)
 	}, nil},
 
 	story{"a bad hook comes and goes between two calls at a cut-off owner", causal, func(s *stage) {
@@ -240,22 +196,6 @@ var _ = deploysStories.tell(
 		g.mustEndNew(1, 3)
 	}, nil},
 
-	story{"a cut-off site is read under one hook, and not under a bad one before it", causal, func(s *stage) {
-		g := s.oldWallAt(s.c)
-		back := s.isolate(s.c)
-		s.deployWall("failing wall", 1)
-		s.deployWall("old wall", 2)
-		s.pass(2 * time.Second)
-		s.deployWall("moving wall", 1)
-		if g.mustRun(s.c, "count", `{}`, 1, s.c); s.chance(0.5) {
-			s.deployWall("new wall", 1)
-		} else {
-			s.deployWall("old wall", 2)
-		}
-		back()
-		g.mustEndNew(1, 5)
-	}, nil},
-
 	story{"a group that has skipped a bad hook is saved while a good one is postponed", causal, func(s *stage) {
 		g := s.oldWallAt(s.c)
 		s.deployWall("failing wall", 1)
@@ -296,6 +236,71 @@ var _ = deploysStories.tell(
 		g.mustEndNew(1, 3)
 	}, nil},
 
+	story{"a cut-off site is read under a bad hook, which is dropped", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		back := s.isolate(s.c)
+		s.deployWall(pick(s.rand, "moving wall", "failing wall"), 1)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		s.deployWall("old wall", 2)
+		back()
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"a cut-off owner is read under a bad hook, which is dropped", causal, func(s *stage) {
+		g, deploy, back := s.wallBeyondCut()
+		deploy(pick(s.rand, "moving wall", "failing wall"), 1)
+		g.mustRun(s.owner, "count", `{}`, 1, nil)
+		deploy("old wall", 2)
+		back()
+		g.mustEndNew(1, 3)
+	}, nil},
+
+	story{"a cut-off site is written while a hook comes and goes", causal, writeBeyondGoodHook, nil},
+	story{"a cut-off site is written while a hook comes and goes, and deploys have no dates", causalAtSecond, writeBeyondGoodHook, nil},
+
+	story{"a cut-off site is written under two hooks, and not under a bad one between them", causal, func(s *stage) {
+		g, back := s.writeBeyondHook("moving wall")
+		s.deployWall("failing wall", 1)
+		s.deployWall("growing wall", 1)
+		s.pass(2 * time.Second)
+		g.mustRun(s.c, "add", `{}`, 1, s.c)
+		s.pass(2 * time.Second)
+		s.deployWall("failing wall", 2)
+		s.deployWall("new wall", 1)
+		g.mustRun(s.owner, "count", `{}`, 1, nil)
+		back()
+		g.mustEndNew(103, 6)
+	}, nil},
+
+	story{"a group is imported from before a dropped hook, and a bad one that was mended", causal, func(s *stage) {
+		g := s.oldWallAt()
+		archive := g.export()
+		for _, export := range []string{"moving wall", "new wall", "failing wall", "growing wall"} {
+			s.deployWall(export, 1)
+		}
+		archive.Migrate = true
+		s.mustWork(g.restore(archive))
+		again := g.export()
+		g.mustEndNew(101, 5)
+		again.Migrate = true
+		s.mustWork(g.restore(again))
+		g.mustEndNew(101, 5)
+	}, nil},
+
+	story{"a group that owed a good hook is imported after a bad one has been dropped", causal, func(s *stage) {
+		g := s.oldWallAt(s.c)
+		back := g.postponeWall("moving wall")
+		archive := g.export()
+		back()
+		g.mustEndNew(1, 2)
+		s.deployWall("failing wall", 1)
+		s.deployWall("failing wall", 2)
+		s.deployWall("new wall", 1)
+		archive.Keep = true
+		s.mustWork(g.restore(archive))
+		g.mustEndNew(1, 5)
+	}, nil},
+
 	story{"a failing hook is deployed amid a site's reads, and dropped", causal, func(s *stage) {
 		g := s.oldWallAt(s.c)
 		for i := range 400 {
@@ -307,17 +312,6 @@ var _ = deploysStories.tell(
 		g.mustRun(s.owner, "count", `{}`, 3, nil)
 	}, nil},
 
-	story{"a site is read in a cut under a hook, and is back before the hook is dropped", causal, func(s *stage) {
-		g := s.oldWallAt(s.c, s.d)
-		back := s.isolate(s.c)
-		s.deployWall("moving wall", 1)
-		g.mustRun(s.c, "count", `{}`, 1, s.c)
-		back()
-		s.pass(s.upTo(8 * time.Second))
-		s.deployWall("new wall", 1)
-		g.mustEndNew(1, 3)
-	}, nil},
-
 	story{"a hook comes and goes just after a group's last reads, beside its idle sites", causal, func(s *stage) {
 		g := s.oldWallAt(s.c, s.d)
 		g.mustRun(s.c, "count", `{}`, 1, s.c)
@@ -327,6 +321,139 @@ var _ = deploysStories.tell(
 		g.mustEndNew(1, 3)
 	}, nil},
 )
+
+func TestAReadAtACutOffSiteOwesItsHook(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g, back := s.readBeyondHook(s.chance(0.5), pick(s.rand, 0, 6*time.Second))
+		s.pass(pick(s.rand, 0, 10*time.Second))
+		back()
+		return g.endsWith(1)
+	})
+}
+
+func TestAReadAtACutOffSiteOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g, back := s.readBeyondHook(s.chance(0.5), 6*time.Second)
+		s.pass(2 * time.Second)
+		s.restart(s.c)
+		back()
+		return g.endsWith(1)
+	})
+}
+
+func TestAReadAtACutOffSiteOutlastsAReadAtTheOwner(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g, back := s.readBeyondHook(true, 0)
+		g.mustRun(s.owner, "count", `{}`, 1, nil)
+		back()
+		return g.endsWith(1)
+	})
+}
+
+func TestAReadAtACutOffSiteOutlastsAFewLaterOnes(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g, back := s.readBeyondHook(s.chance(0.5), 6*time.Second)
+		for range 3 {
+			s.pass(2 * time.Second)
+			g.mustRun(s.c, "count", `{}`, 1, s.c)
+		}
+		if s.pass(2 * time.Second); s.chance(0.5) {
+			s.restart(s.c)
+		}
+		back()
+		return g.endsWith(1)
+	})
+}
+
+func TestAReadAtACutOffOwnerOwesItsHook(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g, deploy, back := s.wallBeyondCut()
+		deploy("moving wall", 1)
+		g.mustRun(s.owner, "count", `{}`, 1, nil)
+		deploy("new wall", 1)
+		if s.pass(pick(s.rand, 2*time.Second, 30*time.Second)); s.chance(0.5) {
+			s.restart(s.owner)
+		}
+		back()
+		return g.endsWith(1)
+	})
+}
+
+func TestAWriteAtACutOffOwnerOwesItsHook(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g, deploy, back := s.wallBeyondCut()
+		deploy("moving wall", 1)
+		g.add(s.owner)
+		next, count := "new wall", 302
+		if s.chance(0.5) {
+			next, count = "growing wall", 402
+		}
+		deploy(next, 1)
+		back()
+		for range 300 {
+			g.add(s.owner)
+		}
+		return g.endsWith(count)
+	})
+}
+
+func TestAReadAtACutOffSiteOwesItsHookAndNoEarlierOne(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g := s.oldWallAt(s.c)
+		back := s.isolate(s.c)
+		s.deployWall("failing wall", 1)
+		s.deployWall("old wall", 2)
+		s.pass(2 * time.Second)
+		s.deployWall("moving wall", 1)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		s.deployWall("new wall", 1)
+		back()
+		return g.endsWith(1)
+	})
+}
+
+func TestAReadAtASiteThatIsBackBeforeTheDropOwesItsHook(t *testing.T) {
+	t.Parallel()
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
+		g := s.oldWallAt(s.c, s.d)
+		back := s.isolate(s.c)
+		s.deployWall("moving wall", 1)
+		g.mustRun(s.c, "count", `{}`, 1, s.c)
+		back()
+		s.pass(s.upTo(8 * time.Second))
+		s.deployWall("new wall", 1)
+		return g.endsWith(1)
+	})
+}
+
+func TestALateWriteRunsNoWithdrawnHookBeforeTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	showsAt(t, causalAtSecond, "late-write-runs-withdrawn-hook", func(s *stage) error {
+		return s.writeAround(true, func() {
+			s.deployWall("moving wall", 1)
+			s.deployWall("old wall", 2)
+		}).endsWith(2)
+	})
+}
+
+func TestADroppedHookThatFailsStopsNoGroupWhenASiteReturns(t *testing.T) {
+	t.Parallel()
+	shows(t, "late-write-revives-failing-hook", func(s *stage) error {
+		g, back := s.writeBeyondHook("failing wall")
+		s.deployWall("old wall", 2)
+		g.mustCount(1)
+		back()
+		defer s.deployWall("moving wall", 1)
+		return g.endsWith(2)
+	})
+}
 
 func TestAReadAtACutOffSiteOutlastsALaterWrite(t *testing.T) {
 	t.Parallel()
@@ -355,7 +482,7 @@ func TestAWriteAtACutOffSiteOwesItsHookAfterALaterWrite(t *testing.T) {
 
 func TestAReadAtACutOffSiteOutlastsManyLaterOnes(t *testing.T) {
 	t.Parallel()
-	holds(t, func(s *stage) error {
+	shows(t, "call-at-cut-off-site-owes-no-migration", func(s *stage) error {
 		g, back := s.readBeyondHook(true, 0)
 		for range 130 {
 			s.pass(1100 * ms)

@@ -8,7 +8,7 @@
 
 **Fix.** That part is undone: silence stores nothing. A write runs the current code, and skips the hook. Until then reads get the old code, which fits the keys whether or not the site was read.
 
-The same mistake was in a site's report. It gave only the last read, so a read in a cut from after the drop counted as one under the hook. A site now reports bursts of reads, and one counts only if the hook was current during it. Bursts are exact to a second.
+The same mistake was in a site's report. It gave only the last read, so a read in a cut from after the drop counted as one under the hook. A site then reported bursts of reads, until [we removed such reports](late-report-runs-withdrawn-hook.md).
 
 **Not chosen.** The owner could run writes on the old code too, and decide once the site is back. A dead site would then keep new methods from the group, and a skip would leave those writes in a form that the new code may not read.
 

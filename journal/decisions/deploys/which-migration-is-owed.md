@@ -19,14 +19,11 @@ Walk back from the current version to the one that wrote the state. At a rollbac
 A rollback is known by its code's hash. A revert that is built with any other change looks like a deploy that drops a finished hook, so a group that was called under the hook still gets it. So would that group with no site out.
 
 ## Calls that went without a hook
-A node that is cut off answers by the code that it knows. The group owes each hook that was current at such a call, by the cluster's time, unless later code has written it first.
+A node that is cut off answers by the code that it knows.
 
-- Each node logs the seconds in which it answered each group, as an owner, a copy or a site. It drops a page of that once it has read the root.
-- When it learns of a deploy it looks through the log, and tells each such group's owner until that has stored the debt. The owner checks the time again, since the node may not have heard of the drop.
-- Until it has told them, a node lets none of those groups skip a hook, or pass it for a later one.
-- A site's write has its own time, so it counts without the log.
-
-To count every unreported call would need no clock, but would run a withdrawn hook on groups last called just before it.
+- A site's write has its own time. The group owes the hook that was current then, unless later code has written it first. The postponement lists the later hooks that it is *spared*, since nothing shows a call under them. An import uses the same list.
+- Before cluster version 7 a deploy has no date, so such a write owes every hook since the group's last write.
+- A read, or a call at a cut-off owner, owes nothing. [Three designs that reported those](../../bugs/deploys/call-at-cut-off-site-owes-no-migration.md) each ran withdrawn hooks.
 
 ## A causal group that skips one
 Its owner and its sites must agree on that, or they write two forms.
