@@ -134,6 +134,9 @@ type postOffice struct {
 	refused   map[string]int
 	immune    bool                // to poison
 	discarded map[[2]string]int64 // by sender and receiver
+
+	failedAt map[string]time.Duration // when the service last failed a request on purpose, by its body
+	retryAt  time.Duration            // the first retry that the last audit found not yet due, if any
 }
 
 // refuses is true the first so many times that it is asked about something.
@@ -199,21 +202,43 @@ func (w *world) groupsOf(function string) []*group {
 	return slices.DeleteFunc(slices.Clone(w.groups), func(g *group) bool { return g.Function != function })
 }
 
-// keptWritesAt counts the causal writes that wait for an operator in a node's groups. No other failure may outlast a run.
-func (w *world) keptWritesAt(m *machine) (kept int64) {
+// backsOff reports whether the service has failed a request on purpose, and its documented retry is not yet due.
+func (w *world) backsOff(f service.Failed) bool {
+	failedAt, failed := w.post.failedAt[f.Argument]
+	due := failedAt + min(125*time.Millisecond<<min(f.Attempts-1, 16), 5*time.Minute)
+	if f.Kind != "request" || !failed || due <= w.now {
+		return false
+	}
+	w.post.retryAt = min(due, cmp.Or(w.post.retryAt, due))
+	return true
+}
+
+// excusedAt counts a node's causal writes that wait for an operator, and its requests that back off.
+func (w *world) excusedAt(m *machine) (excused int64) {
 	for _, g := range ask(m.process, func(n *node.Node) []service.FailingGroup { return n.FailingGroups("", len(w.groups)) }) {
 		_ = w.command(m, func(n *node.Node, done func(*call.Error)) { // if it fails, the audit is made again
 			n.Review(g.Group, service.Review{}, func(r service.Reviewed, err *call.Error) {
-				kept += int64(len(slices.DeleteFunc(r.Failed, func(f service.Failed) bool { return f.Kind != "write" })))
+				excused += int64(len(slices.DeleteFunc(r.Failed, func(f service.Failed) bool { return f.Kind != "write" && !w.backsOff(f) })))
 				done(err)
 			})
 		})
 	}
-	return kept
+	return excused
+}
+
+// awaitAudit lets no failure but a kept write outlast a run. Past the limit, a request has a second from its retry.
+func (w *world) awaitAudit() {
+	deadline := w.now + progressWithin
+	w.await(progressWithin, w.audit)
+	for w.post.retryAt != 0 {
+		w.pass(max(w.post.retryAt-w.now, 0))
+		w.await(max(deadline-w.now, time.Second), w.audit)
+	}
 }
 
 // audit says what is still owed. What can't come right any more ends the run.
 func (w *world) audit() string {
+	w.post.retryAt = 0
 	books := map[string]map[string]int64{}
 	for _, g := range w.groupsOf("post") {
 		var result struct{ Counts map[string]int64 }
@@ -224,7 +249,7 @@ func (w *world) audit() string {
 		books[g.Name] = result.Counts
 	}
 	for _, m := range w.machines {
-		if len(books) > 0 && m.process != nil && ask(m.process, (*node.Node).Status).Failed != w.keptWritesAt(m) {
+		if len(books) > 0 && m.process != nil && ask(m.process, (*node.Node).Status).Failed != w.excusedAt(m) {
 			return m.Name + " still reports failed messages or timers"
 		}
 	}

@@ -300,7 +300,7 @@ func (w *world) conclude() {
 			c.unsaved = slices.DeleteFunc(c.unsaved, func(other *request) bool { return other == r })
 		}
 	}
-	w.await(progressWithin, w.audit)
+	w.awaitAudit()
 	for _, g := range w.groups {
 		w.await(repairWithin, func() string { return w.misplacement(g) })
 	}

@@ -119,6 +119,10 @@ func (t *trade) serve(r *outbound.Request) (outbound.Response, time.Duration) {
 		if response.TimedOut {
 			wait = outbound.Timeout
 		}
+		if t.post.failedAt == nil {
+			t.post.failedAt = map[string]time.Duration{}
+		}
+		t.post.failedAt[string(r.Body)] = t.now + wait
 	case heard:
 		response.Status = pick[uint32](t.rand, 200, 200, 404)
 	default:
