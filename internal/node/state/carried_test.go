@@ -78,6 +78,21 @@ func TestTheAddsOfALatePutsOwnCallCountOnce(t *testing.T) {
 
 // The site never lets the counter end, and its first renewals are sent to the owner too.
 func TestACounterWhoseRenewalsAreSentAgainHasEveryAdd(t *testing.T) {
+	t.Run("merged at once, after a delay with no sweep", func(t *testing.T) {
+		playResentRenewals(t, func(g cutGroup, r *rand.Rand, _ uint64) {
+			g.now += 1 + r.Int64N(3000)
+			g.mergeWithReruns()
+		})
+	})
+	t.Run("merged between sweeps", func(t *testing.T) {
+		playResentRenewals(t, func(g cutGroup, r *rand.Rand, seed uint64) {
+			g.now++
+			g.mergeSlowly(func() { g.sweepAt(g.now + r.Int64N(1+int64(seed%500))) })
+		})
+	})
+}
+
+func playResentRenewals(t *testing.T, merge func(g cutGroup, r *rand.Rand, seed uint64)) {
 	for seed := range uint64(500) {
 		r, g := rand.New(rand.NewPCG(seed, 5)), newCutGroup(addFor(1, 3000))
 		total, shown, end, endAtOwner := int64(1), int64(1), int64(3000), int64(3000)
@@ -107,8 +122,7 @@ func TestACounterWhoseRenewalsAreSentAgainHasEveryAdd(t *testing.T) {
 			}
 		}
 		g.atSite(prolong(shown, 0))
-		g.now++
-		g.mergeSlowly(func() { g.sweepAt(g.now + r.Int64N(1+int64(seed%500))) })
+		merge(g, r, seed)
 		if err := g.differsFrom(fmt.Sprint(total, " until 90000")); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
