@@ -14,10 +14,13 @@ Test: `TestASessionThatSawACutOffSitesWriteIsServedElsewhere`.
 
 Without local writes, one attempt runs, at the owner and after its own causes, and the others are answered as its repeats, as in a strict group (`TestByDefaultASharedID…`).
 
-With local writes in a cut no fix exists. The site must run its client's attempt after that client's `local` writes. The other side may commit the second client's attempt, and show it, without having heard of those. The first may then neither run again nor undo it.
+With local writes in a cut, no fix exists while both sides take the write. The site must run its client's attempt after that client's `local` writes. The other side may commit the second client's attempt, and show it, without having heard of those. The first may then neither run again nor undo it.
 
 That assumes that the owner runs an ID which isn't marked fresh while a site is out. It could hold those instead. But every retry after an edge's failure has such an ID, and so has every plain HTTP write, so each outage of a site would stop those clients until it ended.
-Or the site could refuse every such ID that follows an unsaved write, since it can't tell a shared one from any other. Plain HTTP clients would then get one local write in a cut. Any fix refuses one of those two, and [we tried both together](../../decisions/bounded-and-causal/refusing-for-order.md).
+Or the site could refuse every such ID that follows an unsaved write, since it can't tell a shared one from any other. Plain HTTP clients would then get one local write in a cut. Any fix refuses one of those two.
+
+[We tried a wider rule](../../decisions/bounded-and-causal/refusing-for-order.md), on both sides at once. The site's refusal alone is unbuilt. It would prevent the tested case, and cost nothing outside the cut.
+Inside, it would refuse retries and plain HTTP writes that local writes are meant to serve. We haven't measured that, so it is not proved that no fix exists.
 
 Test: `TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen`.
 

@@ -19,11 +19,13 @@ The wait is for a position that the session already names, so a key in demand ca
 
 That missed [three cases with no fault](reader-goes-back-with-owner-in-reach.md), until then: a pipelined write, a short timeout, and the overwrite's own client.
 
-**With local writes in a cut it has no fix.** Let Ann's and Bob's puts both run at a cut-off site, where a reader sees one and then the other. Both answers are lost, and both repeat outside, where a reader sees the same. Neither side can learn the other's order, and each must take the puts, so the orders may differ. Either final value then sends one reader back. Applying a put again only changes the victim, and applies it twice.
+**With local writes in a cut it has no fix if two puts both run on both sides.** Let Ann's and Bob's puts both run at a cut-off site, where a reader sees one and then the other. Both answers are lost, and both repeat outside, where a reader sees the same. Neither side can learn the other's order, and each must take the puts, so the orders may differ. Either final value then sends one reader back. Applying a put again only changes the victim, and applies it twice.
 
 That assumes that both sides take and show the puts. If the owner held repeats while a site is out, it would stop every client that has retried after an edge's failure. If the site hid overwrites, presence there would freeze at a player's second update. A function that prefers that declares no local writes.
 
-So any fix refuses one of two ordinary calls: at the site, a first attempt that overwrites a pending put, or its reader; or outside, a retry whose first answer was lost. The owner can't tell that retry from one whose first attempt never arrived. We [tried the second on a cluster](../../decisions/bounded-and-causal/refusing-for-order.md).
+So any fix of that case refuses one of two ordinary calls: at the site, a first attempt that overwrites a pending put, or its reader; or outside, a retry whose first answer was lost. The owner can't tell that retry from one whose first attempt never arrived. We [tried the second on a cluster](../../decisions/bounded-and-causal/refusing-for-order.md).
+
+**If only one put runs on both sides, a fix is unbuilt.** The proof doesn't cover that case, which is the one that the tests play. Only the site has shown an order, so a merge that put Bob's write before Ann's would satisfy every reader.
 
 **Test.** The simulator's stories "a put is repeated at a site that has another pending", "a repeat overtakes…" and "a client overwrites its own pending puts…". The two `TestNoReaderGoesBack…` tests, with local writes and either site cut off, are expected to fail.
 
