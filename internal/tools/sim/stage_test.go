@@ -52,10 +52,10 @@ func (s story) take(seed uint64) (failure string) {
 	p.lanes = lanesOf(seed)
 	w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), traceOf(seed))
 	st := &stage{world: w, owner: w.byName["e4"], a: w.byName["e3"], b: w.byName["r3"], c: w.byName["e1"], d: w.byName["e2"]}
-	if s.kind == causalAtSecond {
+	if latest, old := map[groupKind]version.Cluster{causalAtSecond: version.Second, causalAtSixth: 6}[s.kind]; old {
 		s.kind = causal
 		for _, m := range w.machines {
-			m.Versions.Latest = version.Second
+			m.Versions.Latest = latest
 		}
 	}
 	return w.try(func() {

@@ -109,3 +109,22 @@ func TestNoTokenOutlivesItsEndAfterAStopThatTheClocksMissed(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAFrozenSitesKeyOutlivesASecondRunBeforeTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	showsAt(t, causalAtSixth, "cut-off-site-falls-behind", func(s *stage) error {
+		sign := s.freezeAfterResend()
+		s.expect(s.c.Name, showing(sign, untold), "{}")
+		s.expect(s.c.Name, invoking(sign, "reward", `{"key":"third"}`, ""), "{}")
+		s.heal()
+		s.pass(8 * time.Second)
+		seen := s.callAt(s.owner, invoking(sign, "look", "{}", ""))
+		if s.c.skew = 0; !strings.Contains(string(seen.Result), "third") {
+			s.failf("the site's writes don't reach the owner: %s, %v", seen.Result, seen.Err)
+		}
+		if !strings.Contains(string(seen.Result), "first") {
+			return errors.New("a key of twenty seconds has ended after eight")
+		}
+		return nil
+	})
+}

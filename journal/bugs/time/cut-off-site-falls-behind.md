@@ -1,6 +1,6 @@
 # A key that a cut-off site set ended early if the site's time had fallen behind
 
-**Fixed, unless the site's machine boots in the cut, or the function keeps the date itself.** Found by the work on [the rule for dates](../../decisions/time/a-time-that-others-bear-out.md), in the simulator.
+**Fixed, unless the site's machine boots in the cut, the function keeps the date itself, or the write runs again before an upgrade is finished.** Found by the work on [the rule for dates](../../decisions/time/a-time-that-others-bear-out.md), in the simulator.
 
 **How it showed.** A site was frozen with all its clocks during a cut, and then took a local write that set a key. When the cut ended, the key's life was shorter by the freeze. So it was, by up to 10 s, if the cluster had followed its clocks ahead during the cut.
 
@@ -27,5 +27,8 @@ The site's disk and uptime are the same in both, and no other node has seen anyt
 The key must be there in the first run and gone in the second. To refuse it would hold up a group after every ordinary crash in a cut.
 
 That proof doesn't cover a boot after the time has followed the clocks ahead. The regionals could keep a record of their steering for such a site. That has not been built.
+
+**Before an upgrade is finished.** An independent tester (a model) found that [a second run still keeps its site's lagging time](rerun-keeps-lagging-time.md) at cluster version 6: a key, a counter and a timer of 30 s had ended after 10 s, in 8 of 8 groups.
+The owner runs writes again at that version too, but only version 7 carries the site's leap. No fix for version 6 has been tried. `TestAFrozenSitesKeyOutlivesASecondRunBeforeTheUpgradeIsFinished` is expected to fail.
 
 **Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks", "… after the time has followed the clocks ahead", "… and its process restarts", and three mutants. `TestALocalKeyOutlivesAFreezeAndABootOfItsSite` is expected to fail. So is `TestALocalKeyOutlivesABootOfItsSiteAfterTheTimeHasFollowedTheClocks`.
