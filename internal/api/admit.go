@@ -29,7 +29,7 @@ type ticket struct {
 
 // admit makes every check that needs no turn. Whatever it says, finish must follow.
 func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
-	if t.Caller, t.account = who.Caller, who.on(nil); t.Watch { // each is evicted alone, and its connection stays
+	if t.Caller, t.Credential, t.account = who.Caller, who.credential, who.on(nil); t.Watch { // each is evicted alone, and its connection stays
 		t.account = t.account.in(&s.watching)
 	}
 	// Calls aren't admitted in the order of their arrival, and an allowance that went back in time would earn it twice.

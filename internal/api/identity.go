@@ -26,6 +26,7 @@ type grant struct {
 	call.Caller
 	token      string
 	role       role
+	credential call.Credential
 	expires    time.Time // zero unless it is a player's
 	generation uint64    // of the credentials that it was checked against
 	renewal    string    // a later token of a socket's, which couldn't be checked when it came
@@ -69,6 +70,16 @@ func (s *Server) recognize(token string) (grant, error) {
 		return grant{}, errUnknownToken
 	default:
 		return grant{}, errors.New("it is none of this cluster's, nor a player's JWT")
+	}
+	if g.Kind == call.Admin {
+		name := schema.AdminCredential
+		if g.role != admin {
+			name = schema.CredentialOf(token)
+		}
+		g.credential = call.Credential{Name: name, Since: uint64(s.cfg.Host.Credentials()[name])}
+		if !s.cfg.Host.Accepts(name, token) { // or that date may be the next token's
+			return grant{}, errUnknownToken
+		}
 	}
 	return g, nil
 }

@@ -124,6 +124,8 @@ type Request struct {
 	Timed bool
 	// Eviction lets the entry take back the room of a call that waits. A watch has none.
 	Eviction Eviction
+	// Credential lets the owner refuse a token that it knows to have ended.
+	Credential Credential
 }
 
 // WatchWindow is the longest that a watching read is held back. Its Timeout must be longer.

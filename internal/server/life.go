@@ -188,8 +188,8 @@ func (l *life) env() env.Env {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	return env.Env{
-		FunctionLog: l.api.FunctionLog,
-		Clock:       loop.Clock{}, Network: l.network, Disk: slowed(l.store, l.loop, l.cfg.SyncTime), Runner: l.runner, Host: l, Title: l, OldDiskNote: l, Authority: authority{l},
+		FunctionLog: l.api.FunctionLog, TokenEnded: l.tokenEnded,
+		Clock: loop.Clock{}, Network: l.network, Disk: slowed(l.store, l.loop, l.cfg.SyncTime), Runner: l.runner, Host: l, Title: l, OldDiskNote: l, Authority: authority{l},
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: l.cfg.Log, TrustDisk: l.cfg.TrustDisk, Outbound: l.outbound,
 	}
 }

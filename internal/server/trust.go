@@ -64,6 +64,11 @@ func (l *life) Accepts(credential, token string) bool {
 	return l.keys.get().Trust.Accepts(pki.TokenUse(credential), token)
 }
 
+// tokenEnded says no of a token that is newer than this node's Trust.
+func (l *life) tokenEnded(c call.Credential) bool {
+	return l.keys.get().Trust.Tokens[pki.TokenUse(c.Name)].Serial > c.Since
+}
+
 // Revoked reports whether a node's name is banned.
 func (l *life) Revoked(node string) bool { return slices.Contains(l.keys.get().Trust.Revoked, node) }
 

@@ -15,6 +15,10 @@ import (
 // What a request has already done doesn't depend on the present code. So a write is first held against the group's records
 // and its client's order, and only then against the function's methods and its migration.
 func (s *Server) invoke(g *group, c *route.Call) {
+	if c.Credential.Name != "" && s.TokenEnded != nil && s.TokenEnded(c.Credential) {
+		s.Router.Answer(c, route.Refusal(call.Unauthenticated, "the token is refused: it has been rotated or removed"))
+		return
+	}
 	by, now := s.triggerOf(c), s.timeOf(g)
 	if !by.ready(g, c, now) || s.awaitsWitnesses(g, c) {
 		return

@@ -1,6 +1,9 @@
 package groups
 
 import (
+	"slices"
+	"time"
+
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/directory"
@@ -10,49 +13,73 @@ import (
 )
 
 // answerUnlessPaid charges a player for the groups that its run's messages may create. If it can't, it answers or keeps the call, and reports that.
-// A player that has spent its allowance may still send to groups that exist.
+// A player that would be left with little is charged only for those that the directory doesn't show to exist.
 func (s *Server) answerUnlessPaid(g *group, c *route.Call, effects []function.Effect) bool {
-	unknown := g.outbox.Unpaid(s.Invoker.NewReceivers(c, g.Keys(), effects))
+	var found []state.Group
+	asked := c.Found != nil
+	if asked {
+		found = *c.Found
+	}
+	unknown := g.outbox.Unpaid(s.Invoker.NewReceivers(c, g.Keys(), effects), found)
 	switch {
 	case len(unknown) == 0:
 		return false
+	case !asked && !s.outbox.MayAdvance(c.Player(), len(unknown)):
+		s.awaitReceivers(c, unknown)
 	case s.outbox.MayCreate(c.Player()):
 		s.outbox.Charge(&g.outbox, c.Player(), unknown)
 		return false
+	default:
+		s.Router.Answer(c, route.Refusal(call.Overloaded, "the call sends to a group that may not exist, and this caller may create no more groups just now"))
 	}
-	claim := intake.ClaimOf(c.Group.Public(), c.Player(), 512+c.Bytes()+len(unknown)*call.MaxNameBytes)
-	if !s.waitRoom.Take(claim) {
-		s.Router.Answer(c, route.Refusal(call.Overloaded, "too many calls are waiting at the owner of %q", c.Group))
-		return true
-	}
-	s.hold(c, maxWait)
-	s.findReceivers(c, unknown, func(all bool) {
-		if s.waitRoom.Give(claim); all {
-			g.outbox.Found(unknown)
-			s.serveAgain(c)
-		} else {
-			s.Router.Answer(c, route.Refusal(call.Overloaded, "the call sends to a group that may not exist, and this caller may create no more groups just now"))
-		}
-	})
 	return true
 }
 
-// findReceivers asks the directory for some groups, a few at a time, and says whether it has found all in time.
-func (s *Server) findReceivers(c *route.Call, receivers []state.Group, done func(all bool)) {
+// awaitReceivers serves a call again once the directory has been asked for its receivers.
+func (s *Server) awaitReceivers(c *route.Call, receivers []state.Group) {
+	bytes := 512 + c.Bytes()
+	for _, to := range receivers {
+		bytes += 64 + len(to)
+	}
+	claim := intake.ClaimOf(c.Group.Public(), c.Player(), bytes)
+	resume := func(found []state.Group) {
+		slices.Sort(found)
+		c.Found = &found
+		s.serveNext(c)
+	}
+	if !s.waitRoom.Take(claim) {
+		resume(nil)
+		return
+	}
+	until, canPay := c.Arrived+min(c.Timeout, maxWait), s.outbox.MayCreate(c.Player())
+	if canPay { // it is served even with the directory out, so it needs time left
+		until = s.Now() + min(c.Arrived+c.Timeout-s.Now(), maxWait)/3
+	}
+	s.hold(c, maxWait)
+	s.findReceivers(receivers, nil, until, !canPay, func(found []state.Group) {
+		s.waitRoom.Give(claim)
+		resume(found)
+	})
+}
+
+// findReceivers asks the directory for some groups, a few at a time, and adds to found those that it finds in time.
+func (s *Server) findReceivers(receivers, found []state.Group, until time.Duration, stopAtMiss bool, done func(found []state.Group)) {
 	const atOnce = 64
-	some := receivers[:min(len(receivers), atOnce)]
-	awaited, rest, all := len(some), receivers[len(some):], true
+	some, left := receivers[:min(len(receivers), atOnce)], until-s.Now()
+	if len(some) == 0 || left <= 0 {
+		done(found)
+		return
+	}
+	awaited, rest := len(some), receivers[len(some):]
 	for _, to := range some {
-		s.Router.Consult(directory.Get, &directory.Request{Group: to}, call.DefaultTimeout, func(entry *directory.Entry, _ *call.Error) {
-			all = all && entry != nil
-			switch awaited--; {
-			case awaited > 0:
-			case !all || s.waitedTooLong(c):
-				done(false)
-			case len(rest) == 0:
-				done(true)
-			default:
-				s.findReceivers(c, rest, done)
+		s.Router.Consult(directory.Get, &directory.Request{Group: to}, left, func(entry *directory.Entry, _ *call.Error) {
+			if entry != nil {
+				found = append(found, to)
+			} else if stopAtMiss {
+				rest = nil
+			}
+			if awaited--; awaited == 0 {
+				s.findReceivers(rest, found, until, stopAtMiss, done)
 			}
 		})
 	}

@@ -44,6 +44,13 @@ func (l *Lane) receiptsOf(resend *session.Resend) []session.Position {
 	return resend.Receipts()
 }
 
+func (l *Lane) credentialOf(req *call.Request) call.Credential {
+	if l.Links.Version() < version.Third {
+		return call.Credential{}
+	}
+	return req.Credential
+}
+
 func (l *Lane) watchesWrite(req *call.Request) bool {
 	if !req.Watch && !req.ReadOnly {
 		return false
@@ -125,5 +132,6 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 	}
 	t := l.newTrip()
 	t.passage, t.call = p, c
+	t.call.Credential = l.credentialOf(req) // a watch has none, since callers share it
 	t.start()
 }

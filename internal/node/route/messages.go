@@ -20,6 +20,7 @@ type Call struct {
 	Argument        []byte
 	ID              state.RequestID
 	Caller          call.Caller
+	Credential      call.Credential
 	FunctionVersion uint64        // the least that may run it
 	OutboxMessage   OutboxMessage // if Op is Deliver
 	Past            state.Past
@@ -67,6 +68,7 @@ type Call struct {
 	SkippedTicks int64          // of a timer
 	Sounded      bool           // of a message: most of the voters have answered since it came
 	Batch        *Batch         // of a message that came with others
+	Found        *[]state.Group // of a player's write, once the directory has been asked: those of its receivers that exist, in order
 }
 
 // Kind implements wire.Message.
@@ -107,17 +109,22 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 	causal := m.Copied != 0 || len(m.Receipts) > 0
-	stops := len(m.Order.Stops) > 0
-	if wire.More(c, m.Shown != "" || causal || stops) {
+	stops, credential := len(m.Order.Stops) > 0, m.Credential.Name != ""
+	if wire.More(c, m.Shown != "" || causal || stops || credential) {
 		wire.String(c, &m.Shown)
 	}
-	if wire.More(c, causal || stops) {
+	if wire.More(c, causal || stops || credential) {
 		wire.Uint(c, &m.Copied)
 		wire.Slice(c, &m.Receipts)
 	}
-	if wire.More(c, stops) {
+	if wire.More(c, stops || credential) {
 		wire.Slice(c, &m.Order.Stops)
 		c.Require(func() bool { return len(m.Order.Stops) <= call.MaxStops && !slices.Contains(m.Order.Stops, "") })
+	}
+	if wire.More(c, credential) {
+		wire.String(c, &m.Credential.Name)
+		wire.Uint(c, &m.Credential.Since)
+		c.Require(func() bool { return m.Credential.Name != "" })
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/node"
 	"tagalong/internal/service"
+	"tagalong/internal/wire"
 )
 
 const sendingExport = "kv that sends"
@@ -18,7 +20,9 @@ func init() {
 	sending := functions["kv"]
 	sending.methods = maps.Clone(sending.methods)
 	sending.methods["tell"] = method{true, func(c *invocation) object {
-		c.emit(function.Effect{Op: function.Send, To: named("kv", c.arg.Key), Method: "jot", Value: []byte(`{"key":"told"}`)})
+		for to := range strings.SplitSeq(c.arg.Key, ",") {
+			c.emit(function.Effect{Op: function.Send, To: named("kv", to), Method: "jot", Value: []byte(`{"key":"told"}`)})
+		}
 		return object{}
 	}}
 	functions[sendingExport] = sending
@@ -65,5 +69,55 @@ func TestAPlayerPaysOnlyForTheReceiversThatItCreates(t *testing.T) {
 		g.tell(s.c, "one too many", call.Overloaded)
 		g.tell(s.c, "stranger0", "")
 		tellFriend(s.c, "last friend")
+	})
+}
+
+// moveAmidBroadcast has a player send to so many groups that exist. The sender moves before the messages leave, and comes back.
+// It gives the outcome of that player's first send to a new group.
+func (s *stage) moveAmidBroadcast(friends int, directoryOut bool) error {
+	s.letPlayersTell()
+	g, names := s.asideAt(), make([]string, friends)
+	for i := range names {
+		names[i] = fmt.Sprint("friend", i)
+		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(named("kv", names[i]), call.Causal, done) })
+	}
+	s.demand("hold", func(at *node.Node, done func(*call.Error)) { at.HoldMessages(g.Group, 10*time.Second, done) })
+	lift := func() {}
+	if directoryOut {
+		lift = s.drop(s.owner, anyone, wire.Call)
+	}
+	g.tell(s.owner, strings.Join(names, ","), "")
+	lift()
+	g.abroad()
+	s.pass(time.Minute)
+	g.settle()
+	req := invoking(g.Group, "tell", `{"key":"stranger"}`, "")
+	req.Caller = playerNumber(1)
+	if err := g.callAt(s.owner, req).Err; err != nil {
+		return fmt.Errorf("a player that has created no group is refused: %w", err)
+	}
+	return nil
+}
+
+func TestAMoveAmidABroadcastLeavesItsPlayerFreeToCreate(t *testing.T) {
+	t.Parallel()
+	for _, friends := range []int{300, 3} {
+		playOnce(t, causal, func(s *stage) {
+			if err := s.moveAmidBroadcast(friends, false); err != nil {
+				s.failf("after a send to %d: %v", friends, err)
+			}
+		})
+	}
+}
+
+func TestABroadcastPaysForItsNewReceivers(t *testing.T) {
+	t.Parallel()
+	playOnce(t, causal, func(s *stage) {
+		s.letPlayersTell()
+		g := s.asideAt()
+		g.tell(s.owner, "a,b,c,d,e", "")
+		g.abroad()
+		g.settle()
+		g.tell(s.owner, "one too many", call.Overloaded)
 	})
 }

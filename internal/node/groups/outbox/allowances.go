@@ -67,18 +67,20 @@ func (o *Outbox) allowanceOf(player string) *allowance {
 // MayCreate reports whether a player has any of its allowance left. One call may then take more, or a large one could never be made.
 func (o *Outbox) MayCreate(player string) bool { return o.allowanceOf(player).groups >= 1 }
 
-// Found tells the group that some receivers exist, for the call that is about to run again. They are in order.
-func (g *Group) Found(receivers []state.Group) { g.found = receivers }
+// MayAdvance reports whether a player can pay for so many receivers that may exist, and keep half its burst. If the group moves, that is never repaid.
+func (o *Outbox) MayAdvance(player string, receivers int) bool {
+	left := o.allowanceOf(player).groups - float64(receivers)
+	return left >= max(o.allowances.burst/2, 1)
+}
 
-// Unpaid leaves out the new receivers that have been found, or that a run which was then refused has paid for.
-func (g *Group) Unpaid(receivers []state.Group) []state.Group {
-	if len(receivers) == 0 {
+// Unpaid leaves out the new receivers that have been found, which are in order, or that a run which was then refused has paid for.
+func (g *Group) Unpaid(receivers, found []state.Group) []state.Group {
+	if len(receivers) == 0 { // which spares most writes an allocation
 		return nil
 	}
-	defer g.Found(nil)
 	return slices.DeleteFunc(receivers, func(to state.Group) bool {
-		_, found := slices.BinarySearch(g.found, to)
-		return found || g.charged[to] != nil
+		_, exists := slices.BinarySearch(found, to)
+		return exists || g.charged[to] != nil
 	})
 }
 

@@ -46,7 +46,6 @@ type Group struct {
 	searching    bool        // it is among the searches
 	tidying      bool
 	charged      map[state.Group]*allowance // for receivers that may yet turn out to exist
-	found        []state.Group              // see Found
 }
 
 // New makes an outbox.
