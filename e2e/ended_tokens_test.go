@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -67,4 +69,13 @@ func TestNoWriteUnderARotatedAdminTokenCommitsWhenACutHeals(t *testing.T) {
 	if err := writeAcrossHeal(t, c, c.Token, func() { c.Token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials/admin/rotate", "")) }); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestNoWriteUnderAPlayersEndedTokenCommitsWhenACutHeals(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, "")
+	token := strings.TrimSpace(c.Must("token", "eve"))
+	knownbug.Shows(t, "ended-login-commits-strict-writes", func() error {
+		return writeAcrossHeal(t, c, token, func() { c.Token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials/admin/rotate", "")) })
+	})
 }

@@ -831,6 +831,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [After a postponed migration, a mended message wasn't retried](bugs/messages/mended-message-is-passed-after-postponed-migration.md)
 - [A message was passed after one failure](bugs/messages/message-passed-after-one-failure.md)
 - [A message that had run was kept as failed once its receiver was deleted](bugs/messages/message-that-ran-is-listed-as-failed.md)
+- [A move amid a broadcast left its player in debt for groups that existed](bugs/messages/move-amid-broadcast-leaves-debt.md)
 - [A new message ran before older ones that a deploy had mended](bugs/messages/new-message-passes-mended-ones.md)
 - [An earlier release's sender was emptied for a message that was discarded](bugs/messages/old-discarded-message-gets-sender-emptied.md)
 - [An earlier release's count of a failed message got its group emptied](bugs/messages/old-failed-count-gets-group-emptied.md)
@@ -852,6 +853,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A regional that stalls as it sends can deliver a request late](bugs/messages/stalled-regional-repeats-request-late.md)
 - [`status` counted messages that had run](bugs/messages/status-counts-ended-groups-messages.md)
 - [Messages to a group that was out starved a node's others](bugs/messages/stuck-messages-starve-the-others.md)
+- [A broadcast that the directory couldn't check stays charged after a move (open)](bugs/messages/unchecked-broadcast-stays-charged.md)
 - [Messages that waited for a migration starved other senders](bugs/messages/waiting-messages-starve-a-sound-receiver.md)
 
 ### Scripts
@@ -915,6 +917,8 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A mint under an ended admin token ended the new one's development tokens](bugs/security/ended-admin-token-ends-new-dev-tokens.md)
 - [An ended admin token took the cluster back](bugs/security/ended-admin-token-takes-cluster-back.md)
 - [An ended join token was handed the authority](bugs/security/ended-join-token-gets-authority.md)
+- [Strict writes under a player's withdrawn login commit when a cut heals (open)](bugs/security/ended-login-commits-strict-writes.md)
+- [Strict writes under a removed token committed when a cut healed](bugs/security/ended-token-commits-strict-writes.md)
 - [A data folder that existed kept its mode](bugs/security/existing-folder-stays-open.md)
 - [False receipts used up the room for resent local writes](bugs/security/false-receipts-crowd-out-resends.md)
 - [A token that began past all dates was accepted](bugs/security/far-nbf-is-accepted.md)

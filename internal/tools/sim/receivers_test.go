@@ -110,6 +110,11 @@ func TestAMoveAmidABroadcastLeavesItsPlayerFreeToCreate(t *testing.T) {
 	}
 }
 
+func TestAMoveAmidABroadcastWithNoDirectoryLeavesItsPlayerFreeToCreate(t *testing.T) {
+	t.Parallel()
+	showsAt(t, causal, "unchecked-broadcast-stays-charged", func(s *stage) error { return s.moveAmidBroadcast(10, true) })
+}
+
 func TestABroadcastPaysForItsNewReceivers(t *testing.T) {
 	t.Parallel()
 	playOnce(t, causal, func(s *stage) {

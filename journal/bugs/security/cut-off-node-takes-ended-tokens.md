@@ -5,7 +5,7 @@
 **How it shows.** A server's token is removed while an edge is cut off. That edge goes on taking method calls under it.
 
 **Why no fix exists.** Take two runs in which the same edge is cut off at the same moment, and the same call then reaches it. In one the token is removed after the cut, and in the other it isn't. The edge has received the same in both, so it answers both alike.
-In the second it must serve the call: a cut-off site goes on reading, and after a restart too. So it serves the first.
+In the second it must serve the call: a cut-off site goes on reading, and after a restart too. So it serves the first. This covers only calls that the cut-off nodes answer alone. [An owner that knows](ended-token-commits-strict-writes.md) can tell the runs apart.
 
 **The ways round it, and what each gives up.**
 
