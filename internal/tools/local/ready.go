@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,8 +10,50 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/member"
+	"tagalong/internal/server"
 	"tagalong/samples"
 )
+
+var errWentBack = errors.New("the nodes' folders were put back to an earlier state")
+
+// serve is awaitCalls, and takes a start on a folder that was put back as the wish to have that state.
+func (s *Supervisor) serve(ctx context.Context) error {
+	if err := s.awaitCalls(ctx); !errors.Is(err, errWentBack) {
+		return err
+	}
+	s.opts.Log.Warn("this folder was put back to an earlier state, so later writes are lost", "dir", string(s.dir))
+	if err := s.onAll(func(n *node) error { return n.kill(ctx) }); err != nil {
+		return err
+	}
+	err := s.onAll(func(n *node) error {
+		if err := server.AcceptLoss(n.dataDir()); err != nil {
+			return err
+		}
+		n.mu.Lock()
+		n.process = nil // only a first start deploys the samples
+		n.mu.Unlock()
+		return n.start(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return s.awaitCalls(ctx)
+}
+
+// awaitWentBack is nil once a node refuses peers whose folders went back with its own.
+func awaitWentBack(ctx context.Context, admin *client.Admin, name string) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(500 * time.Millisecond):
+		}
+		status, _ := admin.Status(ctx, client.StatusQuery{Node: name}) // it is asked again
+		if slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Status != nil && len(n.Status.WentBackWith) > 0 }) {
+			return nil
+		}
+	}
+}
 
 // awaitCalls waits until a call would work at each of this machine's nodes that is still a member, without making one.
 func (s *Supervisor) awaitCalls(ctx context.Context) error {
@@ -26,6 +69,11 @@ func (s *Supervisor) awaitCalls(ctx context.Context) error {
 	_ = s.onAll(func(n *node) error {
 		admin := client.NewAdmin(n.url(), client.Config{Token: s.token(), TLS: s.cluster.TLS()})
 		defer admin.Close()
+		go func() {
+			if awaitWentBack(ctx, admin, n.name()) == nil {
+				cancel(errWentBack)
+			}
+		}()
 		n.mu.Lock()
 		p := n.process
 		n.mu.Unlock()

@@ -89,7 +89,7 @@ func Up(ctx context.Context, opts Options) (_ *Supervisor, err error) {
 		return nil, err
 	}
 	s := &Supervisor{opts: opts, dir: folder(dir), nodes: map[string]*node{}}
-	for _, step := range []func(context.Context) error{s.claim, s.prepare, s.startAll, s.awaitCalls} {
+	for _, step := range []func(context.Context) error{s.claim, s.prepare, s.startAll, s.serve} {
 		if err := step(ctx); err != nil {
 			s.Close()
 			return nil, cmp.Or(ctx.Err(), err)
