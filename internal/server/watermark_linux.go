@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -34,11 +35,12 @@ const (
 type memo struct {
 	prefix string
 	bytes  int
+	spared int // so many of the latest outlast their folders
 }
 
 var (
-	watermarks  = memo{"tagalong-watermark-", int(unsafe.Sizeof(env.Watermark{}))}
-	promiseLogs = memo{"tagalong-promises-", int(unsafe.Sizeof(env.PromiseLog{}))}
+	watermarks  = memo{"tagalong-watermark-", int(unsafe.Sizeof(env.Watermark{})), 1024}
+	promiseLogs = memo{"tagalong-promises-", int(unsafe.Sizeof(env.PromiseLog{})), 0}
 )
 
 func (m memo) folderAt() int { return m.bytes + 8 }
@@ -167,10 +169,18 @@ func deviceOf(path string) string {
 }
 
 // prune removes those whose folders are gone. Another container's folders can't be seen from here, so it leaves those
-// whose node runs, or whose path leads to another device than it did. To remove one wrongly may stop groups, but loses nothing.
+// whose node runs, or whose path leads to another device than it did.
+// A folder that is gone may yet be put back, which only its watermark would show. So those go only to make room.
 func (m memo) prune(dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, m.prefix+"*"))
+	written := map[string]time.Time{}
 	for _, path := range paths {
+		if info, err := os.Lstat(path); err == nil {
+			written[path] = info.ModTime()
+		}
+	}
+	slices.SortFunc(paths, func(a, b string) int { return written[b].Compare(written[a]) })
+	for _, path := range paths[min(m.spared, len(paths)):] {
 		file, err := openOwn(path, os.O_RDONLY)
 		if err != nil {
 			continue

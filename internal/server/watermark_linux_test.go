@@ -24,6 +24,7 @@ func withEachMemo(t *testing.T, test func(*testing.T, *memoRig)) {
 				t.Skip(err)
 			}
 			t.Cleanup(func() { _ = os.RemoveAll(dir) })
+			m.spared = 0 // as if there were no more room
 			test(t, &memoRig{m, dir, bootTime(time.Now())})
 		})
 	}
@@ -56,6 +57,22 @@ func TestAMemoLastsAsLongAsItsFolder(t *testing.T) {
 		must(0, os.Remove(folder))
 		if r.run(t.TempDir(), nil) || len(r.files()) != 1 {
 			t.Errorf("another folder shares it, or it outlasts its own: %v", r.files())
+		}
+	})
+}
+
+func TestAWatermarkAwaitsAFolderThatIsYetToBePutBack(t *testing.T) {
+	withEachMemo(t, func(t *testing.T, r *memoRig) {
+		if r.prefix != watermarks.prefix {
+			return
+		}
+		r.memo = watermarks
+		folder := t.TempDir()
+		r.run(folder, nil)
+		must(0, os.Remove(folder))
+		r.run(t.TempDir(), nil)
+		if must(0, os.Mkdir(folder, 0o700)); !r.run(folder, nil) {
+			t.Error("another node's start removes it")
 		}
 	})
 }
