@@ -661,13 +661,16 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An old folder went on with a sealed stream, and lost local writes](bugs/disks/old-folder-at-its-own-path-resumes-sealed-stream.md)
 - [Two volumes that were put back excused the third voter](bugs/disks/old-volumes-outvote-absent-voter.md)
 - [After a peer's restart, an edge vouched once for each old message](bugs/disks/peers-restart-floods-edge-with-vouches.md)
+- [Folders that went back to before an upgrade's end were served](bugs/disks/pre-upgrade-folders-go-back-unseen.md)
 - [A node renewed its promises on a disk that it had just condemned](bugs/disks/promises-renewed-on-a-condemned-disk.md)
+- [One node's start removed the watermarks of folders that were yet to be put back](bugs/disks/pruned-watermarks-hide-put-back.md)
 - [Amid an upgrade, `remove --dead` passed over the nodes that couldn't count](bugs/disks/remove-dead-passes-over-old-release.md)
 - [A restarted node awaits a new voter that it has not heard from since its last boot](bugs/disks/restart-awaits-voter-never-heard.md)
 - [A restarted node awaited an absent voter that it had never met](bugs/disks/restart-awaits-voter-never-met.md)
 - [A restarted edge gave a new group a dead voter, and the group never answered](bugs/disks/restarted-edge-bears-group-beside-dead-one.md)
 - [A box that was killed at the wrong moment ran on its retired disk](bugs/disks/retired-disk-runs-after-a-kill.md)
 - [A rollout stopped at an edge that had restarted just before its outage](bugs/disks/returned-peer-passes-for-restarting.md)
+- [An edge that returns after a loss was accepted makes the others give up their disks](bugs/disks/returning-edge-undoes-accepted-loss.md)
 - [A group whose move could still be taken back was named as lost](bugs/disks/revocable-move-taken-for-lost.md)
 - [A group with the same fault on every voter can't be mended or deleted](bugs/disks/shared-fault-blocks-delete.md)
 - [Containers that shared /dev/shm removed each other's watermarks](bugs/disks/shared-shm-loses-watermarks.md)
@@ -680,6 +683,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The simulator took two disks from a group of three](bugs/disks/two-bad-disks-were-a-majority.md)
 - [Two copied folders lost a group that was born after the copies](bugs/disks/two-old-folders-lose-newborn.md)
 - [Two old volumes lost an acknowledged write](bugs/disks/two-old-volumes-lose-write.md)
+- [`up` and `dev` hung on a folder that was put back](bugs/disks/up-hangs-on-restored-folder.md)
 - [An owner that had booted wrote a joint config which it could not send](bugs/disks/wary-owner-silences-itself.md)
 - [One wrong checksum at an owner reached every replica](bugs/disks/wrong-checksum-reaches-every-replica.md)
 
@@ -1042,6 +1046,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A strict read went back in time under a reused request ID](bugs/time/read-with-reused-id-sees-expired-key.md)
 - [A timer whose method a deploy had renamed never began the migration that mends it](bugs/time/renamed-timer-method-never-migrates.md)
 - [A local write that the owner ran again lost its keys after a freeze](bugs/time/rerun-keeps-lagging-time.md)
+- [Until an upgrade is finished, a local write that runs again after a freeze loses its keys](bugs/time/rerun-lags-before-upgrade-finish.md)
 - [A bounded read with no time from its caller could be too old](bugs/time/stopped-clock-serves-stale-read.md)
 - [`time accept` could take the time of one slow clock](bugs/time/time-accept-takes-outvoted-clock.md)
 - [After a long pause, a node ran calls by a time that had drifted](bugs/time/time-drifts-in-a-long-pause.md)

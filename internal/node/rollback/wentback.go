@@ -3,6 +3,7 @@ package rollback
 import (
 	"slices"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -12,7 +13,7 @@ import (
 
 // OldDisks is what a Guard asks of its node about that.
 type OldDisks interface {
-	// MayConfess is false while a peer may run a release that can't read it.
+	// MayConfess is false while a peer may run a release that can't read it in a vouch.
 	MayConfess() bool
 	// MostOfAGroup reports whether some disks are a majority of any group that this node votes in.
 	MostOfAGroup(among func(state.VoterID) bool) bool
@@ -38,6 +39,21 @@ func (g *Guard) tickWentBack() {
 	}
 }
 
+// sendVouch confesses, amid an upgrade, by an empty vouch ahead of the real one. Earlier releases send none, and ignore it.
+func (g *Guard) sendVouch(to member.ID, v *vouch) {
+	if v.wentBack && !g.OldDisks.MayConfess() {
+		if v.wentBack = false; !mutant.On("an unfinished upgrade hides that a disk went back") {
+			g.net.Send(to, &vouch{})
+		}
+	}
+	g.net.Send(to, v)
+}
+
+func (p *peer) hearConfession(v *vouch) {
+	v.wentBack = v.wentBack || p.confessed
+	p.confessed = v.passRun == 0 && v.seenCount.run == 0
+}
+
 // distrusts reports whether a peer's vouch is worth nothing.
 func (g *Guard) distrusts(p *peer, v *vouch) bool {
 	if p.wentBack = v.wentBack; !g.wentBack || !p.wentBack || p.vouched || mutant.On("disks that know they went back vouch for each other") {
@@ -49,7 +65,7 @@ func (g *Guard) distrusts(p *peer, v *vouch) bool {
 			})
 		if p.distrusted {
 			g.turns.Log.Error("this node's disk and a peer's were both put back, so their groups may have lost writes, and are stopped: "+
-				"to accept the loss, delete WENT-BACK in each folder and restart those nodes", "peer", g.net.Name(p.id))
+				"to accept the loss, delete WENT-BACK in each folder and restart those nodes; a node that is out and wasn't put back must then return empty, or they give up their disks", "peer", g.net.Name(p.id))
 		}
 	}
 	return p.distrusted

@@ -17,19 +17,20 @@ func (h *Health) noteAwaited(standing map[string]client.NodeStatus) {
 			continue
 		}
 		for _, peer := range n.Status.Awaiting {
-			if !wentBack(n) && !wentBack(standing[peer]) {
-				awaiting[peer] = append(awaiting[peer], n.Name)
-			}
+			awaiting[peer] = append(awaiting[peer], n.Name)
 		}
 		if wentBack(n) {
 			h.note("put back to old copies together, so their groups may have lost writes, and are stopped",
-				"to accept the loss, delete WENT-BACK in each folder and restart those nodes", n.Name)
+				"to accept the loss, delete WENT-BACK in each folder and restart those nodes; a node that is out and wasn't put back must then return empty, or they give up their disks", n.Name)
 		}
 		for _, peer := range n.Status.Unexcused {
 			if p, known := standing[peer]; known && (p.Status == nil || p.Status.Isolated) && !n.Status.Isolated {
 				stopped[peer]++
 			}
 		}
+	}
+	if slices.ContainsFunc(h.Nodes, wentBack) { // to bring a node back may then cost the others their disks
+		return
 	}
 	for _, peer := range slices.Sorted(maps.Keys(awaiting)) {
 		if stopped[peer] == 0 {

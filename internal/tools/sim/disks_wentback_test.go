@@ -2,11 +2,24 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"testing"
 	"time"
 )
 
-var _ = disksStories.tell(story{"every folder goes back beneath its watermark, and the latest are then put in place", strict, func(s *stage) {
+var _ = disksStories.tell(
+	story{"every folder goes back beneath its watermark, and the latest are then put in place", strict, putEveryFolderBack,
+		[]string{"disks that know they went back vouch for each other", "a restart hides that a disk went back"}},
+	story{"every folder goes back to before an upgrade was finished", causalAtSecond, func(s *stage) {
+		s.g = s.addGroup(strict.function, strict.level)
+		s.mustWriteAt(s.owner, progressWithin)
+		s.settleOn(s.owner, s.a, s.b)
+		putEveryFolderBack(s)
+	}, []string{"an unfinished upgrade hides that a disk went back"}},
+)
+
+func putEveryFolderBack(s *stage) {
 	s.remember()
 	copies, latest := map[*machine]*disk{}, map[*machine]*disk{}
 	for _, m := range s.machines {
@@ -36,4 +49,45 @@ var _ = disksStories.tell(story{"every folder goes back beneath its watermark, a
 		m.crash()
 		m.wentBack = false
 	}
-}, []string{"disks that know they went back vouch for each other", "a restart hides that a disk went back"}})
+}
+
+func TestAnEdgeThatReturnsAfterALossWasAcceptedCostsNoOtherDisk(t *testing.T) {
+	t.Parallel()
+	const givenUp = "gives up the disk that the operator has accepted"
+	mustShow(t, "returning-edge-undoes-accepted-loss", givenUp, story{kind: strict, play: func(s *stage) {
+		s.remember()
+		s.blind = false
+		copies := map[*machine]*disk{}
+		for _, m := range s.machines {
+			copies[m] = m.disk.afterCrash(0)
+		}
+		s.mustWriteAt(s.d, failOverWithin)
+		s.pass(3 * time.Second)
+		s.stopCleanly(s.d)
+		restartOthers := func(meanwhile func(*machine)) {
+			others := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == s.d })
+			for _, m := range others {
+				m.crash()
+				meanwhile(m)
+			}
+			for _, m := range others {
+				m.start()
+			}
+			s.pass(6 * time.Second)
+		}
+		restartOthers(func(m *machine) { m.replaceDisk(copies[m]) })
+		restartOthers(func(m *machine) { m.wentBack = false })
+		s.mustWriteAt(s.owner, progressWithin)
+		runs := map[*machine]*process{}
+		for _, m := range s.machines {
+			runs[m] = m.process
+		}
+		s.d.start()
+		s.pass(10 * time.Second)
+		for _, m := range s.machines {
+			if m != s.d && m.process != runs[m] {
+				s.failf("%s %s", m.Name, givenUp)
+			}
+		}
+	}})
+}

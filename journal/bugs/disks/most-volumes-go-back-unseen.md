@@ -8,7 +8,7 @@
 
 **Cause.** Each node saw that its disk was behind its watermark, but only gave up its excuses.
 
-**Fix.** Such a node writes the file `WENT-BACK`, and from cluster version 7 says so when it vouches. It refuses the word of peers that say the same, once they and it are most of one of its groups. The file goes when all its fellow voters have vouched, or when an operator accepts the loss.
+**Fix.** Such a node writes the file `WENT-BACK`, and says so when it vouches. It refuses the word of peers that say the same, once they and it are most of one of its groups. The file goes when all its fellow voters have vouched, or when an operator accepts the loss.
 
 **Not chosen.** Setting such a disk aside. A cluster that is restored from its folders on purpose would destroy itself, and one old disk would cost a whole repair though nobody had relied on it.
 

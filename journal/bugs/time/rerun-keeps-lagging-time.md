@@ -11,6 +11,6 @@ It may set an end where the first set none, so every local write that has read n
 
 **What we didn't choose.** To move the write's time would run one from before the freeze too late, as a bid after its auction.
 
-**Cost.** Local writes that have read reach the owner and the buddies a poll later, and stay at a site that doubts its time. None of this applies until an upgrade is finished.
+**Cost.** Local writes that have read reach the owner and the buddies a poll later, and stay at a site that doubts its time. None of this applies [until an upgrade is finished](rerun-lags-before-upgrade-finish.md).
 
 **Tests.** The stories "the owner runs again a write that a frozen site has dated", "… two counters in turn" and "only the owner's run of a frozen site's write sets an end", each with a mutant.

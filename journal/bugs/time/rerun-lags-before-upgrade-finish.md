@@ -1,0 +1,11 @@
+# Until an upgrade is finished, a local write that runs again after a freeze loses its keys
+
+**Found by** an independent tester (a model), trying to break [the fix for second runs](rerun-keeps-lagging-time.md). It is open at cluster version 6, as in the release before.
+
+**How it shows.** A cut-off site is frozen with its clocks, and then takes a write that sets a key of 30 s. The owner runs that write again. Ten seconds later the key has ended.
+
+**Cause.** The owner needs the length of the site's leap. A write has a place for that only from version 7, since the earlier release must be able to read it, and a node may return to that release.
+
+**Not chosen.** Moving the write's time needs no new field. But it would run a write from before the freeze too late, as a bid after its auction. No other way has been tried.
+
+**Test.** `TestASecondRunOfAFrozenSitesWriteKeepsItsKeysAmidAnUpgrade` is expected to fail.
