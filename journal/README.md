@@ -1060,6 +1060,7 @@ An entry describes the code as it was when it was written, in the words of that 
 ### Tools
 
 - [The audit demanded service of a side that had just lost its majority](bugs/tools/audit-blames-the-old-majority.md)
+- [The simulator called a request stuck while it backed off](bugs/tools/audit-counts-request-that-backs-off.md)
 - [Commands hid an unknown outcome](bugs/tools/commands-hide-unknown-outcome.md)
 - [The console showed old figures as live, and its reads moved groups](bugs/tools/console-shows-old-figures.md)
 - [`dev` missed a save outside the function's folder](bugs/tools/dev-misses-imported-files.md)
