@@ -5,6 +5,9 @@ import "tagalong/internal/call"
 // maxKeptStops is how many IDs a line gathers before it stops all of its caller's, which costs that caller's other Clients a round trip.
 const maxKeptStops = 512
 
+// maxStopBytes keeps a full list within a request's head.
+const maxStopBytes = 256
+
 // stops are the program's own IDs of writes that have failed. Each may have been the repeat of another Client's write,
 // which may still be on its way. Later writes carry them, until the group says that it has stopped those attempts.
 // An ID's value is the line's count of attempts when it failed.
@@ -18,7 +21,7 @@ func (op *operation) noteFailure(err *Error) {
 		return
 	}
 	l, id := &op.group.line, op.request.ID
-	if len(l.stops) == maxKeptStops {
+	if len(l.stops) == maxKeptStops || len(id) > maxStopBytes {
 		l.stops, id = nil, call.AnyID
 	}
 	if l.stops == nil {

@@ -44,6 +44,7 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a repeat that fails is settled before the next write", failedRepeat)
 		tell("a repeat that no owner has answered is settled too", unservedRepeat)
 		tell("a write stops the repeats before it, however many have failed", manyFailedRepeats)
+		tell("a write carries no long ID among its stops", longFailedRepeat)
 		tell("a session that is stored after a flush fits its site, and others", storedSessionFitsItsSite)
 		tell("the repeat of a client's first call is settled too", repeatOfAFirstCall)
 		tell("a write in doubt is called off once its session is lost", doubtfulWriteMeetsALoss)

@@ -3,6 +3,7 @@ package conformance
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tagalong/internal/call"
@@ -65,4 +66,12 @@ func manyFailedRepeats(s *stage) {
 		equal(s, "some are not named", len(missed) > 0, count > kept)
 		equal(s, "any ID is stopped", slices.Contains(stops, call.AnyID), count > kept)
 	}
+}
+
+func longFailedRepeat(s *stage) {
+	s.a.plays(stopping(call.Strict, call.Forbidden))
+	p := s.attach(s.a)
+	p.startWith(g, "put", "refused", timeout, strings.Repeat("x", 2000)).fails("forbidden")
+	p.call(g, "put", "next")
+	equal(s, "any ID is stopped in its place", slices.Equal(s.a.stopsOf("next"), []string{call.AnyID}), true)
 }

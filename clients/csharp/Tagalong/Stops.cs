@@ -13,6 +13,8 @@ namespace Tagalong
         private const int MaxStops = 32;
         /// <summary>How many IDs a line gathers before it stops all of its caller's, which costs that caller's other clients a round trip.</summary>
         private const int MaxKept = 512;
+        /// <summary>Keeps a full list short.</summary>
+        private const int MaxLength = 256;
         /// <summary>Stands for all of the caller's request IDs.</summary>
         private const string AnyId = "";
 
@@ -24,7 +26,7 @@ namespace Tagalong
 
         public void Add(string id, long sendings)
         {
-            var full = failedAt.Count == MaxKept;
+            var full = failedAt.Count == MaxKept || id.Length > MaxLength;
             if (full) failedAt.Clear();
             failedAt[full ? AnyId : id] = sendings;
         }

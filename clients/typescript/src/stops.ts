@@ -5,6 +5,8 @@ import type { Answer } from "./records.js";
 const maxStops = 32;
 /** How many IDs a line gathers before it stops all of its caller's, which costs that caller's other clients a round trip. */
 const maxKept = 512;
+/** Keeps a full list short. */
+const maxLength = 256;
 /** Stands for all of the caller's request IDs. */
 const anyId = "";
 
@@ -22,7 +24,7 @@ export class Stops {
   }
 
   add(id: string, sendings: number): void {
-    const full = this.#failedAt.size === maxKept;
+    const full = this.#failedAt.size === maxKept || id.length > maxLength;
     if (full) this.#failedAt.clear();
     this.#failedAt.set(full ? anyId : id, sendings);
   }
