@@ -143,7 +143,7 @@ func TestGivenUpCallsHoldUpNoMethodThatIsNew(t *testing.T) {
 						done(call.Reply{Err: call.Errorf(call.OutOfTurn, "there may be more"), Path: call.Stopped})
 						return
 					}
-					if len(ended) != held || (len(stopped) == 70) != (id() != "") {
+					if len(ended) != held || stopped[call.AnyID] || (len(stopped) == 70) != (id() != "") {
 						r.Errorf("the write ran after %d calls were settled, and %d stopped", len(ended), len(stopped))
 					}
 					done(call.Reply{Level: call.Strict, Saved: call.SavedYes})
