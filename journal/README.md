@@ -499,6 +499,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
 - [A delayed write could still land last, after many failures or in a causal group](bugs/clients/late-write-passes-after-64-failures.md)
 - [A delayed write can land on top of a local write that followed its repeat](bugs/clients/late-write-passes-local-write.md)
+- [Long IDs among its stops barred a client from a group](bugs/clients/long-stops-wedge-http-client.md)
 - [One lost session failed every call in flight](bugs/clients/lost-session-fails-many-calls.md)
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)
 - [One lost write failed every repeat after it](bugs/clients/one-loss-fails-every-repeat.md)
@@ -979,6 +980,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A command sent to an edge waited for ever on a paused regional](bugs/serving/edge-waits-for-paused-regional.md)
 - [A write with a feed fit no frame, and its group stopped](bugs/serving/fed-write-over-frame-limit-stops-group.md)
 - [The lost attempt of a first read could run as a write](bugs/serving/first-read-runs-as-a-write.md)
+- [Several busy groups leave no room for the largest call](bugs/serving/four-busy-groups-leave-no-room.md)
 - [After 64 calls had timed out, a client could call no new method](bugs/serving/given-up-calls-block-new-methods.md)
 - [Groups went back to a returned edge at five times the budget](bugs/serving/groups-return-past-move-budget.md)
 - [Large results stalled a takeover](bugs/serving/large-results-stall-takeover.md)

@@ -72,22 +72,7 @@ func TestABusyGroupTakesNoRoomFromAnother(t *testing.T) {
 			other := named(s.g.Function, "other")
 			s.demand("create", func(n *node.Node, done func(*call.Error)) { n.Create(other, call.Causal, done) })
 			s.demand("move", moving(other, s.owner))
-			waitAt := func(g call.Group) func(player, bytes int) *call.Reply {
-				read := s.reading(s.g, 20*time.Second)
-				read.Group = g
-				seen := s.callAt(s.owner, read)
-				token, _, _ := new(session.Codec).ParseCall(seen.Session)
-				if !watch {
-					token.Past.Seq += 1 << 40
-				}
-				read.Session, read.Watch, read.After = token.String(), watch, seen.Version
-				return func(player, bytes int) *call.Reply {
-					read.Caller, read.Argument = playerNumber(player), []byte("{}"+strings.Repeat(" ", bytes))
-					defer s.pass(ms)
-					return s.start(s.owner, read)
-				}
-			}
-			quiet, busy := waitAt(other), waitAt(s.g.Group)
+			quiet, busy := s.waitingAt(other, watch), s.waitingAt(s.g.Group, watch)
 			early := quiet(1, 30_000)
 			var crowd []*call.Reply
 			for i := range 450 {
@@ -132,5 +117,45 @@ func TestAFullEntryTakesPlacesBackFromThoseWhoHoldMany(t *testing.T) {
 			}
 			s.pass(2 * ms)
 		}
+	})
+}
+
+// waitingAt gives the way to start calls that wait at a group's owner.
+func (s *stage) waitingAt(g call.Group, watch bool) func(player, bytes int) *call.Reply {
+	read := s.reading(s.g, 20*time.Second)
+	read.Group = g
+	seen := s.callAt(s.owner, read)
+	token, _, _ := new(session.Codec).ParseCall(seen.Session)
+	if !watch {
+		token.Past.Seq += 1 << 40
+	}
+	read.Session, read.Watch, read.After = token.String(), watch, seen.Version
+	return func(player, bytes int) *call.Reply {
+		read.Caller, read.Argument = playerNumber(player), []byte("{}"+strings.Repeat(" ", bytes))
+		defer s.pass(ms)
+		return s.start(s.owner, read)
+	}
+}
+
+func TestSeveralBusyGroupsLeaveRoomForTheLargestCall(t *testing.T) {
+	t.Parallel()
+	shows(t, "four-busy-groups-leave-no-room", func(s *stage) error {
+		s.shrink(s.owner)
+		s.openTo(function.AnyPlayer)
+		var groups []func(player, bytes int) *call.Reply
+		for _, name := range []string{"quiet", "a", "b", "c", "d"} {
+			g := named(s.g.Function, name)
+			s.demand("create", func(n *node.Node, done func(*call.Error)) { n.Create(g, call.Causal, done) })
+			s.demand("move", moving(g, s.owner))
+			groups = append(groups, s.waitingAt(g, false))
+		}
+		for i := range 600 {
+			groups[1+i%4](10+i, 8000+i)
+		}
+		largest := groups[0](1, call.MaxArgumentBytes-2)
+		if s.pass(100 * ms); largest.Err != nil {
+			return largest.Err
+		}
+		return nil
 	})
 }
