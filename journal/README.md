@@ -461,6 +461,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An entry said that a group was deleted, and then answered from its copy](bugs/causal/site-answers-after-its-404.md)
 - [A node behind a cut link refuses a causal group once it is cut off altogether](bugs/causal/site-behind-cut-link-refuses-when-cut-off.md)
 - [A site that was cut off as it turned far took no local writes](bugs/causal/site-turning-far-stops-local-writes.md)
+- [A skipped repeat dated the next counter back](bugs/causal/skipped-repeat-antedates-next-counter.md)
 - [One function's stalled writes made a node refuse every causal write](bugs/causal/stalled-writes-block-all-causal-writes.md)
 - [Writes that the second release left late could be merged wrongly](bugs/causal/stored-late-writes-merge-wrongly.md)
 - [An entry served a strict group from a causal copy](bugs/causal/strict-group-is-served-as-causal.md)

@@ -22,8 +22,9 @@ func (d *Draft) backdate(w *Write, now int64) (all []*backdated) {
 	if !d.retains() || !w.HasCall() || w.Run.Now == 0 || w.Run.Now >= now {
 		return nil
 	}
+	skipped := w.ID != "" && d.Repeats(w)
 	for _, e := range w.Effects {
-		if onValue(e) && e.Op != function.Delete && !outlived(&e, now) {
+		if onValue(e) && e.Op != function.Delete && !outlived(&e, now) && !skipped {
 			d.antedate(valueKeys+e.Key, w.Run.Now) // here it may have begun later
 		}
 	}

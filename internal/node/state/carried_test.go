@@ -272,3 +272,18 @@ func TestAnAddThatHasEndedLeavesTheNextCountersBirthAlone(t *testing.T) {
 	other.rerun(func(_, end int64) function.Effect { return addFor(500, cmp.Or(end, 90_000)) })
 	g.mustShow(t, "500 until 90000")
 }
+
+func TestASkippedRepeatLeavesTheNextCountersBirthAlone(t *testing.T) {
+	g := newCutGroup()
+	other := g.cutOffAnother()
+	g.atOwnerAs(g.atSite(addFor(1, 90_000)).ID, addFor(1, 90_000))
+	g.atOwner(function.Effect{Op: function.Delete, Key: addFor(0, 0).Key})
+	g.now = 3000
+	other.atSite(addFor(500, 90_000))
+	g.sweepAt(5000)
+	g.atOwner(addFor(20, 8000))
+	g.push(g.site)
+	g.sweepAt(9000)
+	other.rerun(func(_, end int64) function.Effect { return addFor(500, cmp.Or(end, 90_000)) })
+	g.mustShow(t, "500 until 90000")
+}
