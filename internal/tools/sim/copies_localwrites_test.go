@@ -77,6 +77,14 @@ var _ = copiesStories.tell(
 		s.isolate(s.c, s.d)
 		s.pass(6 * time.Second)
 		g.addLocally(s.c)
+	}, nil},
+
+	story{"a far site has lost the owner, and its buddy stores a blind write before it does", causal, func(s *stage) {
+		g := s.farAt(s.c)
+		s.isolate(s.c, s.d)
+		s.pass(6 * time.Second)
+		s.after(400*ms, s.c.stallDisk())
+		g.mustBeLocal(g.callWith("", s.c, "put", putCause, "")) // one that reads would stay here until its time is checked
 	}, []string{"a write that ran in a cut counts as saved"}},
 
 	story{"a cut-off site's disk stalls under a write, and it is read", causal, func(s *stage) {
