@@ -436,6 +436,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A long cut outlasts the room for a counter that was renewed in time](bugs/causal/long-cut-outlasts-renewed-counter.md)
 - [A site that misses an update refuses its sessions once it is cut off](bugs/causal/missed-update-strands-sessions.md)
 - [One cut link held each causal call for 2 s](bugs/causal/one-cut-link-holds-causal-calls.md)
+- [One ended counter had a long-absent site's puts of numbers kept](bugs/causal/one-ended-counter-keeps-all-number-puts.md)
 - [Another call under a used ID was saved, and then dropped](bugs/causal/other-call-under-used-id-is-dropped.md)
 - [A cut-off site refused calls after a pause of a few seconds](bugs/causal/paused-cut-off-site-refuses-calls.md)
 - [A cut-off site refused slow calls after a short pause](bugs/causal/paused-site-refuses-slow-calls.md)
@@ -458,6 +459,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Retained values had no limit in bytes](bugs/causal/retained-values-have-no-limit.md)
 - [A retried add survived its own client's delete](bugs/causal/retried-add-survives-own-delete.md)
 - [After a hedged delete, the site's next delete destroyed adds that it never counted](bugs/causal/retried-take-loses-saved-adds.md)
+- [A second run's scan sought every retained value in its range](bugs/causal/second-runs-scan-all-retained-values.md)
 - [An entry said that a group was deleted, and then answered from its copy](bugs/causal/site-answers-after-its-404.md)
 - [A node behind a cut link refuses a causal group once it is cut off altogether](bugs/causal/site-behind-cut-link-refuses-when-cut-off.md)
 - [A site that was cut off as it turned far took no local writes](bugs/causal/site-turning-far-stops-local-writes.md)

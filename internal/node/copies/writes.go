@@ -96,6 +96,7 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 	}}
 	w.Run.Blind, w.Run.Local = ran.outcome.Blind, ran.when == alone && r.keeper.Links.Version() >= version.Third
 	latest, _ := r.viewFor(true)
+	w.NoteEndless(latest)
 	var dated []uint32
 	if ran.when == alone && ran.outcome.Observed != 0 {
 		dated = newEnds(w.Effects, latest)

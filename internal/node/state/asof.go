@@ -50,10 +50,15 @@ func (p *asOf) of(key string) []retained {
 	return slices.DeleteFunc(p.between(key+bigEndian(uint64(p.now)), key+bigEndian(endOfTime)), func(r retained) bool { return r.key != key })
 }
 
+// precedes is true of a value that began after the write ran.
+func (p *asOf) precedes(r *retained) bool {
+	return r.birth.time > p.now && r.birth.age > p.age && !slices.Contains(r.writtenBy, p.stream)
+}
+
 // shown gives the one of a key that a second run sees, or nil.
 func (p *asOf) shown(key string) []byte {
 	found := p.of(key)
-	if len(found) == 0 || found[0].birth.time > p.now && found[0].birth.age > p.age && !slices.Contains(found[0].writtenBy, p.stream) {
+	if len(found) == 0 || p.precedes(&found[0]) {
 		return nil
 	}
 	// The counted runs of its site's adds may have gone to a later counter. A put takes those, so it must see them.
@@ -90,13 +95,22 @@ func (p *asOf) Get(key string) ([]byte, bool) {
 // Scan implements Keys.
 func (p *asOf) Scan(from, to string, visit func(key, value []byte) bool) {
 	both, done := NewDraft(Header{}, p.present), map[string]bool{}
-	for _, r := range p.between(from, to+"\xff") {
-		if done[r.key] {
+	var r retained
+	var keys []string
+	p.present.Scan(retainedKeys+from, retainedKeys+to+"\xff", func(name, value []byte) bool {
+		c := wire.Reading(value)
+		if r.Code(&c); r.end() > p.now && r.age >= p.age && !p.precedes(&r) {
+			keys = append(keys, string(name[len(retainedKeys):len(name)-8]))
+		}
+		return true
+	})
+	for _, key := range keys {
+		if done[key] {
 			continue
 		}
-		done[r.key] = true
-		if stored := p.shown(r.key); stored != nil {
-			both.changes.put(Change{Key: r.key, Value: stored})
+		done[key] = true
+		if stored := p.shown(key); stored != nil {
+			both.changes.put(Change{Key: key, Value: stored})
 		}
 	}
 	both.Scan(from, to, visit)

@@ -197,6 +197,16 @@ func (d *Draft) releaseSeen() {
 	}
 }
 
+func putsNumber(e function.Effect) bool { return e.Op == function.Put && counts(entryOf(&e)) }
+
+// NoteEndless sets Run.Endless, from the state that the write's site lays it over.
+func (w *Write) NoteEndless(before Keys) {
+	w.Run.Endless = w.Run.Local && slices.ContainsFunc(w.Effects, putsNumber) && !slices.ContainsFunc(w.Effects, func(e function.Effect) bool {
+		old, _ := Values{Keys: before}.Entry(e.Key)
+		return putsNumber(e) && (e.At != 0 || old.Expires != 0)
+	})
+}
+
 // LacksValuesFor reports whether a stream's next write may need an expired value that there was no room for.
 // A second run may read any, and a put of a number may prolong a counter. A write that was called saved is merged all the same.
 func (d *Draft) LacksValuesFor(s *Stream, w *Write) bool {
@@ -205,8 +215,8 @@ func (d *Draft) LacksValuesFor(s *Stream, w *Write) bool {
 	}
 	all := retentionOf(d)
 	lacksCounter := func(e function.Effect) bool {
-		return e.Op == function.Put && counts(entryOf(&e)) &&
-			(w.Run.Now < all.outlived.endOfNumbers || w.Run.Now < all.dropped.endOfNumbers && !d.hasEveryCounter(valueKeys+e.Key))
+		return putsNumber(e) &&
+			(w.Run.Now < all.outlived.endOfNumbers && !w.Run.Endless || w.Run.Now < all.dropped.endOfNumbers && !d.hasEveryCounter(valueKeys+e.Key))
 	}
 	return w.Run.Now < max(all.dropped.end, all.outlived.end) && (s.Doubts(w) || slices.ContainsFunc(w.Effects, lacksCounter)) && !d.Repeats(w)
 }

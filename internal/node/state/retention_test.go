@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/knownbug"
+	"tagalong/internal/wire"
 )
 
 func (g cutGroup) mustBeSmall(t *testing.T) {
@@ -176,6 +177,25 @@ func TestAPutIsKeptIfItsGroupHasOutlastedItsSiteAndLetItsCounterGo(t *testing.T)
 	}
 }
 
+func TestALongAbsentSitesPutIsKeptOnlyIfItMetAnEnd(t *testing.T) {
+	for _, c := range []struct{ found, given int64 }{{0, 0}, {3000, 0}, {0, 90_000}} {
+		other := addFor(1, 3000)
+		other.Key = "other"
+		g := newCutGroup(putValue("1", c.found), other)
+		w, sent := g.atSite(putValue("7", c.given)), new(Write)
+		w.Run.Local = true
+		w.NoteEndless(g.keys)
+		wire.MustDecode(wire.Encode(w), sent)
+		g.header.Version += 2 * MaxPinned
+		g.header.Requests.Count += 2 * MaxPinned
+		g.sweepAt(4000)
+		g.sweepAt(5000)
+		if kept := g.draft().LacksValuesFor(&Stream{}, sent); kept != (c.found+c.given != 0) {
+			t.Errorf("with the ends %+v, kept is %v", c, kept)
+		}
+	}
+}
+
 func TestATimelyRenewalSavesACounterThatBeganAfterTheRoomFilled(t *testing.T) {
 	g := newCutGroup()
 	g.fillRetention()
@@ -184,4 +204,34 @@ func TestATimelyRenewalSavesACounterThatBeganAfterTheRoomFilled(t *testing.T) {
 	g.atSite(putValue("1", 90_000))
 	g.sweepAt(4000)
 	knownbug.Shows(t, "long-cut-outlasts-renewed-counter", func() error { return cmp.Or(g.mergeAll(), g.differsFrom("101 until 90000")) })
+}
+
+// scanCount counts the scans of some keys.
+type scanCount struct {
+	Keys
+	scans int
+}
+
+func (c *scanCount) Scan(from, to string, visit func(key, value []byte) bool) {
+	c.scans++
+	c.Keys.Scan(from, to, visit)
+}
+
+func TestASecondRunsScanSeeksNoValueFromItsFuture(t *testing.T) {
+	g := newCutGroup()
+	w := g.atSite(addTo(1, 0))
+	g.sweepAt(2000)
+	g.change(func(d *Draft) {
+		for i := range 1000 {
+			d.retain(g.endedCounter(fmt.Sprint(i), 3000))
+		}
+	})
+	keys := &scanCount{Keys: g.keys}
+	NewDraft(g.header, keys).asOf(w).Scan(valueKeys, after(valueKeys), func(key, _ []byte) bool {
+		t.Errorf("it shows %q", key)
+		return false
+	})
+	if keys.scans > 10 {
+		t.Errorf("it takes %d seeks", keys.scans)
+	}
 }

@@ -33,6 +33,8 @@ type Run struct {
 	Blind bool
 	// Local says that its site was cut off, and didn't call it saved.
 	Local bool
+	// Endless says that it is local, and that its puts of numbers neither found an end nor gave one (version 7).
+	Endless bool
 	// Base is how far the site's copy held its stream. The writes between that and this one were pending beneath it.
 	Base uint64
 	// Leapt is how far its site's time has leapt since, in milliseconds. So Now may have lagged by as much (version 7).
@@ -51,7 +53,7 @@ func (r *Run) Code(c *wire.Coder) {
 	wire.Int(c, &r.Now)
 	wire.Fixed64(c, &r.Seed)
 	shares, leapt := r.shared != 0, r.Leapt != 0
-	if wire.Flags(c, &r.Blind, &shares, &r.Local, &leapt); leapt {
+	if wire.Flags(c, &r.Blind, &shares, &r.Local, &leapt, &r.Endless); leapt {
 		wire.Int(c, &r.Leapt)
 		c.Require(func() bool { return 0 < r.Leapt && r.Leapt < endOfTime })
 	} else if c.Reads() {
