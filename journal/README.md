@@ -323,7 +323,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Beside one lost group, a restore made every function's backups partial](bugs/backups/lost-group-spoils-backups-after-restore.md)
 - [Beside many lost groups, a restore makes a day's backups partial (open)](bugs/backups/many-lost-groups-spoil-backups-after-restore.md)
 - [A new cluster's samples made it refuse an earlier release's backup](bugs/backups/new-samples-block-old-backup.md)
-- [A message that came back before the upgrade makes a restore empty its sender (open)](bugs/backups/old-returned-message-links-groups.md)
+- [A message that came back before the upgrade made a restore empty its sender](bugs/backups/old-returned-message-links-groups.md)
 - [The restore of another backup hid an unfinished one](bugs/backups/other-restore-hides-unfinished-one.md)
 - [A restore that another had stopped advised running it again](bugs/backups/overtaken-restore-advises-rerun.md)
 - [A restore that was overtaken as it ended its holds advised running it again](bugs/backups/overtaken-restore-still-advises-rerun.md)

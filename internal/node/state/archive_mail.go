@@ -201,6 +201,7 @@ type Counts struct {
 	Sent, Delivered, Received uint64
 	Untaken                   bool // the group knows of no message between the two that has run
 	Unproven                  bool // or all that says otherwise is a bounced or vague receipt, or an earlier release's channel, whose messages may all have failed
+	RanHere                   bool // the last message that it received is known to have run
 }
 
 // Mail has a group's Counts for each peer.
@@ -236,7 +237,8 @@ func (a *Archive) Info() ArchiveInfo {
 			var r receipt
 			wire.MustDecode(ch.Value, &r)
 			count(peer, func(c *Counts) {
-				c.Received, c.Untaken, c.Unproven = r.Number, c.Untaken && r.Untaken, c.Unproven && (r.Bounced || r.Vague)
+				c.RanHere = !r.Bounced && !r.Vague
+				c.Received, c.Untaken, c.Unproven = r.Number, c.Untaken && r.Untaken, c.Unproven && !c.RanHere
 			})
 		case sentKeys:
 			var sent channel

@@ -1,14 +1,12 @@
 package state
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
 
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 )
 
 const batchSender, batchReceiver = Group("f/sender"), Group("f/receiver")
@@ -151,18 +149,4 @@ func TestMessagesThatCameBackProveNoLink(t *testing.T) {
 			t.Errorf("%d messages came back, and left %+v", last+1, counts)
 		}
 	}
-}
-
-func TestAMessageThatCameBackUnderTheFourthReleaseProvesNoLink(t *testing.T) {
-	p := calmPair(t, 1)
-	p.send("1")
-	p.sender.change(0, func(d *Draft) {
-		d.ConcludeBatch(NextBatch(d, batchReceiver), Progress{}, p.now) // that release had no Returned
-	})
-	knownbug.Shows(t, "old-returned-message-links-groups", func() error {
-		if counts := p.sender.archive().Info().Mail[batchReceiver.Public()]; !counts.Untaken && !counts.Unproven {
-			return fmt.Errorf("it left %+v", counts)
-		}
-		return nil
-	})
 }

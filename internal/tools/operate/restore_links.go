@@ -15,6 +15,8 @@ import (
 // Either side of a pair shows a link, so one is hidden only if both have forgotten.
 type links struct {
 	ours func(call.Group) bool
+	// lasting are the groups that live, and not by a revival since the backup.
+	lasting map[call.Group]bool
 	// trusting takes unproven links for real ones.
 	trusting bool
 
@@ -38,7 +40,8 @@ func (l *links) add(g call.Group, mail archives.Mail, forgotten archives.Forgott
 		// A sender keeps each letter until it hears that it has run, so until then a receiver that is turned back costs it nothing.
 		if (!l.ours(g) || !l.ours(peer)) && !counts.Untaken {
 			peers := l.peers
-			if counts.Unproven && !l.trusting {
+			// The fourth release counted a message that came back from a deleted group as run, so only the receiver's count proves that one did.
+			if (counts.Unproven || !counts.RanHere && !l.lasting[peer]) && !l.trusting {
 				peers = l.unproven
 			}
 			peers[g], peers[peer] = append(peers[g], peer), append(peers[peer], g)
@@ -110,8 +113,11 @@ func (l *links) trace(failed func(call.Group) bool) (rings [][]call.Group, inDou
 // readLinks reads the other functions' groups and, if any of those leaves a doubt, the backup's functions' too.
 func (r *restore) readLinks(ctx context.Context, living []call.Group) (*links, error) {
 	l := &links{
-		ours: r.ours, trusting: r.Linked == EmptyLinked,
+		ours: r.ours, lasting: map[call.Group]bool{}, trusting: r.Linked == EmptyLinked,
 		peers: map[call.Group][]call.Group{}, unproven: map[call.Group][]call.Group{}, forgotten: map[call.Group]archives.Forgotten{},
+	}
+	for _, g := range living {
+		l.lasting[g] = !r.revived[g]
 	}
 	if err := r.readCounts(ctx, l, living, false); err != nil || len(l.forgotten)+len(l.unproven) == 0 {
 		return l, err

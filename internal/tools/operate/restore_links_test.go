@@ -150,3 +150,15 @@ func TestAnEarlierReleasesSenderIsEmptiedOnlyIfItsMessageRan(t *testing.T) {
 		})
 	}
 }
+
+func TestAMessageThatCameBackUnderTheFourthReleaseProvesNoLink(t *testing.T) {
+	t.Parallel()
+	taken := state.Change{Key: "nsaved/deleted", Value: []byte{1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}}
+	bounced := state.Change{Key: "isaved/deleted", Value: []byte{1, 0, 1}}
+	for _, counts := range [][]state.Change{{taken}, {bounced, taken}} {
+		result, emptied := overwrite(t, map[string][]state.Change{"saved/a": nil, "later/guild": counts})
+		if len(emptied) > 0 || len(result.Failed) != 1 || result.Failed[0].Cause != errUnproven.Error() {
+			t.Errorf("%v were emptied: %+v", emptied, result)
+		}
+	}
+}

@@ -10,4 +10,4 @@
 
 **Test.** `TestMessagesThatCameBackProveNoLink`.
 
-**Cost.** None. Counts that the fourth release has stored [still show such a link](old-returned-message-links-groups.md), and `--linked keep` spares those groups.
+**Cost.** None. Counts that the fourth release has stored needed [another fix](old-returned-message-links-groups.md).
