@@ -73,6 +73,7 @@ func (d *Draft) meetingEnds(w *Write, now int64) (all []*backdated) {
 // replay gives what an edit makes of a value, or of none.
 func (d *Draft) replay(key string, stored []byte, edit func(*Draft)) held {
 	scratch := NewDraft(d.Header, d)
+	scratch.replays = true
 	scratch.changes.put(Change{Key: key, Value: stored, Deleted: stored == nil})
 	edit(scratch)
 	return scratch.open(key)

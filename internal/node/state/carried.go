@@ -23,7 +23,7 @@ func (s *share) origin() uint64 {
 
 func (s *share) holds(version uint64) bool { return s.cut < version && version <= s.last }
 
-// fits reports whether an echo's adds can be a share's, past its cut. Late adds may go to two counters of a key by turns, so versions alone don't tell.
+// fits reports whether an echo's adds can be a share's, past its cut.
 func (s *share) fits(e *echo) bool {
 	if !s.holds(e.first) || e.last > s.last {
 		return false
@@ -32,13 +32,13 @@ func (s *share) fits(e *echo) bool {
 	return !e.run || e.last < e.first || (start.version > s.cut || start.total == s.taken) && (e.last < s.last || e.end == s.total)
 }
 
-// holding finds the share that an echo fits.
-func (t *tally) holding(e *echo) *share {
-	if s := t.shareOf(e.stream); s != nil && s.fits(e) {
+// holding finds the share of a label that an echo fits.
+func (t *tally) holding(e *echo, label uint64) *share {
+	if s := t.shareOf(e.stream); s != nil && s.label == label && s.fits(e) {
 		return s
 	}
 	for i := range t.shares {
-		if s := &t.shares[i]; s.origin() == e.stream && s.fits(e) {
+		if s := &t.shares[i]; s.origin() == e.stream && s.label == label && s.fits(e) {
 			return s
 		}
 	}
@@ -64,7 +64,7 @@ func (t *tally) indexAliases() aliasIndex {
 // earlier finds the lowest alias that is an earlier state of a share.
 func (all aliasIndex) earlier(s *share) (found *share) {
 	for i := sort.Search(len(all), func(i int) bool { return all[i].last > s.cut }); i < len(all) && s.holds(all[i].last); i++ {
-		if then := &all[i]; then.aliasOf == s.origin() && (found == nil || then.stream < found.stream) {
+		if then := &all[i]; then.aliasOf == s.origin() && then.label == s.label && (found == nil || then.stream < found.stream) {
 			found = then
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"tagalong/internal/function"
-	"tagalong/internal/knownbug"
 )
 
 // afterRounds has a cut-off site renew a counter, which so many others then follow at the owner.
@@ -256,7 +255,11 @@ func TestARepeatedAddIsNotLookedForInAnotherCounterOfItsKey(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	knownbug.Shows(t, "repeated-add-is-taken-from-two-counters", func() error { return addByTurns(0, 8, func(g cutGroup) { g.push(g.site) }) })
+	for _, adds := range [][2]int64{{0, 8}, {20, 0}, {20, 8}} {
+		if err := addByTurns(adds[0], adds[1], func(g cutGroup) { g.push(g.site) }); err != nil {
+			t.Errorf("with a blind put, between the adds %v: %v", adds, err)
+		}
+	}
 }
 
 func TestAnAddThatHasEndedLeavesTheNextCountersBirthAlone(t *testing.T) {

@@ -27,6 +27,7 @@ type Draft struct {
 	counted   []counted // see OriginOf
 	ran       int64     // when the call of the last Apply did
 	applied   bool      // a run's effects
+	replays   bool      // a late write, on a value that has expired
 	revived   bool      // by an import, from which a life span counts
 	wasMortal bool      // by the word of that import's archive
 

@@ -116,6 +116,7 @@ type sum struct {
 	key    uint64 // its hash
 	n, end wide   // the share's total went up by n, to end
 	gap    uint64 // the share's previous add, or its start, lies so many versions back
+	label  uint64 // the share's
 }
 
 // sums are in the order of their keys.
@@ -128,6 +129,11 @@ func (all *sums) Code(c *wire.Coder) {
 		s.end.Code(c)
 		wire.Uint(c, &s.gap)
 	})
+	if wire.More(c, slices.ContainsFunc(*all, func(s sum) bool { return s.label != 0 })) {
+		for i := range *all {
+			wire.Uint(c, &(*all)[i].label)
+		}
+	}
 }
 
 // Code implements wire.Value. A Version is never zero, so a zero says that it and the sums follow.
@@ -181,17 +187,18 @@ func (d *Draft) OriginOf(effects []function.Effect) Origin {
 	return Origin{Stream: stream, Version: d.Header.Version, sums: wire.Encode(&all)}
 }
 
-// echoOn gives the echo of the write's adds to a key, if it made any. An Origin without sums speaks only for a repeat with the same effects.
-func (o *Origin) echoOn(key string, all sums, repeatAdded wide, repeatDigest uint64) (echo, bool) {
+// echoOn gives the echo of the write's adds to a key, and their share's label, if it made any.
+// An Origin without sums speaks only for a repeat with the same effects.
+func (o *Origin) echoOn(key string, all sums, repeatAdded wide, repeatDigest uint64) (e echo, label uint64, ok bool) {
 	if len(o.sums) == 0 {
-		return echo{stream: o.Stream, first: o.Version, last: o.Version, n: repeatAdded}, o.digest == repeatDigest
+		return echo{stream: o.Stream, first: o.Version, last: o.Version, n: repeatAdded}, 0, o.digest == repeatDigest
 	}
 	i, added := slices.BinarySearchFunc(all, xxhash.Sum64String(key), func(s sum, key uint64) int { return cmp.Compare(s.key, key) })
 	if !added {
-		return echo{}, false
+		return echo{}, 0, false
 	}
 	s := &all[i]
-	return echo{stream: o.Stream, first: o.Version - s.gap + 1, last: o.Version, n: s.n, run: true, end: s.end}, true
+	return echo{stream: o.Stream, first: o.Version - s.gap + 1, last: o.Version, n: s.n, run: true, end: s.end}, s.label, true
 }
 
 // noteRepeat is told of a site's run of a request that has been merged from elsewhere.
@@ -212,10 +219,10 @@ func (d *Draft) noteRepeat(effects []function.Effect, first *Origin) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(added)) {
-		e, echoes := first.echoOn(key, all, added[key], digest)
+		e, label, echoes := first.echoOn(key, all, added[key], digest)
 		old := d.open(valueKeys + key)
 		t := decodeTally(old.tally)
-		s := t.holding(&e)
+		s := t.holding(&e, label)
 		if s == nil || !echoes {
 			continue
 		}

@@ -36,6 +36,8 @@ type share struct {
 	total     wide   // of all its adds
 	taken     wide   // the total at cut
 	age       int64  // at the last add
+	// Late adds may go to two counters of a key by turns, so versions don't tell their shares apart. A label does. See newLabel.
+	label uint64
 }
 
 // Code implements wire.Value.
@@ -53,8 +55,14 @@ func (t *tally) Code(c *wire.Coder) {
 	wire.Slice(c, &t.echoes)
 	narrow := true
 	t.eachRare(func(n *int64) { narrow = narrow && *n == 0 })
-	if wire.More(c, !narrow) {
+	labelled := slices.ContainsFunc(t.shares, func(s share) bool { return s.label != 0 })
+	if wire.More(c, !narrow || labelled) {
 		t.eachRare(func(n *int64) { wire.Int(c, n) })
+	}
+	if wire.More(c, labelled) {
+		for i := range t.shares {
+			wire.Uint(c, &t.shares[i].label)
+		}
 	}
 }
 
@@ -137,7 +145,7 @@ func (t *tally) extractSeen(seen function.Seen) []echo {
 	for i := range t.shares {
 		s := &t.shares[i]
 		then := copied.shareOf(s.origin())
-		if then == nil || !s.holds(then.last) && !mutant.On("stale delete gives adds back") {
+		if then == nil || then.label != s.label || !s.holds(then.last) && !mutant.On("stale delete gives adds back") {
 			then = aliases.earlier(s)
 		}
 		if s.origin() == settled || s.origin() == seen.Stream && !mutant.On("delete spares its site's pending adds") {
@@ -182,7 +190,7 @@ func (t *tally) dropTaken() {
 // count puts an add into a stream's share, by the write that the draft is about to make. See sum for the gap.
 func (d *Draft) count(t *tally, stream uint64, n wide) (total wide, gap uint64) {
 	if t.shareOf(stream) == nil {
-		t.shares = slices.Insert(t.shares, t.firstAlias(), share{stream: stream, cut: d.Header.Version})
+		t.shares = slices.Insert(t.shares, t.firstAlias(), share{stream: stream, cut: d.Header.Version, label: d.newLabel()})
 	}
 	s := t.shareOf(stream)
 	gap = d.Header.Version + 1 - max(s.last, s.cut)
@@ -190,11 +198,19 @@ func (d *Draft) count(t *tally, stream uint64, n wide) (total wide, gap uint64) 
 	return s.total, gap
 }
 
+// newLabel is the Version that begins a share, or zero if its key can have no other counter, as is so before cluster version 7.
+func (d *Draft) newLabel() uint64 {
+	if d.replays || d.retains() && retentionOf(d) != (retention{}) {
+		return d.Header.Version + 1
+	}
+	return 0
+}
+
 // tallied gives a counter's tally with one more add, by the write that the draft is about to make.
 func (d *Draft) tallied(stored []byte, add *function.Effect) *tally {
 	t, stream, n := decodeTally(stored), add.Seen.Stream, wide{n: add.N}
 	total, gap := d.count(t, stream, n)
-	d.counted = append(d.counted, counted{sum: sum{xxhash.Sum64String(add.Key), n, total, gap}, stream: stream})
+	d.counted = append(d.counted, counted{sum: sum{xxhash.Sum64String(add.Key), n, total, gap, t.shareOf(stream).label}, stream: stream})
 	d.settle(t)
 	return t
 }
