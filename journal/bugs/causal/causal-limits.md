@@ -19,8 +19,10 @@ With local writes in a cut, no fix exists while both sides take the write. The s
 That assumes that the owner runs an ID which isn't marked fresh while a site is out. It could hold those instead. But every retry after an edge's failure has such an ID, and so has every plain HTTP write, so each outage of a site would stop those clients until it ended.
 Or the site could refuse every such ID that follows an unsaved write, since it can't tell a shared one from any other. Plain HTTP clients would then get one local write in a cut. Any fix refuses one of those two.
 
-[We tried a wider rule](../../decisions/bounded-and-causal/refusing-for-order.md), on both sides at once. The site's refusal alone is unbuilt. It would prevent the tested case, and cost nothing outside the cut.
-Inside, it would refuse retries and plain HTTP writes that local writes are meant to serve. We haven't measured that, so it is not proved that no fix exists.
+[We tried a wider rule](../../decisions/bounded-and-causal/refusing-for-order.md), on both sides at once. We then tried the site's refusal alone, in the simulator: with a write pending, it ran no ID that may have been used.
+That prevented the tested case. It also gave `no_quorum` to a player who had moved to the site and retried a put there, and to those of the story "players who don't mark their IDs fresh share a key at a site that is cut off". One edge was out. We didn't keep it.
+
+No narrower rule exists. The site gets the same bytes whether or not another client sends that ID beyond the cut. So it must refuse a lone client's retry, or its plain HTTP write, whenever that follows a `local` one.
 
 Test: `TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen`.
 

@@ -12,4 +12,5 @@ No fix exists: the site can't tell that the earlier call has run elsewhere, so i
 
 **It needn't have read that run.** A stricter checker showed this in one seed of 3,422. A spooled write doesn't say which keys it has read, so the owner runs every later one that read anything again. A spend from another counter is then refused if the other side has spent that too. With no skipped run, both would count, and overdraw it.
 The proof above doesn't cover this. Each write could store the keys that it read, but that changes the spool's format only to let an overdraft pass, and has not been built.
+Nor would it be enough. The counted run may have changed a key that the skipped one didn't, and the same client's next write must see that. So every record would need its run's keys too.
 `TestALocalWriteThatReadNothingOfASkippedRunTakesEffect` is expected to fail.

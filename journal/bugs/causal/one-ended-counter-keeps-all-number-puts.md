@@ -10,4 +10,4 @@
 
 **Test.** `TestALongAbsentSitesPutIsKeptOnlyIfItMetAnEnd`.
 
-**Cost.** A flag in a local write, under cluster version 7. If a counter began and ended under that very key beyond such a cut, the put counts as if it came after its end.
+**Cost.** A flag in a local write, under cluster version 7. If a counter began and ended under that very key beyond such a cut, the put counts as if it came after its end. That breaks no promise: the put had seen no end to prolong, it commits after the end, and an end takes all adds.

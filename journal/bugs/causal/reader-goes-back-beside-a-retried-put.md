@@ -25,9 +25,12 @@ That assumes that both sides take and show the puts. If the owner held repeats w
 
 So any fix of that case refuses one of two ordinary calls: at the site, a first attempt that overwrites a pending put, or its reader; or outside, a retry whose first answer was lost. The owner can't tell that retry from one whose first attempt never arrived. We [tried the second on a cluster](../../decisions/bounded-and-causal/refusing-for-order.md).
 
-**If only one put runs on both sides, a fix is unbuilt.** The proof doesn't cover that case, which is the one that the tests play. Only the site has shown an order, so a merge that put Bob's write before Ann's would satisfy every reader.
+**One put on both sides is enough.** Ann's commits as the cut begins, and its answer is lost. Bob puts at the site. His put reaches the owner, though nothing comes back, so a reader outside sees `ann`, `bob`. Ann repeats at the site, whose reader sees `bob`, `ann`. Either final value sends one back.
+The site can't tell her repeat from one whose first attempt never arrived. The owner can't know that a repeat will come, and the promise is that the put which commits last wins. `TestNoReaderGoesBackWhenAPutLeavesACutOffSiteAheadOfARepeat` plays that.
 
-**Test.** The simulator's stories "a put is repeated at a site that has another pending", "a repeat overtakes…" and "a client overwrites its own pending puts…". The two `TestNoReaderGoesBack…` tests, with local writes and either site cut off, are expected to fail.
+It could be made rarer: if both of the site's puts arrive in one commit, the merge could drop Bob's. We didn't build that. It tears his write, and any boundary between commits defeats it.
+
+**Test.** The simulator's stories "a put is repeated at a site that has another pending", "a repeat overtakes…" and "a client overwrites its own pending puts…". The three `TestNoReaderGoesBack…` tests, with local writes and either site cut off, are expected to fail.
 
 **What we got wrong.** Sending repeats to the owner isn't enough: the owner's run may commit before the first site's earlier writes, and send that site's readers back. And we long looked for a rule that makes one of the two attempts pay, where it is the reader who must.
 
