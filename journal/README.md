@@ -321,7 +321,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [A second restore left an ended group alive and empty](bugs/backups/later-backup-leaves-ended-group-alive.md)
 - [A message from before a restore ran at a node that hadn't heard of it](bugs/backups/letter-passes-unheard-barrier.md)
 - [Beside one lost group, a restore made every function's backups partial](bugs/backups/lost-group-spoils-backups-after-restore.md)
-- [Beside many lost groups, a restore makes a day's backups partial (open)](bugs/backups/many-lost-groups-spoil-backups-after-restore.md)
+- [Beside many lost groups, a restore made a day's backups partial](bugs/backups/many-lost-groups-spoil-backups-after-restore.md)
 - [A new cluster's samples made it refuse an earlier release's backup](bugs/backups/new-samples-block-old-backup.md)
 - [A message that came back before the upgrade made a restore empty its sender](bugs/backups/old-returned-message-links-groups.md)
 - [The restore of another backup hid an unfinished one](bugs/backups/other-restore-hides-unfinished-one.md)

@@ -56,7 +56,17 @@ func (n *Node) Inspect(group call.Group, done func(service.GroupInfo, *call.Erro
 		if a.Err == nil && json.Unmarshal(a.Result, &info) != nil {
 			a.Err = call.Errorf(call.Timeout, "the owner's answer was unreadable")
 		}
-		done(info, a.Err)
+		if a.Err == nil || a.Err.Code != call.NoQuorum && a.Err.Code != call.Timeout {
+			done(info, a.Err)
+			return
+		}
+		places{Node: n}.Stranded(state.GroupOf(group), func(stranded bool) {
+			err := *a.Err
+			if stranded {
+				err.Detail += "; " + service.NeverAnswers
+			}
+			done(info, &err)
+		})
 	})
 }
 

@@ -211,3 +211,6 @@ type Counters struct {
 	MoveStall     time.Duration `json:"move_stall_ns"`
 	FailoverStall time.Duration `json:"failover_stall_ns"`
 }
+
+// NeverAnswers ends the detail of an Inspect that fails for a group which can never have a quorum again.
+const NeverAnswers = "most disks of the group are retired, so it will never answer"

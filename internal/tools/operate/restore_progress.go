@@ -1,14 +1,20 @@
 package operate
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tagalong/client"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/service"
 )
 
 func (c *Cluster) restoreProgress(ctx context.Context) (client.RestoreProgress, error) {
@@ -38,8 +44,26 @@ func (r *restore) anyMendable(ctx context.Context) bool {
 		return false
 	}
 	health, _ := r.Health(ctx, nil) // without it, no group is known to be lost
-	lost, _ := health.stranded()
-	return slices.ContainsFunc(groups, func(g call.Group) bool { return !slices.Contains(lost, g.String()) })
+	lost, more := health.stranded()
+	groups = slices.DeleteFunc(groups, func(g call.Group) bool { return slices.Contains(lost, g.String()) })
+	return len(groups) > 0 && (!more || !r.allLost(ctx, groups))
+}
+
+// allLost asks whether each group will never answer, until one may.
+func (c *Cluster) allLost(ctx context.Context, groups []call.Group) bool {
+	asks, ctx := errgroup.WithContext(ctx)
+	asks.SetLimit(groupsAtOnce)
+	for _, g := range groups {
+		asks.Go(func() error {
+			return c.Do(ctx, func(a *client.Admin) error {
+				if _, err := a.Inspect(ctx, g.Function, g.Name); err == nil || !strings.HasSuffix(err.Error(), service.NeverAnswers) {
+					return cmp.Or(err, errors.New("it answers"))
+				}
+				return nil
+			})
+		})
+	}
+	return asks.Wait() == nil
 }
 
 // onlyHoldsAreLeft reports whether a restore of this backup was interrupted once every group was in place.

@@ -3,7 +3,6 @@ package operate
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"tagalong/client"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/service"
 )
 
@@ -28,20 +26,24 @@ func TestARestoreIsMendableOnlyIfAnotherRunCouldPutAGroupInPlace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if noted := restoreBesideSilentGroup(t, test.saved, service.Status{SomeStranded: test.stranded}); leavesAMix(noted) != test.mendable {
+			if noted := restoreBesideSilentGroup(t, test.saved, false, service.Status{SomeStranded: test.stranded}); leavesAMix(noted) != test.mendable {
 				t.Errorf("it noted %+v", noted)
 			}
 		})
 	}
 }
 
-func restoreBesideSilentGroup(t *testing.T, saved bool, status service.Status) client.RestoreProgress {
+func restoreBesideSilentGroup(t *testing.T, saved, lost bool, status service.Status) client.RestoreProgress {
 	w, source := newWarehouse(t, 3, false)
 	var noted client.RestoreProgress
 	node := httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {
 		case strings.HasPrefix(path, "/v1/bulk/"): // leaves all to be done singly
-		case strings.HasPrefix(path, "/v1/groups/f/1/"):
+		case path == "/v1/groups/f/1" && lost:
+			answer.Header().Set("Content-Type", "application/problem+json")
+			answer.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(answer).Encode(map[string]any{"code": call.NoQuorum, "detail": service.NeverAnswers})
+		case strings.HasPrefix(path+"/", "/v1/groups/f/1/"):
 			refuse(answer, call.NoQuorum)
 		case path == "/v1/status":
 			var node client.NodeStatus
@@ -70,12 +72,13 @@ func restoreBesideSilentGroup(t *testing.T, saved bool, status service.Status) c
 }
 
 func TestARestoreIsNotMendableForALostGroupThatNoStatusNames(t *testing.T) {
-	t.Parallel()
 	status := service.Status{Stranded: 9, SomeStranded: strings.Fields("e/1 e/2 e/3 e/4 e/5 e/6 e/7 e/8")}
-	knownbug.Shows(t, "many-lost-groups-spoil-backups-after-restore", func() error {
-		if leavesAMix(restoreBesideSilentGroup(t, true, status)) {
-			return errors.New("the restore counts as unfinished")
-		}
-		return nil
-	})
+	for name, lost := range map[string]bool{"it is lost": true, "it is only out": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if noted := restoreBesideSilentGroup(t, true, lost, status); leavesAMix(noted) == lost {
+				t.Errorf("it noted %+v", noted)
+			}
+		})
+	}
 }

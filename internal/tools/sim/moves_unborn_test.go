@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/wire"
 )
@@ -249,6 +251,9 @@ func TestStatusNamesAGroupThatHasLostMostOfItsVoters(t *testing.T) {
 			}
 			return ""
 		})
+		if _, err := s.inspect(s.machines[0], s.g); err == nil || !strings.Contains(err.Detail, service.NeverAnswers) {
+			s.failf("an inspection gives %v", err)
+		}
 	})
 }
 

@@ -9,7 +9,7 @@
 **Fix.** The question is asked of each group, once, after the imports: could another run put it in place? Not if the backup failed to save it, and not if the nodes report it as lost for good, which covers a group that was lost after the backup.
 A hold that fails to end afterwards leaves its group in place, so it doesn't count either. A function's failed deploy still does.
 
-**What is left.** Each node names eight lost groups at most. Any beyond those that the backup holds count as mendable, which [errs towards partial backups](many-lost-groups-spoil-backups-after-restore.md).
+Each node names eight lost groups at most, so any more needed [another fix](many-lost-groups-spoil-backups-after-restore.md).
 
 **Test.** `TestARestoreIsMendableOnlyIfAnotherRunCouldPutAGroupInPlace`.
 

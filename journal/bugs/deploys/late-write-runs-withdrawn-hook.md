@@ -10,6 +10,10 @@
 
 **What remains.** Deploys from before cluster version 7 have no date, so the write still owes their hooks. To owe none [missed good ones](site-write-owes-no-hook-before-finish.md).
 
+**No fix for deploys that only the fourth release saw.** Take two runs in which a cut-off site takes the same write at the same time. In one, the hook comes and goes around that write, and in the other just after it. The site hears of neither, and that release stores no deploy's time, so the upgraded owner gets the same in both. The first must run the hook and the second must not. To refuse would stop the groups of any edge that is out.
+
+Once some nodes run this release, they could each note when they heard of a deploy. That is not built. Such dates are late by a node's own outage, and differ between owners, so they could skip a good hook.
+
 **Test.** The stories "a cut-off site is written before a bad hook comes and goes, or after", "a cut-off site is written by the old code, after a hook that its group skips" and "a cut-off site is written under two hooks, and not under a bad one between them". Each failed without the fix. `TestALateWriteRunsNoWithdrawnHookBeforeTheUpgradeIsFinished` is expected to fail.
 
 **Cost.** A write from after the drop waits up to a second for other sites.
