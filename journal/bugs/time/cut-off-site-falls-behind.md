@@ -20,15 +20,17 @@ The site can't tell which writes came before the freeze, so those end late by it
 - A date that the function puts in a value or a result can't be moved.
 - A site whose machine boots in the cut moves nothing. It can't tell a freeze before the write from a stop after it, and to assume the first would bring ended keys back after every ordinary crash in a cut.
 
-Only a refusal of every local write that uses the time would prevent these, since a site that was frozen sees what any cut-off site does.
+**Why `Now` has no fix.** A site that was frozen sees just what any cut-off site sees. So every fix would refuse all local writes that use the time.
 
-**Why a freeze and a boot have no fix.** In one run a cut-off site is frozen for 30 s, sets a key of 20 s, and boots at once. In another it sets the key, is off for 30 s, and boots. The caller brings no time.
+**A freeze and a boot are open.** In one run a cut-off site is frozen for 30 s, sets a key of 20 s, and boots at once. In another it sets the key, is off for 30 s, and boots. The caller brings no time.
 The site's disk and uptime are the same in both, and no other node has seen anything. So is its clock: it is right in both, or has missed the 30 s in both, the second time for lack of a battery.
 The key must be there in the first run and gone in the second. To refuse it would hold up a group after every ordinary crash in a cut.
 
-That proof doesn't cover a boot after the time has followed the clocks ahead. The regionals could keep a record of their steering for such a site. That has not been built.
+We tried counting the whole stop as a freeze after a boot, in the simulator, with one take of each story. Neither test of a boot then shows the bug. But after an ordinary crash in a cut, a key of 20 s is still there at 69 s, so it wasn't kept.
+
+For a boot after the time has followed the clocks ahead, the regionals could keep a record of their steering. That has not been built.
 
 **Before an upgrade is finished.** An independent tester (a model) found that [a second run still keeps its site's lagging time](rerun-keeps-lagging-time.md) at cluster version 6: a key, a counter and a timer of 30 s had ended after 10 s, in 8 of 8 groups.
-The owner runs writes again at that version too, but only version 7 carries the site's leap. No fix for version 6 has been tried. `TestAFrozenSitesKeyOutlivesASecondRunBeforeTheUpgradeIsFinished` is expected to fail.
+The owner runs writes again at that version too, but only version 7 carries the site's leap. That bug has [its own entry](rerun-lags-before-upgrade-finish.md), with what was tried. `TestAFrozenSitesKeyOutlivesASecondRunBeforeTheUpgradeIsFinished` is expected to fail.
 
 **Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks", "… after the time has followed the clocks ahead", "… and its process restarts", and three mutants. `TestALocalKeyOutlivesAFreezeAndABootOfItsSite` is expected to fail. So is `TestALocalKeyOutlivesABootOfItsSiteAfterTheTimeHasFollowedTheClocks`.

@@ -16,6 +16,8 @@ The caller's time is no evidence against the caller.
 
 The seeds with wrong clocks showed one more case. If most regionals and most edges are frozen together, theirs is the cluster's time, and tokens go by it until most regionals' dates are set. To go by the others would let a minority of wrong clocks refuse every player.
 
-A stricter check then showed the like after a boot, in one seed of 1,186. All nodes but one edge were off, and most regionals' clocks had missed the stop. With no node left running, that looks just like a short stop. One edge's word could make it 503, but one wrong edge could then refuse every player after a power cut, so that has not been built.
+A stricter check then showed the like after a boot, in one seed of 1,186. All nodes but one edge were off, and most regionals' clocks had missed the stop. With no node left running, that looks just like a short stop. One edge's word could make it 503, but one wrong edge could then refuse every player after a power cut.
+
+We tried that in the simulator, with one take of each story: a starting node judged tokens by one running edge's time. The test no longer showed the bug. But that edge is itself 9.8 s late, and a node that restarts afterwards is 30 s late again. So it wasn't kept, and this case is open.
 
 **Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass, and `TestNoTokenOutlivesItsEndAfterAStopThatTheClocksMissed`.

@@ -30,6 +30,7 @@ A regional's word puts the node in doubt. An edge's makes every caller's time co
 **What has no fix for writes.** Say that a write is acknowledged once some nodes have agreed. Freeze just those beforehand, and let the caller lag by as much. They see what they would with no freeze, so they acknowledge it again. Only the word of every node rules that out, as long as one ran on, and to await it refuses all such writes while any edge is out. Witnesses beyond the nearest narrow the case, but miss the 30 ms wholesale, as above.
 
 **Bounded reads.** A cut-off copy that was frozen sees what one does that has only just been cut off, which must serve until its bound has passed. That has no fix.
-A copy with a peer in reach could await a witness, as a write does. That has not been built: no bounded read would then be answered on the spot.
+A copy with a peer in reach could await a witness, as a write does. We tried that in the simulator, with one take of each story, and didn't keep it.
+The bug still showed, and we didn't trace why. One read took 5.6 ms in place of 1. Another, within its bound at a cut-off copy, waited 5 s and was refused.
 
 **Tests.** The story "an owner wakes from a freeze, and at once sets a key for a caller that lags by as much", the two after it, and two mutants. `TestAFrozenCopyKeepsItsBoundForACallerThatLagsByTheFreeze` is expected to fail. So are `TestAFrozenCopyInReachKeepsItsBoundForACallerThatLagsByTheFreeze` and `TestAKeyLastsThoughItsWitnessWasFrozenToo`.

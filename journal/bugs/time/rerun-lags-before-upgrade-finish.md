@@ -6,6 +6,9 @@
 
 **Cause.** The owner needs the length of the site's leap. A write has a place for that only from version 7, since the earlier release must be able to read it, and a node may return to that release.
 
-**Not chosen.** Moving the write's time needs no new field. But it would run a write from before the freeze too late, as a bid after its auction. No other way has been tried.
+**Not chosen.** Moving the write's time needs no new field. But it would run a write from before the freeze too late, as a bid after its auction.
+
+**Tried.** The leap was carried in an offset field that the earlier release ignores. In the simulator, in one take of each story, both tests stopped showing the bug.
+It wasn't kept, since it changes a format below cluster version 7. By reading, the bug would also stay if the owner or a relaying buddy ran the earlier release.
 
 **Test.** `TestASecondRunOfAFrozenSitesWriteKeepsItsKeysAmidAnUpgrade` is expected to fail.

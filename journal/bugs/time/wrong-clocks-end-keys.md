@@ -52,11 +52,14 @@ Clocks that were under ten minutes ahead were still believed. But a regional oft
 Such a clock has no vote until it is set back, and the regional tells the others so (version 7). If too few are left, the cluster waits for right clocks or an operator.
 The stories "every process restarts into clocks that are minutes ahead" and "the power is cut while the clocks are minutes ahead" hold that, each with a mutant. On real processes, a restart of all into clocks 400 s ahead used to end a key of 280 s. It now gives 503, and the key is there once the clocks are right.
 
-**What has no fix**, since any would keep a cluster from serving after an ordinary short power cut. Every machine boots, and most regionals' clocks, which were right 5 s before the stop, come back nine minutes ahead. Or the power is out for nine minutes. Disks, clocks and uptimes are the same in both runs.
+**What is still open.** Every machine boots, and most regionals' clocks, which were right 5 s before the stop, come back nine minutes ahead. Or the power is out for nine minutes. Disks, clocks and uptimes are the same in both runs.
 To end a key of five minutes loses it in the first, and to show it is a wrong answer in the second. So only a refusal is safe, and it would follow every power cut of all nodes.
 We tried that, with 3 s in place of the ten minutes. After a cut of 30 s, with every clock right, calls that needed the time were refused until an operator came.
 
 A refusal that ended by itself would have to last until the key had ended in both runs. So each key and timer from before an ordinary cut would stop its group, around its end, for up to the length of that cut.
 Other clocks can't decide. Edges' right clocks in the first run read just as clocks with no battery do in the second, and the callers' may be ahead too. A timer has no caller at all.
+
+We also tried believing a stop of only about 10 s, in the simulator, with one take of each story. That ends the bug in its test, but three stories of power cuts fail, at least one by waiting for an operator.
+These are failed attempts, and no proof that a fix can't exist: a refusal is safe, and a power cut of every node is far more than a few edges out.
 
 `TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreMinutesAhead` is expected to fail.
