@@ -8,7 +8,9 @@
 
 **Fix.** In part. A site's early writes that have yet to commit may grow the group by a sixteenth of the room that its copy shows. Any more goes to the owner. So each site can still add up to 512 KiB to a group that is filled at that moment. To rule that out, leases would have to reserve room, which absent sites would then hold. That was not built.
 
-**No fix** exists while far sites answer early. An owner can't tell a far site that has just answered a write from one that has not. So while that site is out, the owner would have to refuse writes that fit the group. Or else no far site may answer early a write that adds a byte. That would end the feature, since every write that makes a key adds some. We prefer the excess, which is bounded and loses nothing. From cluster version 7, only calls with no request ID can cause it.
+**Why the rest is open.** An owner can't tell a far site that has just answered a write from one that has not. So while that site is out, the owner would have to refuse writes that fit the group. Or else no far site may answer early a write that adds a byte. That would end the feature, since every write that makes a key adds some. We prefer the excess, which is bounded and loses nothing. From cluster version 7, only calls with no request ID can cause it.
+
+That is a choice, and no proof that a fix can't exist. Reserved room would refuse writes only in a nearly full group, and a write that goes to the owner is slower, but isn't refused.
 
 **Test.** `TestAFarSiteLeavesALargeShareOfItsGroupsRoomToTheOwner`. For the rest, `TestASmallEarlyWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled` is expected to fail.
 
