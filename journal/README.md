@@ -481,6 +481,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [One strict call took a client from the only site that could serve its session](bugs/clients/client-leaves-site-that-holds-its-session.md)
 - [A client stayed with a cut-off entry that said it was back](bugs/clients/client-stays-with-cut-off-entry-that-said-back.md)
 - [The C# client took a hash for a new UUIDv7](bugs/clients/csharp-takes-hash-for-new-id.md)
+- [An ended client's local write can land on top of its successor's](bugs/clients/ended-clients-local-write-lands-last.md)
 - [An expired ID ended a causal write's settling](bugs/clients/expired-id-ends-settling.md)
 - [A first call could read in one attempt and write in another](bugs/clients/first-call-reads-and-writes.md)
 - [A burst of calls locked the first release's Go client out of a causal group](bugs/clients/first-go-client-locked-out.md)
@@ -501,7 +502,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An idle client forgot which IDs it had to stop](bugs/clients/idle-client-forgets-its-stops.md)
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
 - [A delayed write could still land last, after many failures or in a causal group](bugs/clients/late-write-passes-after-64-failures.md)
-- [A delayed write can land on top of a local write that followed its repeat](bugs/clients/late-write-passes-local-write.md)
+- [A delayed write could land on top of a local write that followed its repeat](bugs/clients/late-write-passes-local-write.md)
 - [Long IDs among its stops barred a client from a group](bugs/clients/long-stops-wedge-http-client.md)
 - [One lost session failed every call in flight](bugs/clients/lost-session-fails-many-calls.md)
 - [A session from before a restore made a client forget its own writes](bugs/clients/old-session-replaces-newer.md)

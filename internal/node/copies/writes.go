@@ -95,6 +95,7 @@ func (r *replica) pendingLog(q *Request, ran *run) *call.Error {
 		Node: r.keeper.Self, Epoch: a.Epoch, Version: a.Version + 1, FunctionVersion: ran.job.Version, Result: ran.outcome.Result,
 	}}
 	w.Run.Blind, w.Run.Local = ran.outcome.Blind, ran.when == alone && r.keeper.Links.Version() >= version.Third
+	w.Run.Stops = q.Call.Order.AllStops()
 	latest, _ := r.viewFor(true)
 	w.NoteEndless(latest)
 	var dated []uint32

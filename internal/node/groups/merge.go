@@ -55,6 +55,7 @@ func (s *Server) push(g *group, c *route.Call, p *copies.Push) {
 			s.commitPart(g, c, &m)
 			return
 		}
+		m.stop(w)
 		if alone := s.mergeNext(g, c, &m, p, i); alone != nil && m.stream.Position == m.began {
 			alone()
 			return
@@ -116,6 +117,7 @@ func (s *Server) rerun(g *group, c *route.Call, m *merge, w *state.Write) (alone
 				return
 			}
 			m, _ := s.beginMerge(g, m.stream.ID) // no write has come between
+			m.stop(w)
 			s.mergeRerun(g, &m, w, job, &outcome)
 			s.commitPart(g, c, &m)
 		}

@@ -70,6 +70,13 @@ func (s *Server) stop(d *state.Draft, c *route.Call) {
 	}
 }
 
+// stop does the same for a site's write, whatever becomes of it.
+func (m *merge) stop(w *state.Write) {
+	if !mutant.On("a local write stops nothing") {
+		m.Stop(w.Run.Stops, w.Record.Player, m.now)
+	}
+}
+
 // storeStops is for a write that doesn't run now.
 func (s *Server) storeStops(g *group, c *route.Call) {
 	if len(c.Order.Stops) > 0 {

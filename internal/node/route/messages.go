@@ -1,7 +1,6 @@
 package route
 
 import (
-	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -118,8 +117,7 @@ func (m *Call) Code(c *wire.Coder) {
 		wire.Slice(c, &m.Receipts)
 	}
 	if wire.More(c, stops || credential) {
-		wire.Slice(c, &m.Order.Stops)
-		c.Require(func() bool { return len(m.Order.Stops) <= call.MaxStops && !slices.Contains(m.Order.Stops, "") })
+		state.CodeStops(c, &m.Order.Stops)
 	}
 	if wire.More(c, credential) {
 		wire.String(c, &m.Credential.Name)

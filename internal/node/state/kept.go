@@ -73,7 +73,7 @@ func (d *Draft) Keep(stream, nonce uint64, w *Write, cause string, now int64) *F
 	}
 	k := &Kept{stream, uint32(nonce), *(*Failure)(nil).again(cause, w.Record.FunctionVersion, now), *w}
 	if k.HasCall() {
-		k.Run.Argument, k.Run.shared, k.Effects, k.Record.Result = w.Argument(), 0, nil, nil
+		k.Run.Argument, k.Run.shared, k.Run.Stops, k.Effects, k.Record.Result = w.Argument(), 0, nil, nil, nil
 	}
 	d.set(k.key(), wire.Encode(k))
 	d.set(request, []byte(k.key()))

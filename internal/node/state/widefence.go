@@ -1,8 +1,11 @@
 package state
 
 import (
+	"slices"
+
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/wire"
 )
 
 // anyID is that of a wide fence which stops all of one caller's earlier attempts. No call has it.
@@ -12,6 +15,20 @@ const anyID = RequestID(namedKeys)
 // Its Digest is the Seq of the write that stored it. A session that names that state shows that its attempt was sent later.
 // A client that still wants the write gets such a session with the refusal, and sends it again. One that has ended never does.
 func wideFence(id RequestID, player string) RequestID { return Earlier{ID: id}.fence(player) }
+
+// CodeStops codes the Stops of an Order or a Run.
+func CodeStops(c *wire.Coder, ids *[]RequestID) {
+	wire.Slice(c, ids)
+	c.Require(func() bool { return len(*ids) <= call.MaxStops && !slices.Contains(*ids, "") })
+}
+
+// AllStops gives what a site logs of an Order's Stops. A full list may be a part, and a site can't ask for the rest.
+func (o *Order) AllStops() []RequestID {
+	if len(o.Stops) == call.MaxStops {
+		return []RequestID{anyID}
+	}
+	return o.Stops
+}
 
 // Stop stores the wide fences that a write asks for.
 func (d *Draft) Stop(ids []RequestID, player string, now int64) {

@@ -39,6 +39,8 @@ type Run struct {
 	Base uint64
 	// Leapt is how far its site's time has leapt since, in milliseconds. So Now may have lagged by as much (version 7).
 	Leapt int64
+	// Stops are its call's, which only the owner can store (version 7).
+	Stops []RequestID
 
 	// Unless shared is zero, Argument lacks, at an offset, the value of the effect with that number. See Write.Compact.
 	shared, offset uint64
@@ -52,12 +54,17 @@ func (r *Run) Code(c *wire.Coder) {
 	wire.View(c, &r.Caller.ID)
 	wire.Int(c, &r.Now)
 	wire.Fixed64(c, &r.Seed)
-	shares, leapt := r.shared != 0, r.Leapt != 0
-	if wire.Flags(c, &r.Blind, &shares, &r.Local, &leapt, &r.Endless); leapt {
+	shares, leapt, stops := r.shared != 0, r.Leapt != 0, len(r.Stops) > 0
+	if wire.Flags(c, &r.Blind, &shares, &r.Local, &leapt, &r.Endless, &stops); leapt {
 		wire.Int(c, &r.Leapt)
 		c.Require(func() bool { return 0 < r.Leapt && r.Leapt < endOfTime })
 	} else if c.Reads() {
 		r.Leapt = 0
+	}
+	if stops {
+		CodeStops(c, &r.Stops)
+	} else if c.Reads() {
+		r.Stops = nil
 	}
 	if wire.Uint(c, &r.Base); shares {
 		wire.Uint(c, &r.shared)
@@ -112,6 +119,9 @@ func (w *Write) Size() int {
 	bytes := 200 + len(w.Record.Result) + len(w.Run.Argument)
 	for i := range w.Effects {
 		bytes += 128 + len(w.Effects[i].Key) + len(w.Effects[i].Value) + len(w.Effects[i].Seen.Tally)
+	}
+	for _, id := range w.Run.Stops {
+		bytes += 16 + len(id)
 	}
 	return bytes
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"reflect"
 	"strings"
 	"testing"
@@ -14,12 +15,26 @@ func TestAWriteKeepsItsCall(t *testing.T) {
 	w := Write{
 		Position: 7, ID: ParseRequestID("a"), Record: Record{Player: "ann", Result: []byte("1")},
 		Effects: []function.Effect{{Op: function.Put, Key: "k", Value: []byte("v")}},
-		Run:     Run{Method: "set", Argument: []byte("{}"), Caller: call.Caller{Kind: call.Player, ID: "ann"}, Now: 5, Seed: 9, Blind: true, Base: 3},
+		Run:     Run{Method: "set", Argument: []byte("{}"), Caller: call.Caller{Kind: call.Player, ID: "ann"}, Now: 5, Seed: 9, Blind: true, Base: 3, Stops: []RequestID{anyID}},
 	}
 	var got Write
 	if err := wire.Decode(wire.Encode(&w), &got); err != nil || !reflect.DeepEqual(got, w) {
 		t.Errorf("%+v came back as %+v: %v", w, got, err)
 	}
+}
+
+func FuzzAWriteIsReadAsItWasWritten(f *testing.F) {
+	f.Add(wire.Encode(&Write{ID: ParseRequestID("a")}))
+	f.Add(wire.Encode(&Write{Run: Run{Method: "set", Local: true, Endless: true, Leapt: 4, Stops: []RequestID{ParseRequestID("b"), anyID}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Write
+		if wire.Decode(data, &first) != nil {
+			return
+		}
+		if err := wire.Decode(wire.Encode(&first), &second); err != nil || !bytes.Equal(wire.Encode(&first), wire.Encode(&second)) {
+			t.Errorf("%+v came back as %+v: %v", first, second, err)
+		}
+	})
 }
 
 func TestTheThirdReleasesWritesAndStreamsOpenWhole(t *testing.T) {

@@ -113,18 +113,50 @@ func stoppedAtCutOffSite(s *stage) {
 	}
 }
 
-func TestALocalWriteStopsTheRepeatsBeforeIt(t *testing.T) {
-	t.Parallel()
-	showsAt(t, inventory, "late-write-passes-local-write", func(s *stage) error {
+// stopByLocalWrite has a cut-off site take the write after some failed repeats. A full list of stops may lack the delayed one.
+func stopByLocalWrite(failures int) func(*stage) {
+	return func(s *stage) {
 		g, heal := s.cutOffInventory(call.Order{})
-		id, gem := s.newID(), argument{Item: "gem", N: 1}
-		if code := s.unrecorded(s.c, g, "grant", gem, s.newID(), call.Order{Nonce: 1, Stops: []string{id}}); code != "" {
+		gem := argument{Item: "gem", N: 1}
+		var ids []string
+		for range failures {
+			ids = append(ids, s.newID())
+		}
+		if code := s.unrecorded(s.c, g, "grant", gem, s.newID(), call.Order{Nonce: 1, Stops: ids[:min(failures, call.MaxStops)]}); code != "" {
 			s.failf("the local write gets %q", code)
 		}
 		heal()
 		s.pass(10_000 * ms)
-		if s.unrecorded(s.d, g, "spend", gem, id, call.Order{Nonce: 1}) == "" {
-			return errors.New("the delayed write has run after the later one")
+		spend := call.Request{Group: g, Method: "spend", Argument: encode(gem), ID: ids[failures-1], Order: call.Order{Nonce: 1}}
+		late := s.callAt(s.d, spend)
+		if late.Err == nil || late.Err.Code != call.OutOfTurn {
+			s.failf("the delayed attempt ends with %v", late.Err)
+		}
+		spend.Session = late.Session
+		if reply := s.callAt(s.d, spend); reply.Err != nil {
+			s.failf("a client that still wants the write gets %v", reply.Err)
+		}
+	}
+}
+
+func TestAWriteStopsAnAttemptThatACutOffSiteHasRun(t *testing.T) {
+	t.Parallel()
+	showsAt(t, inventory, "ended-clients-local-write-lands-last", func(s *stage) error {
+		g, heal := s.cutOffInventory(call.Order{})
+		list := func() string {
+			return string(s.callAt(s.b, call.Request{Group: g, Method: "list", Argument: []byte("{}")}).Result)
+		}
+		id := s.newID()
+		first := s.unrecorded(s.c, g, "grant", argument{Item: "gem", N: 1}, id, call.Order{Nonce: 1})
+		next := s.unrecorded(s.b, g, "grant", argument{Item: "coin", N: 1}, s.newID(), call.Order{Nonce: 1, Stops: []string{id}})
+		if first != "" || next != "" {
+			s.failf("the writes get %q and %q", first, next)
+		}
+		before := list()
+		heal()
+		s.pass(10_000 * ms)
+		if list() != before {
+			return errors.New("the earlier write has taken effect after the later one")
 		}
 		return nil
 	})
@@ -140,5 +172,7 @@ var _ = movesStories.tell(
 	story{"a bounded write arrives after the next one has stopped all", inventory, stopRepeat(call.Bounded, false, false), nil},
 	story{"a causal write arrives after a repeat has stopped all", inventory, stopRepeat(call.Causal, false, true), nil},
 	story{"a write arrives after the next one has stopped it among many", inventory, stopManyRepeats, nil},
+	story{"a write arrives after a local one has stopped it", inventory, stopByLocalWrite(1), []string{"a local write stops nothing"}},
+	story{"a write arrives after a local one has stopped too many to name", inventory, stopByLocalWrite(call.MaxStops + 1), nil},
 	story{"a cut-off site lets a stopped write go on with its session", inventory, stoppedAtCutOffSite, nil},
 )

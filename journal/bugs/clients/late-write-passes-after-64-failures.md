@@ -19,4 +19,4 @@ An attempt carries 32 IDs, and the write runs once it has brought the last. Past
 
 **Tests.** The stories "a strict write arrives after the next one has stopped it" and its neighbours, `TestAPlayerStopsOnlyAFewIDsThatItCouldUse`, and the conformance stories "a repeat that no owner has answered is settled too" and "a write stops the repeats before it, however many have failed".
 
-**Cost.** It needs cluster version 7. Each ordered write looks up one more record. A fence for all IDs is a record that stays, and costs each of that caller's other clients one round trip. A [local write](late-write-passes-local-write.md) stops nothing.
+**Cost.** It needs cluster version 7. Each ordered write looks up one more record. A fence for all IDs is a record that stays, and costs each of that caller's other clients one round trip. Local writes needed [a fix of their own](late-write-passes-local-write.md).

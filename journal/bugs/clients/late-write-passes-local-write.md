@@ -1,12 +1,13 @@
-# A delayed write can land on top of a local write that followed its repeat
+# A delayed write could land on top of a local write that followed its repeat
 
-**Open. Found by** a developer (a model), while fixing [late-write-passes-after-64-failures](late-write-passes-after-64-failures.md).
+**Found by** a developer (a model), while fixing [late-write-passes-after-64-failures](late-write-passes-after-64-failures.md).
 
-**How it shows.** A client that was given no session repeats an ended client's write, and that fails. A cut-off site takes its next write. The first client's attempt then takes effect last.
+**How it showed.** A client that was given no session repeated an ended client's write, and that failed. A cut-off site took its next write. After the cut, the first client's attempt reached the owner, and took effect last.
 
-**Cause.** Only the owner stores a write's stops.
+**Cause.** Only the owner stores a write's stops, and a site didn't log them.
 
-**Not fixed.** If another cut-off site has run the first attempt, only waiting for every site puts the two in order. That was tried, and [stopped every app that makes its own IDs](refused-own-id-blocks-later-writes.md) beside an outage.
-If the attempt is merely delayed, the site's stream could bring the stops to the owner. That has not been built. A program that hands its session to the next client is safe from both.
+**Fix.** A site logs them with the write, and the owner stores them as it merges that. A site can't ask for the rest of a full list, so it logs the ID that stands for all.
 
-**Test.** `TestALocalWriteStopsTheRepeatsBeforeIt` is expected to fail.
+**Tests.** The stories "a write arrives after a local one has stopped it" and "a write arrives after a local one has stopped too many to name".
+
+**Cost.** It needs cluster version 7. The client goes on sending its stops, so each of its local writes logs up to 31 IDs. An attempt that [another site has already run](ended-clients-local-write-lands-last.md) is not stopped.
