@@ -8,4 +8,6 @@
 
 **Why it is open.** The voters could compare their first sums, and outvote the one that differs. That has not been built. It would change how every replica is loaded, for one upgrade, and would decide nothing among voters at different positions.
 
+**Tried.** `Replica.judge` compared the size of values, letters and timers with `Header.Bytes`, and quarantined a replica that differed. In 300 seeds of the first release's simulator the two agreed at the owner's writes. Sound disks of every format still opened, and the test's damage was found. But the simulator then ended the test, since it takes that disk for sound, so the repair was not seen. The check is unfinished and left out: it was run on no real folder, a wrong count would stop a sound group, and it misses damage that keeps the size.
+
 **Test.** `TestAReplicaThatLostAKeyUnderTheFirstReleaseIsNotServed` is expected to fail.

@@ -10,6 +10,8 @@
 
 **Not chosen.** Ignoring the edge's proof. Its catalog and replicas are of the history that was given up, under numbers that have been used again, so it would answer and vote wrongly. Removing every absent node at the acceptance would also lose the groups of nodes that were put back and are merely slow to start.
 
+**Tried.** A node stored a record when it stopped its groups, and took that record without `WENT-BACK` for an acceptance. It then ignored the catalog version of a peer that had yet to vouch. If such a peer accused it, it retired that disk in memory and dropped its frames. The test still failed: an edge gave up its disk. A likely cause, not confirmed, is that a node which stops no group stores no record. It was left out.
+
 **To try.** Store with the acceptance which runs were given up, and retire the disk of any peer that shows a count from them, before it is heard. That needs a new record and a new step at the root, and has not been built.
 
 **Test.** `TestAnEdgeThatReturnsAfterALossWasAcceptedCostsNoOtherDisk` is expected to fail.
