@@ -324,6 +324,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Beside many lost groups, a restore made a day's backups partial](bugs/backups/many-lost-groups-spoil-backups-after-restore.md)
 - [A new cluster's samples made it refuse an earlier release's backup](bugs/backups/new-samples-block-old-backup.md)
 - [A message that came back before the upgrade made a restore empty its sender](bugs/backups/old-returned-message-links-groups.md)
+- [A message that came back still links its sender to a receiver that lives again](bugs/backups/old-returned-message-links-revived-group.md)
 - [The restore of another backup hid an unfinished one](bugs/backups/other-restore-hides-unfinished-one.md)
 - [A restore that another had stopped advised running it again](bugs/backups/overtaken-restore-advises-rerun.md)
 - [A restore that was overtaken as it ended its holds advised running it again](bugs/backups/overtaken-restore-still-advises-rerun.md)
@@ -502,6 +503,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [An idle client forgot which IDs it had to stop](bugs/clients/idle-client-forgets-its-stops.md)
 - [A newer token hid that a session named an undone write](bugs/clients/joined-session-hides-undone-write.md)
 - [A delayed write could still land last, after many failures or in a causal group](bugs/clients/late-write-passes-after-64-failures.md)
+- [A delayed write can pass a local write at that write's own site](bugs/clients/late-write-passes-local-write-at-its-site.md)
 - [A delayed write could land on top of a local write that followed its repeat](bugs/clients/late-write-passes-local-write.md)
 - [Long IDs among its stops barred a client from a group](bugs/clients/long-stops-wedge-http-client.md)
 - [One lost session failed every call in flight](bugs/clients/lost-session-fails-many-calls.md)
@@ -595,6 +597,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [`upgrade finish` barred a node that answered, and didn't name it](bugs/deploys/finish-bars-node-that-answers.md)
 - [A node that couldn't load a function kept its groups](bugs/deploys/full-disk-strands-groups-after-deploy.md)
 - [An import ran the bad hook whose damage it was to repair](bugs/deploys/import-reruns-withdrawn-hook.md)
+- [An import skips a dropped hook if its release was shipped twice](bugs/deploys/import-skips-hook-after-roll-forward.md)
 - [A deploy's first attempt undid a later rollback](bugs/deploys/late-deploy-undoes-rollback.md)
 - [A late report of a read ran a withdrawn hook](bugs/deploys/late-report-runs-withdrawn-hook.md)
 - [A rollback that had been given up undid a later deploy](bugs/deploys/late-rollback-undoes-later-deploy.md)
@@ -629,6 +632,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [Before an upgrade was finished, a site's write owed no hook](bugs/deploys/site-write-owes-no-hook-before-finish.md)
 - [A group that always had a message on its way never ended](bugs/deploys/ticking-sender-never-ends.md)
 - [`--unsure keep` skipped a migration that can't have run](bugs/deploys/unsure-keep-skips-later-migration.md)
+- [After `import --unsure migrate`, an uncalled group runs a hook that was withdrawn](bugs/deploys/unsure-migrate-runs-later-withdrawn-hook.md)
 - [Clean stops far apart, or by the second release, stopped a group beside an outage](bugs/deploys/upgrade-beside-outage-stops-groups.md)
 - [A deploy that had waited out a bound replaced a later hotfix](bugs/deploys/waiting-deploy-undoes-later-deploy.md)
 - [A waiting deploy of a module replaced a later hotfix](bugs/deploys/waiting-module-deploy-undoes-hotfix.md)
@@ -726,6 +730,7 @@ An entry describes the code as it was when it was written, in the words of that 
 - [The compiler gave wrong results for nine forms of code](bugs/functions/miscompiled-code.md)
 - [On a small edge some functions were never opened again](bugs/functions/module-starves-at-load-gate.md)
 - [`Near` placed a value by another field than its `lat`](bugs/functions/near-reads-another-field.md)
+- [A Go function built with this release can crash on a node of the fourth](bugs/functions/new-sdk-crashes-on-old-node.md)
 - [An older Go folder still swapped saves](bugs/functions/old-go-folder-still-swaps-saves.md)
 - [Goroutines of older modules still took each other's answers](bugs/functions/old-go-subfolder-is-not-mended.md)
 - [The parts of one decoded text were freed together](bugs/functions/parts-of-one-json-text-are-freed-together.md)

@@ -19,6 +19,7 @@ import (
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/node/state"
 )
 
@@ -161,4 +162,16 @@ func TestAMessageThatCameBackUnderTheFourthReleaseProvesNoLink(t *testing.T) {
 			t.Errorf("%v were emptied: %+v", emptied, result)
 		}
 	}
+}
+
+func TestAMessageThatCameBackProvesNoLinkToAGroupThatLivesAgain(t *testing.T) {
+	t.Parallel()
+	taken := state.Change{Key: "nsaved/a", Value: []byte{1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}}
+	_, emptied := overwrite(t, map[string][]state.Change{"saved/a": nil, "later/guild": {taken}})
+	knownbug.Shows(t, "old-returned-message-links-revived-group", func() error {
+		if len(emptied) > 0 {
+			return errors.New("the sender was emptied")
+		}
+		return nil
+	})
 }

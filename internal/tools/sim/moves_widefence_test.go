@@ -139,6 +139,22 @@ func stopByLocalWrite(failures int) func(*stage) {
 	}
 }
 
+func TestALocalWriteStopsAnAttemptAtItsOwnSite(t *testing.T) {
+	t.Parallel()
+	showsAt(t, inventory, "late-write-passes-local-write-at-its-site", func(s *stage) error {
+		g, heal := s.cutOffInventory(call.Order{})
+		defer heal()
+		id, gem := s.newID(), argument{Item: "gem", N: 1}
+		if code := s.unrecorded(s.c, g, "grant", gem, s.newID(), call.Order{Nonce: 1, Stops: []string{id}}); code != "" {
+			s.failf("the local write gets %q", code)
+		}
+		if s.unrecorded(s.c, g, "spend", gem, id, call.Order{Nonce: 1}) == "" {
+			return errors.New("the delayed write has run after the later one")
+		}
+		return nil
+	})
+}
+
 func TestAWriteStopsAnAttemptThatACutOffSiteHasRun(t *testing.T) {
 	t.Parallel()
 	showsAt(t, inventory, "ended-clients-local-write-lands-last", func(s *stage) error {

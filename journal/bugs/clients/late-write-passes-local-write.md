@@ -10,4 +10,4 @@
 
 **Tests.** The stories "a write arrives after a local one has stopped it" and "a write arrives after a local one has stopped too many to name".
 
-**Cost.** It needs cluster version 7. The client goes on sending its stops, so each of its local writes logs up to 31 IDs. An attempt that [another site has already run](ended-clients-local-write-lands-last.md) is not stopped.
+**Cost.** It needs cluster version 7. The client goes on sending its stops, so each of its local writes logs up to 31 IDs. An attempt that [another site has already run](ended-clients-local-write-lands-last.md) is not stopped, nor is one that [reaches the same site in the cut](late-write-passes-local-write-at-its-site.md).
