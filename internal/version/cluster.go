@@ -11,6 +11,7 @@ const (
 	First  Cluster = 5
 	Second Cluster = 6
 	Third  Cluster = 7
+	Fourth Cluster = 8
 )
 
 // Range is the versions at which a release can work.
@@ -31,7 +32,7 @@ var rehearsal string
 
 // Supported is this release's range.
 func Supported() Range {
-	r := Range{Oldest: First, Latest: Third}
+	r := Range{Oldest: First, Latest: Fourth}
 	if rehearsal != "" {
 		r.Latest++
 	}

@@ -35,6 +35,9 @@ type storedCluster struct {
 	Session string // of the client whose write is pending
 }
 
+// lastReleased is the cluster version of the last release. Record a version's disks when it is released, and raise this.
+const lastReleased = version.Third
+
 func storedPath(format int) string { return fmt.Sprintf("testdata/format-%d.gob.gz", format) }
 
 func storedWorld() *stage {
@@ -203,7 +206,7 @@ func TestDisksOfEveryFormatAreRead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for format := 1; format <= int(version.Supported().Latest); format++ {
+	for format := 1; format <= int(lastReleased); format++ {
 		stored, err := loadStored(storedPath(format))
 		if err != nil {
 			t.Fatal(err)
