@@ -96,7 +96,7 @@ func checkRequest(req *call.Request) *call.Error {
 		return err
 	}
 	switch {
-	case strings.HasPrefix(req.Method, "$"):
+	case strings.HasPrefix(req.Method, "$") && req.Method != call.FlushMethod:
 		return call.Errorf(call.NotFound, "function %q has no method %q", req.Group.Function, req.Method)
 	case len(req.ID) > call.MaxRequestIDBytes:
 		return errTooLarge("request ID", call.MaxRequestIDBytes)

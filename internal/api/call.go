@@ -75,6 +75,7 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 		FreshID:   x.header(schema.FreshID) == "1",
 		Session:   strings.Join(x.Header[schema.Session], ","),
 		Bulk:      x.header(schema.Bulk) == "1",
+		Raise:     x.header(schema.Raise) == "1",
 		NoStandby: true,
 		Timed:     true,
 	}

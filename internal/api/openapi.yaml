@@ -22,6 +22,7 @@ paths:
         - $ref: "#/components/parameters/group"
         - {name: method, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 8192}, description: "The request ID: a repeat returns the first result. Players must use a UUIDv7."}
+        - {name: Tagalong-Raise, in: header, schema: {type: integer, enum: [1]}, description: "Stamps a server's write above its keys' stamps, so that it never gets stale_id. Only the owner can run it then"}
         - {name: Tagalong-Bulk, in: header, schema: {type: integer, enum: [1]}, description: "No player waits for the call, so a birth shares its trip to the directory with others."}
         - {name: Tagalong-Fresh-Key, in: header, schema: {type: integer, enum: [1]}, description: "The request ID was made for this call alone, so a bounded group's copy may answer a read."}
         - {name: Tagalong-Session, in: header, schema: {type: string}, description: "The last token received for this group, or several joined by commas."}
@@ -673,9 +674,10 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [bad_request, unauthenticated, forbidden, not_found, conflict, out_of_turn, request_expired, session_lost, too_large, function_error, overloaded, no_quorum, stale, session_behind, timeout]
+          enum: [bad_request, unauthenticated, forbidden, not_found, conflict, stale_id, out_of_turn, request_expired, session_lost, too_large, function_error, overloaded, no_quorum, stale, session_behind, timeout]
         detail: {type: string}
         applied: {type: string, enum: ["no", unknown], description: "Whether this request has changed state, or ever will."}
+        stamp_ms: {type: integer, description: "With stale_id: the date of the stamp that the request ID is below, in Unix milliseconds"}
         retry_after_ms: {type: integer, description: "How long an overloaded node asks to be sent no call to this group, or until a lower bound can be deployed."}
     Entry:
       type: object
@@ -868,6 +870,7 @@ components:
             bound_ns: {$ref: "#/components/schemas/Count"}
             feed: {type: boolean}
             lifespan_ns: {type: integer}
+            local_keys: {type: string, description: "The prefix of the keys that a cut-off site may write"}
             methods:
               type: object
               additionalProperties:

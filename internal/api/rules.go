@@ -70,7 +70,7 @@ func (s *Server) newPlayerRules(old *playerRules, stored, devKey []byte) *player
 	r.cors = cors.New(cors.Options{
 		AllowedOrigins: r.settings.Origins,
 		AllowedMethods: []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete},
-		AllowedHeaders: []string{"Authorization", "Content-Type", schema.RequestID, schema.FreshID, schema.Session, schema.TimeoutMs, schema.SentMs, schema.After, schema.Order, schema.Bulk},
+		AllowedHeaders: []string{"Authorization", "Content-Type", schema.RequestID, schema.FreshID, schema.Session, schema.TimeoutMs, schema.SentMs, schema.After, schema.Order, schema.Bulk, schema.Raise},
 		ExposedHeaders: schema.ReplyHeaders,
 		MaxAge:         7200,
 	})

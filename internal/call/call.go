@@ -114,6 +114,8 @@ type Request struct {
 	// Resumed makes a bounded read linearizable: its caller may have seen more than a copy, or a deposed owner, holds.
 	Resumed bool
 	Order   Order
+	// Raise stamps a write above its keys' stamps, whatever its ID. Only the owner can run it then. A player's is ignored.
+	Raise bool
 	// ReadOnly refuses a method that writes, as Watch does.
 	ReadOnly bool
 	// NoStandby says that the caller won't hear if this entry is cut off, and has no second one ready.
@@ -127,6 +129,9 @@ type Request struct {
 	// Credential lets the owner refuse a token that it knows to have ended.
 	Credential Credential
 }
+
+// FlushMethod runs no code. It is answered once all that the call's session names has been saved.
+const FlushMethod = "$flush"
 
 // WatchWindow is the longest that a watching read is held back. Its Timeout must be longer.
 const WatchWindow = 10 * time.Second

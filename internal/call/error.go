@@ -15,6 +15,7 @@ const (
 	Forbidden       Code = "forbidden"
 	NotFound        Code = "not_found"
 	Conflict        Code = "conflict"
+	StaleID         Code = "stale_id"
 	RequestExpired  Code = "request_expired"
 	SessionLost     Code = "session_lost"
 	TooLarge        Code = "too_large"
@@ -37,6 +38,8 @@ type Error struct {
 	// RetryAfter, unless zero, is how long an overloaded node asks to be sent no call to this group,
 	// or until a lower bound can be deployed.
 	RetryAfter time.Duration
+	// StampMs, with StaleID, is the date of the stamp that the request's ID is below, in Unix milliseconds.
+	StampMs int64
 }
 
 // Errorf makes an Error for a request that changed nothing.

@@ -43,7 +43,9 @@ type Manifest struct {
 	Level   call.Level        `json:"consistency"`
 	Bound   time.Duration     `json:"bound_ns,omitempty"` // for bounded groups; zero means call.DefaultBound
 	Methods map[string]Method `json:"methods"`
-	// LocalWrites lets a causal site that is cut off acknowledge writes that only its own disk holds.
+	// LocalKeys, unless empty, is the prefix of the keys that have stamps in a causal group, and that a cut-off site may write.
+	LocalKeys string `json:"local_keys,omitempty"`
+	// LocalWrites is what modules declared before there were LocalKeys. It has no effect, and a deploy warns of that.
 	LocalWrites bool `json:"local_writes,omitempty"`
 	// Feed has the platform report every committed write.
 	Feed bool `json:"feed,omitempty"`

@@ -36,7 +36,7 @@ func Fold(text string) string {
 		if i < 0 {
 			i, folded = len(folded), append(folded, Token{})
 		}
-		if folded[i].merge(t); !ok || len(folded) > keptApart || len(folded[i].Past.Pending) > maxPending {
+		if folded[i].merge(t); !ok || len(folded) > keptApart || len(folded[i].Past.Pending) > maxPending || len(folded[i].Past.Sheets) > maxSheets {
 			return text
 		}
 	}

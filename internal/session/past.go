@@ -43,6 +43,8 @@ type Past struct {
 	NextVersion uint64
 	// Parts are the pasts of a call's tokens, if it has several. A restore may lie between them, and then their join stands for less than all.
 	Parts []Past
+	// Sheets are the writes that it has seen at cut-off sites. Only a token's text and a call carry them: Code leaves them out.
+	Sheets SheetMarks
 }
 
 // timeStream is no stream's ID. Its position is a Date: the client has seen keys end up to then, by a cut-off site's clock.
@@ -86,7 +88,7 @@ func (p *Past) codeInToken(c *wire.Coder) {
 
 // Of joins the parts that are of the group with a given Born.
 func (p *Past) Of(born uint64) Past {
-	joined := Past{Born: born, Parts: p.Parts}
+	joined := Past{Born: born, Parts: p.Parts, Sheets: p.Sheets}
 	for _, part := range p.Parts {
 		if part.Born == born {
 			joined.Join(part)
@@ -116,6 +118,7 @@ func (p *Past) Join(other Past) {
 		}
 	}
 	p.AddReruns(other.Reruns...)
+	p.Sheets = p.Sheets.With(other.Sheets)
 }
 
 // AddReruns adds reruns, and makes one of those that adjoin.

@@ -100,12 +100,22 @@ type Codec struct {
 func (c *Codec) Format(t *Token) string {
 	c.data = c.coder.Append(append(c.data[:0], version), t)
 	c.text = base64.RawURLEncoding.AppendEncode(c.text[:0], c.data)
+	if len(t.Past.Sheets) > 0 {
+		c.data = c.coder.Append(c.data[:0], &t.Past.Sheets)
+		c.text = base64.RawURLEncoding.AppendEncode(append(c.text, sheetsFollow...), c.data)
+	}
 	return string(c.text)
 }
 
 func (c *Codec) decode(text string) (_ Token, ok bool) {
 	var err error
+	text, sheets, namesSheet := strings.Cut(text, sheetsFollow)
 	c.text, c.token = append(c.text[:0], text...), Token{}
+	if namesSheet {
+		if data, err := base64.RawURLEncoding.DecodeString(sheets); err != nil || wire.Decode(data, &c.token.Past.Sheets) != nil {
+			return Token{}, false
+		}
+	}
 	if c.data, err = base64.RawURLEncoding.AppendDecode(c.data[:0], c.text); err != nil || len(c.data) == 0 {
 		return Token{}, false
 	}
@@ -125,7 +135,7 @@ func (c *Codec) decode(text string) (_ Token, ok bool) {
 var (
 	errMalformed = errors.New("the session token is not one that Tagalong gave out")
 	errTooMany   = fmt.Errorf("a call may bring %d session tokens at most", maxParts)
-	errTooWide   = fmt.Errorf("the session tokens name pending writes at more than %d sites", maxPending)
+	errTooWide   = fmt.Errorf("the session tokens name unsaved writes at more than %d sites", maxSheets)
 )
 
 // Parse reads a token, or several joined by commas.
@@ -151,7 +161,7 @@ func (c *Codec) ParseCall(text string) (merged Token, resend *Resend, err error)
 			return Token{}, nil, errMalformed
 		}
 		if !receipt {
-			if merged.merge(t); len(merged.Past.Pending) > maxPending {
+			if merged.merge(t); len(merged.Past.Pending) > maxPending || len(merged.Past.Sheets) > maxSheets {
 				return Token{}, nil, errTooWide
 			}
 			if several {
@@ -185,6 +195,9 @@ func joinParts(parts []Past) (Past, error) {
 	}
 	joined, ofOthers := (&Past{Parts: parts}).Of(parts[len(parts)-1].Born), 0
 	for _, part := range parts {
+		if joined.Sheets = joined.Sheets.With(part.Sheets); len(joined.Sheets) > maxSheets {
+			return Past{}, errTooWide
+		}
 		if part.Born != joined.Born {
 			ofOthers += len(part.Pending)
 		}
@@ -242,6 +255,7 @@ func Advance(held, carried, got Token) Token {
 		covers := func(q Position) bool { return q.Stream == p.Stream && q.At >= p.At }
 		return carried.Past.Born == held.Past.Born && slices.ContainsFunc(carried.Past.Pending, covers)
 	})
+	held.Past.Sheets = slices.DeleteFunc(slices.Clone(held.Past.Sheets), carried.Past.Sheets.Covers)
 	// Reruns go with the positions that they stand in for.
 	if carried.Past.Born == held.Past.Born && len(carried.Past.Reruns) > 0 {
 		held.Past.Reruns = slices.DeleteFunc(slices.Clone(held.Past.Reruns), func(r Rerun) bool {

@@ -61,8 +61,8 @@ func (c *codec) span(v *time.Duration) {
 }
 
 // timing codes an optional last part, in whole microseconds.
-func (c *codec) timing(v *call.Timing) {
-	if !c.continues(*v != call.Timing{}) {
+func (c *codec) timing(v *call.Timing, followed bool) {
+	if !c.continues(followed || *v != call.Timing{}) {
 		return
 	}
 	for _, part := range v.Parts() {

@@ -19,9 +19,9 @@ func (c *codec) order(o *call.Order) {
 	}
 }
 
-// stops come last in a record or a header, where earlier releases pass over them.
-func (c *codec) stops(o *call.Order) {
-	if o.Nonce != 0 && c.continues(len(o.Stops) > 0) {
+// stops come late in a record or a header, where earlier releases pass over them.
+func (c *codec) stops(o *call.Order, followed bool) {
+	if o.Nonce != 0 && c.continues(followed || len(o.Stops) > 0) {
 		for i := range length(c, &o.Stops, call.MaxStops) {
 			c.text(&o.Stops[i])
 		}
@@ -71,7 +71,7 @@ func (c *codec) givenUp(o *call.Order) {
 func FormatOrder(o call.Order) string {
 	var c codec
 	c.order(&o)
-	c.stops(&o)
+	c.stops(&o, false)
 	return base64.RawURLEncoding.EncodeToString(c.data)
 }
 
@@ -80,6 +80,6 @@ func ParseOrder(text string) (o call.Order, ok bool) {
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	c := codec{reading: true, data: data}
 	c.order(&o)
-	c.stops(&o)
+	c.stops(&o, false)
 	return o, err == nil && !c.short
 }

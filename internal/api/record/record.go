@@ -81,7 +81,7 @@ func (r *Record) fields(c *codec) {
 		c.text(&request.Group.Function, &request.Group.Name, &request.Method, &request.ID, &request.Session)
 		c.bytes(&request.Argument)
 		// A record may end before any of these parts, which are then zero.
-		long := !request.Sent.IsZero() || request.Resumed || request.Order.Nonce != 0 || request.Order.Read || request.Bulk || request.Timed
+		long := !request.Sent.IsZero() || request.Resumed || request.Order.Nonce != 0 || request.Order.Read || request.Bulk || request.Timed || request.Raise
 		if c.continues(request.FreshID || long) {
 			c.flag(&request.FreshID)
 		}
@@ -90,14 +90,16 @@ func (r *Record) fields(c *codec) {
 			c.flag(&request.Resumed)
 			c.order(&request.Order)
 		}
-		longest := request.Timed || len(request.Order.Stops) > 0
+		longest := request.Timed || len(request.Order.Stops) > 0 || request.Raise
 		if c.continues(request.Bulk || longest) {
 			c.flag(&request.Bulk)
 		}
 		if c.continues(longest) {
 			c.flag(&request.Timed)
 		}
-		c.stops(&request.Order)
+		if c.stops(&request.Order, request.Raise); c.continues(request.Raise) {
+			c.flag(&request.Raise)
+		}
 	case Cancel, Ping:
 		number(c, &r.Tag)
 	case Approach:
@@ -120,7 +122,7 @@ func (r *Record) fields(c *codec) {
 		number(c, &reply.FunctionVersion)
 		c.text(&reply.Node, &reply.Session)
 		c.bytes(&reply.Result)
-		c.timing(&reply.Timing)
+		c.timing(&reply.Timing, false)
 	case Error:
 		if c.reading {
 			reply.Err = new(call.Error)
@@ -131,9 +133,13 @@ func (r *Record) fields(c *codec) {
 		number(c, &reply.Level)
 		number(c, &reply.Path)
 		number(c, &reply.Epoch)
-		if number(c, &reply.Version); c.continues(reply.Err.RetryAfter > 0 || reply.Timing != call.Timing{}) {
+		stamped := reply.Err.StampMs != 0
+		if number(c, &reply.Version); c.continues(reply.Err.RetryAfter > 0 || reply.Timing != call.Timing{} || stamped) {
 			c.span(&reply.Err.RetryAfter)
-			c.timing(&reply.Timing)
+			c.timing(&reply.Timing, stamped)
+		}
+		if c.continues(stamped) {
+			number(c, &reply.Err.StampMs)
 		}
 	case Health:
 		c.text(&r.Node)

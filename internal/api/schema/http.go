@@ -23,6 +23,7 @@ const (
 	After           = "Tagalong-After"
 	Order           = "Tagalong-Order"
 	Bulk            = "Tagalong-Bulk"
+	Raise           = "Tagalong-Raise"
 	Node            = "Tagalong-Node"
 	Epoch           = "Tagalong-Epoch"
 	Version         = "Tagalong-Version"
@@ -109,6 +110,7 @@ type Problem struct {
 	Detail       string    `json:"detail"`
 	Applied      string    `json:"applied"`
 	RetryAfterMs int64     `json:"retry_after_ms,omitempty"`
+	StampMs      int64     `json:"stamp_ms,omitempty"`
 }
 
 // Statuses gives the HTTP status of every code.
@@ -118,6 +120,7 @@ var Statuses = map[call.Code]int{
 	call.Forbidden:       http.StatusForbidden,
 	call.NotFound:        http.StatusNotFound,
 	call.Conflict:        http.StatusConflict,
+	call.StaleID:         http.StatusConflict,
 	call.OutOfTurn:       http.StatusConflict,
 	call.RequestExpired:  http.StatusGone,
 	call.SessionLost:     http.StatusGone,
@@ -132,7 +135,7 @@ var Statuses = map[call.Code]int{
 
 // ProblemOf describes an error.
 func ProblemOf(err *call.Error) Problem {
-	p := Problem{Status: http.StatusInternalServerError, Code: err.Code, Detail: err.Detail, Applied: "no", RetryAfterMs: err.RetryAfter.Milliseconds()}
+	p := Problem{Status: http.StatusInternalServerError, Code: err.Code, Detail: err.Detail, Applied: "no", RetryAfterMs: err.RetryAfter.Milliseconds(), StampMs: err.StampMs}
 	if status, ok := Statuses[err.Code]; ok {
 		p.Status = status
 	}
@@ -145,5 +148,5 @@ func ProblemOf(err *call.Error) Problem {
 
 // Err undoes ProblemOf.
 func (p Problem) Err() *call.Error {
-	return &call.Error{Code: p.Code, Detail: p.Detail, MaybeApplied: p.Applied != "no", RetryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond}
+	return &call.Error{Code: p.Code, Detail: p.Detail, MaybeApplied: p.Applied != "no", RetryAfter: time.Duration(p.RetryAfterMs) * time.Millisecond, StampMs: p.StampMs}
 }
