@@ -53,6 +53,8 @@ type Function struct {
 	local    bool
 	feed     bool
 	methods  []method
+
+	migrations []string
 }
 
 type method struct {
@@ -62,7 +64,8 @@ type method struct {
 	handler Handler
 }
 
-const migrateMethod = "$migrate"
+// hookName is the name under which a Migrate hook counts among the migrations.
+const hookName = "migrate"
 
 var functions []*Function
 
@@ -127,10 +130,21 @@ func (f *Function) Write(name string, access Access, handler Handler) *Function 
 	return f.declare(method{name, true, access, handler})
 }
 
-// Migrate declares a hook that runs on a group before its first call under another version of the function.
-// Versions count deploys. A rollback is a later version with earlier code.
+// Migration adds a step that converts the state which earlier code has left. Before a group's next call, the steps
+// that it hasn't had run in the order of their declaration, each once. A new group needs none.
+//
+// The list may only grow: a deploy or a rollback that drops, renames or reorders a step is refused. A step's body may change.
+func (f *Function) Migration(name string, step func(c *Call) error) *Function {
+	f.migrations = append(f.migrations, name)
+	return f.Write("$"+name, NoPlayers, func(c *Call) ([]byte, error) { return nil, step(c) })
+}
+
+// Migrate declares a hook that runs on a group before its first call under another version of the function, so no deploy can be rolled back.
+// Once the function has a Migration, the hook is its first, named "migrate": it runs once more on each group, and never again.
+//
+// Deprecated: use [Function.Migration]. A function that has been deployed with a hook keeps it.
 func (f *Function) Migrate(hook func(c *Call, from, to uint64) error) *Function {
-	return f.Write(migrateMethod, NoPlayers, func(c *Call) ([]byte, error) {
+	return f.Write("$"+hookName, NoPlayers, func(c *Call) ([]byte, error) {
 		argument := string(c.Argument())
 		return nil, hook(c, numberAfter(argument, `"from"`), numberAfter(argument, `"to"`))
 	})

@@ -20,6 +20,9 @@ func (f *Function) Manifest() []byte {
 	if f.lifespan != 0 {
 		text += `,"lifespan_ns":` + strconv.FormatInt(int64(f.lifespan), 10)
 	}
+	if len(f.migrations) > 0 {
+		text += `,"migrations":[` + f.listMigrations() + "]"
+	}
 	text += `,"methods":{`
 	for i, m := range f.methods {
 		if i > 0 {
@@ -28,6 +31,18 @@ func (f *Function) Manifest() []byte {
 		text += quote(m.name) + `:{"write":` + strconv.FormatBool(m.write) + `,"access":` + strconv.Itoa(int(m.access)) + "}"
 	}
 	return []byte(text + "}}")
+}
+
+// listMigrations puts a Migrate hook first.
+func (f *Function) listMigrations() string {
+	text, hook := "", f.method("$"+hookName) != nil
+	for _, name := range f.migrations {
+		text, hook = text+","+quote(name), hook && name != hookName
+	}
+	if hook {
+		return quote(hookName) + text
+	}
+	return text[1:]
 }
 
 func quote(text string) string { return string(AppendJSONString(nil, text)) }

@@ -16,10 +16,11 @@ import (
 )
 
 type group struct {
-	version uint64 // of its function
-	writes  uint64
-	keys    map[string]entry.Entry
-	timers  map[string]*chore
+	version    uint64 // of its function
+	migrations int    // that it has had
+	writes     uint64
+	keys       map[string]entry.Entry
+	timers     map[string]*chore
 }
 
 // host serves one call on a copy of its group.
@@ -56,9 +57,13 @@ func (w *World) transact(d *deployment, r request) (result []byte, err error) {
 		return nil, h.err
 	}
 	if d.Methods[r.method].Write {
+		h.draft.migrations = len(d.Migrations)
+		if step, migrates := strings.CutPrefix(r.method, "$"); migrates {
+			h.draft.migrations, r.method = slices.Index(d.Migrations, step)+1, migrateMethod
+		}
 		w.groups[r.group], w.messages = &h.draft, append(w.messages, h.sent...)
 		w.report(r, h.written)
-		if d.Lifespan != 0 && w.began[r.group] == 0 && r.method != "$migrate" {
+		if d.Lifespan != 0 && w.began[r.group] == 0 && r.method != migrateMethod {
 			w.began[r.group] = w.now.UnixMilli()
 		}
 	}

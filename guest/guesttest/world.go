@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,7 +44,9 @@ type deployment struct {
 	version  uint64
 	Feed     bool
 	Lifespan time.Duration `json:"lifespan_ns"`
-	Methods  map[string]struct {
+	// Migrations is empty if the function has only a Migrate hook.
+	Migrations []string
+	Methods    map[string]struct {
 		Write  bool
 		Access guest.Access
 	}
@@ -69,14 +72,18 @@ func New(t testing.TB, functions ...*guest.Function) *World {
 }
 
 // Deploy makes f the next version of the named function. Groups migrate at their next call,
-// and the function's failed messages and timers are tried again.
+// and the function's failed messages and timers are tried again. It fails the test unless f's migrations begin with the current ones.
 func (w *World) Deploy(name string, f *guest.Function) {
+	w.t.Helper()
 	d := &deployment{function: f, version: 1}
-	if last := w.functions[name]; last != nil {
-		d.version = last.version + 1
-	}
 	if err := json.Unmarshal(f.Manifest(), d); err != nil {
 		w.t.Fatal(err)
+	}
+	if last := w.functions[name]; last != nil {
+		d.version = last.version + 1
+		if had, has := last.steps(), d.steps(); len(has) < len(had) || !slices.Equal(has[:len(had)], had) {
+			w.t.Fatalf("the migrations of %s must begin with %q, and this version has %q", name, had, has)
+		}
 	}
 	w.functions[name] = d
 	w.retry(name)
@@ -127,16 +134,4 @@ func (w *World) run(r request) ([]byte, error) {
 		return nil, err
 	}
 	return w.transact(d, r)
-}
-
-// migrate runs the migration that a group owes, if any.
-func (w *World) migrate(name string) error {
-	function, _, _ := strings.Cut(name, "/")
-	if g, d := w.groups[name], w.functions[function]; g != nil && g.version != d.version && d.Methods["$migrate"].Write {
-		argument := fmt.Appendf(nil, `{"from":%d,"to":%d}`, g.version, d.version)
-		if _, err := w.transact(d, request{group: name, method: "$migrate", argument: argument}); err != nil {
-			return fmt.Errorf("migrating: %w", err)
-		}
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package guesttest_test
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -56,6 +57,60 @@ func TestTimersAndMigration(t *testing.T) {
 	w.Deploy("clock", second)
 	w.Want("clock/a", "get", ``, "6")
 	w.Want("clock/a", "get", ``, "6")
+}
+
+// stepped has a migration for each digit, which appends it to the count. A zero fails.
+func stepped(name, digits string) *guest.Function {
+	f := clock(name)
+	for i, digit := range digits {
+		f.Migration("step "+strconv.Itoa(i), func(c *guest.Call) error {
+			if digit == '0' {
+				return errors.New("a typo")
+			}
+			c.Add("n", 9*c.Count("n")+int64(digit-'0'))
+			return nil
+		})
+	}
+	return f
+}
+
+var oneStep, failingStep, threeSteps = stepped("one", "2"), stepped("failing", "230"), stepped("three", "994")
+
+func TestEachMigrationRunsOnceAndInOrder(t *testing.T) {
+	w := guesttest.New(t, first)
+	w.Want("clock/old", "tick", ``, "1")
+	w.Deploy("clock", oneStep)
+	w.Want("clock/new", "tick", ``, "1")
+	w.Deploy("clock", failingStep)
+	for _, group := range []string{"clock/old", "clock/new"} {
+		if _, err := w.Call(group, "get", ``); err == nil || !strings.Contains(err.Error(), `"step 2" failed: a typo`) {
+			t.Errorf("%s gave %v", group, err)
+		}
+	}
+	w.Deploy("clock", threeSteps)
+	w.Want("clock/old", "get", ``, "1234")
+	w.Want("clock/new", "get", ``, "134")
+	w.Deploy("clock", threeSteps)
+	w.Want("clock/new", "get", ``, "134")
+}
+
+// refusals notes why a World would end its test.
+type refusals struct {
+	testing.TB
+	text string
+}
+
+func (r *refusals) Fatalf(format string, args ...any) { r.text = fmt.Sprintf(format, args...) }
+
+func TestADeployThatDropsAMigrationFailsTheTest(t *testing.T) {
+	for dropped, f := range map[string]*guest.Function{"step 2": threeSteps, "migrate": second} {
+		r := &refusals{TB: t}
+		w := guesttest.New(r)
+		w.Deploy("clock", f)
+		if w.Deploy("clock", oneStep); !strings.Contains(r.text, dropped) {
+			t.Errorf("dropping %q gave %q", dropped, r.text)
+		}
+	}
 }
 
 func TestFailedCallsChangeNothing(t *testing.T) {

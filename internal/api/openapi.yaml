@@ -860,6 +860,7 @@ components:
         name: {type: string}
         version: {$ref: "#/components/schemas/Count"}
         recent: {type: boolean, description: Absent from a version that the first or the second release deployed.}
+        listed: {type: boolean, description: Absent from a version that was deployed before cluster version 8.}
         unaware: {$ref: "#/components/schemas/Names", description: "In the answer to a deploy that narrows access, the nodes that may not have heard of it."}
         code: {type: object, required: [module, export], properties: {module: {type: string}, export: {type: string}}}
         manifest:
@@ -871,6 +872,7 @@ components:
             feed: {type: boolean}
             lifespan_ns: {type: integer}
             local_keys: {type: string, description: "The prefix of the keys that a cut-off site may write"}
+            migrations: {$ref: "#/components/schemas/Names", description: "The steps that convert a group's state, in order. Each is also a method, with `$` before its name."}
             methods:
               type: object
               additionalProperties:

@@ -12,6 +12,7 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/tools/operate"
 )
 
@@ -123,5 +124,5 @@ func listFunctions(cmd *cobra.Command, cluster *operate.Cluster, asJSON bool) er
 }
 
 func methodNames(d client.Deployment) string {
-	return printable(strings.Join(slices.Sorted(maps.Keys(d.Manifest.Methods)), ", "))
+	return printable(strings.Join(slices.DeleteFunc(slices.Sorted(maps.Keys(d.Manifest.Methods)), function.IsMigration), ", "))
 }

@@ -34,10 +34,6 @@ type Method struct {
 	Access Access `json:"access"`
 }
 
-// MigrateMethod, if a function has it, is a write that runs on a group before its first call under another version.
-// Its argument is {"from": VERSION, "to": VERSION}. Clients can't call it.
-const MigrateMethod = "$migrate"
-
 // Manifest is what a function declares about itself.
 type Manifest struct {
 	Level   call.Level        `json:"consistency"`
@@ -53,6 +49,8 @@ type Manifest struct {
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
 	// Lifespan, unless zero, is how long after its first write a group is deleted.
 	Lifespan time.Duration `json:"lifespan_ns,omitempty"`
+	// Migrations names the steps that convert a group's state, in order. Each is the method that MigrationMethod gives.
+	Migrations []string `json:"migrations,omitempty"`
 }
 
 // Code locates a function's code. One module may hold several functions.
@@ -69,6 +67,8 @@ type Deployment struct {
 	Manifest Manifest `json:"manifest"`
 	// Recent is false of a version that the first or the second release deployed.
 	Recent bool `json:"recent,omitempty"`
+	// Listed says that it was deployed once the cluster had lists of migrations, at version.Fourth.
+	Listed bool `json:"listed,omitempty"`
 	// Unaware, in the answer to a deploy that narrows access, names the nodes that may not have heard of it.
 	Unaware []string `json:"unaware,omitempty"`
 	// Barrier is that of the restore that asks for it, if one does. It isn't kept.
@@ -211,7 +211,7 @@ func (m Manifest) Opens(caller call.Caller, group string) bool {
 // Narrows reports whether some player may no longer make a call that an earlier manifest allowed.
 func (m Manifest) Narrows(earlier Manifest) bool {
 	for name, method := range earlier.Methods {
-		if name != MigrateMethod && m.Methods[name].Access < method.Access {
+		if m.Methods[name].Access < method.Access {
 			return true
 		}
 	}

@@ -145,9 +145,22 @@ func checkManifest(m function.Manifest) error {
 	case len(m.Methods) == 0:
 		return errors.New("it has no methods")
 	}
+	steps := map[string]bool{function.MigrateMethod: len(m.Migrations) == 0}
+	for _, name := range m.Migrations {
+		method := function.MigrationMethod(name)
+		switch _, declared := m.Methods[method]; {
+		case name == "" || !validName(method) || strings.Contains(name, "/"):
+			return fmt.Errorf(`%.100q can't name a migration: use 1 to %d bytes, with no "/"`, name, call.MaxNameBytes-1)
+		case steps[method]:
+			return fmt.Errorf("it lists the migration %q twice", name)
+		case !declared:
+			return fmt.Errorf("the migration %q has no method %q", name, method)
+		}
+		steps[method] = true
+	}
 	for name, method := range m.Methods {
-		hook := name == function.MigrateMethod && method == function.Method{Write: true}
-		if !validName(name) || strings.Contains(name, "/") || strings.HasPrefix(name, "$") && !hook {
+		step := steps[name] && method == function.Method{Write: true}
+		if !validName(name) || strings.Contains(name, "/") || strings.HasPrefix(name, "$") && !step {
 			return fmt.Errorf(`%.100q can't name a method: use 1 to %d bytes, with no "/" and no leading "$"`, name, call.MaxNameBytes)
 		}
 		if method.Access > function.AnyPlayer {

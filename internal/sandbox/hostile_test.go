@@ -196,6 +196,10 @@ func refusedModules() map[string]hostile {
 		"empty manifest":    {edited(manifest(`{}`)), "declares no function"},
 		"unknown level":     {edited(manifest(`{"f":{"consistency":"lax"}}`)), `"lax"`},
 		"reserved method":   {edited(manifest(`{"f":{"consistency":"strict","methods":{"$x":{}}}}`)), `"$x"`},
+		"absent step":       {edited(manifest(`{"f":{"consistency":"strict","migrations":["a"],"methods":{"m":{}}}}`)), `no method "$a"`},
+		"repeated step":     {edited(manifest(`{"f":{"consistency":"strict","migrations":["a","a"],"methods":{"$a":{"write":true}}}}`)), `"a" twice`},
+		"nameless step":     {edited(manifest(`{"f":{"consistency":"strict","migrations":[""],"methods":{"$":{"write":true}}}}`)), `can't name a migration`},
+		"unlisted hook":     {edited(manifest(`{"f":{"consistency":"strict","migrations":["a"],"methods":{"$a":{"write":true},"$migrate":{"write":true}}}}`)), `"$migrate"`},
 		"open migration":    {edited(manifest(`{"f":{"consistency":"strict","methods":{"$migrate":{"write":true,"access":2}}}}`)), `"$migrate"`},
 	}
 }

@@ -90,6 +90,10 @@ func testProbe(r *rig, hash, crashSite string) {
 		r.Errorf("the manifest is %+v", manifest)
 	}
 
+	if !slices.Equal(manifest.Migrations, []string{"migrate", "2", "1"}) {
+		r.Errorf("the migrations are %q", manifest.Migrations)
+	}
+
 	who := probe("who", ``)
 	who.Group, who.Caller = call.Group{Function: "renamed", Name: "zoë/1"}, call.Caller{Kind: call.FromGroup, ID: "f/g"}
 	now := testTime.UnixMilli()
@@ -142,6 +146,7 @@ func testProbe(r *rig, hash, crashSite string) {
 		"hoard":                {"64 MiB of memory"},
 		"flood":                {"effects pass the limit"},
 		function.MigrateMethod: {"from 3 to 14"},
+		"$1":                   {"out of lanterns"},
 	} {
 		r.wantFailure(probe(method, `{"from":3,"to":14}`), details...)
 		r.want(probe("remember", `"a secret"`), `""`)

@@ -66,8 +66,20 @@ export interface Definition {
   /** Has each group deleted for good, so long after its first write. Unsent messages, kept failures and timers that ring once put that off. */
   lifespanMs?: number;
   methods: Record<string, Method>;
-  /** Runs on a group before its first call under another version of the function. */
+  /** Before a group's next call, the steps that it hasn't had run in order, each once. The list may only grow, but a step's body may change. */
+  migrations?: Migration[];
+  /**
+   * Runs on a group before its first call under another version of the function, so no deploy can be rolled back.
+   * Beside migrations it is the first of them, named "migrate": it runs once more on each group, and never again.
+   * @deprecated Use migrations. A function that has been deployed with this hook keeps it.
+   */
   migrate?(call: Call, versions: { from: number; to: number }): void;
+}
+
+/** A step that converts the state which earlier code has left. */
+export interface Migration {
+  name: string;
+  step(call: Call): void;
 }
 
 /** Thrown to refuse a call. The caller gets its message. Any other exception also goes to the function's log, with its stack. */
@@ -83,17 +95,30 @@ export function write<Argument>(players: Access, handle: (call: Call, argument: 
   return { write: true, players, handle };
 }
 
+/** Declares a step of a function's migrations. A new group needs none. */
+export function migration(name: string, step: (call: Call) => void): Migration {
+  return { name, step };
+}
+
 /** Declares a function. */
 export function define(name: string, definition: Definition): void {
   if (functions.has(name)) throw new Error(`function ${name} is defined twice`);
-  const settings = ["consistency", "boundMs", "deadlineMs", "localWrites", "feed", "lifespanMs", "methods", "migrate"];
+  const settings = ["consistency", "boundMs", "deadlineMs", "localWrites", "feed", "lifespanMs", "methods", "migrations", "migrate"];
   const stray = Object.keys(definition).find((key) => !settings.includes(key));
   if (stray) throw new Error(`function ${name} has the unknown setting ${stray}: use ${settings.join(", ")}`);
   if (definition.lifespanMs !== undefined && !Number.isFinite(definition.lifespanMs)) throw new Error(`${name}'s lifespanMs must be a number`);
   if ("migrate" in definition && typeof definition.migrate !== "function") throw new Error(`${name}'s migrate must be a function`);
   const methods = new Map(Object.entries(definition.methods));
   if (definition.migrate) methods.set("$migrate", write("none", definition.migrate));
-  functions.set(name, { definition, methods });
+  if ("migrations" in definition && !Array.isArray(definition.migrations)) throw new Error(`${name}'s migrations must be an array`);
+  const migrations = [...(definition.migrations ?? [])].map((each) => {
+    if (typeof each?.name !== "string" || typeof each.step !== "function") throw new Error(`each of ${name}'s migrations must be made by migration(name, step)`);
+    if (methods.has(`$${each.name}`)) throw new Error(`${name}'s migration ${each.name} is declared twice`);
+    methods.set(`$${each.name}`, write("none", each.step));
+    return each.name;
+  });
+  if (definition.migrate && migrations.length > 0) migrations.unshift("migrate");
+  functions.set(name, { definition, methods, migrations });
 }
 
 /** One run of a method on one group. It reads its own writes, which take effect all together or not at all. */
@@ -293,7 +318,7 @@ function refuseCopy(): never {
   throw new Error(message);
 }
 
-const functions = new Map<string, { definition: Definition; methods: Map<string, Method> }>();
+const functions = new Map<string, { definition: Definition; methods: Map<string, Method>; migrations: string[] }>();
 const callerKinds = ["admin", "player", "group", "timer"] as const;
 const call = new Call();
 
@@ -441,7 +466,7 @@ platform.__tagalong_manifest = () => {
     if (access < 0) throw new Error(`method ${name} must be declared by read or write, for "none", "own" or "any" players`);
     return [name, { write, access }];
   };
-  const manifests = [...functions].map(([name, { definition, methods }]) => [
+  const manifests = [...functions].map(([name, { definition, methods, migrations }]) => [
     name,
     {
       consistency: definition.consistency,
@@ -450,6 +475,7 @@ platform.__tagalong_manifest = () => {
       local_writes: definition.localWrites,
       feed: definition.feed,
       lifespan_ns: BigInt(Math.round((definition.lifespanMs ?? 0) * 1e6)), // a number past 2^53 would get an exponent
+      migrations,
       methods: Object.fromEntries([...methods].map(declare)),
     },
   ]);

@@ -29,6 +29,8 @@ func init() {
 		Write("steps", guest.AnyPlayer, typed.Handler(steps)).
 		Read("readSteps", guest.OwnPlayer, typed.Handler(steps)).
 		Read("nest", guest.NoPlayers, typed.Handler(func(_ *guest.Call, depth int) (int, error) { return nest(depth), nil })).
+		Migration("2", func(c *guest.Call) error { c.Put("step", []byte("2")); return nil }).
+		Migration("1", func(*guest.Call) error { panic("out of lanterns") }).
 		Migrate(func(c *guest.Call, from, to uint64) error { return fmt.Errorf("from %d to %d", from, to) })
 	for name, method := range map[string]func(c *guest.Call) any{
 		"who": func(c *guest.Call) any {

@@ -1,5 +1,5 @@
 // The probe again, in TypeScript.
-import { type Call, define, read, write } from "tagalong";
+import { type Call, define, migration, read, write } from "tagalong";
 
 type Step = { Op: string; Key: string; Value: string; N: number };
 
@@ -30,6 +30,7 @@ const kinds = ["admin", "player", "group", "timer"];
 define("probe", {
   consistency: "bounded",
   boundMs: 500,
+  migrations: [migration("2", (c) => c.put("step", 2)), migration("1", crash)],
   migrate(_, { from, to }) {
     throw new Error(`from ${from} to ${to}`);
   },
