@@ -86,12 +86,12 @@ func (c *Call) PutFor(key string, value []byte, lifetime time.Duration) {
 	c.host.PutFor(c.changing(key), value, lifetime.Milliseconds())
 }
 
-// Delete removes a key. In a causal group, a counter keeps the adds that this call has not seen.
+// Delete removes a key.
 func (c *Call) Delete(key string) { c.host.Delete(c.changing(key)) }
 
 // Add changes a counter, and gives its new value. The key keeps its lifetime, if it has one.
 // A value that is an integer in decimal is a counter too. Any other value ends the call, as does an overflow.
-// In a causal group concurrent adds sum, where a Get and a Put would lose one.
+// So does a key among a causal group's LocalKeys.
 func (c *Call) Add(key string, n int64) int64 { return c.host.Add(c.changing(key), n, 0) }
 
 // AddFor is Add for a counter that expires. A counter with no lifetime gets this one, and later adds don't prolong it,

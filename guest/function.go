@@ -26,7 +26,7 @@ type Level string
 const (
 	Strict  Level = "strict"  // linearizable
 	Bounded Level = "bounded" // reads may lag, within a bound
-	Causal  Level = "causal"  // answered at the nearest site; concurrent adds sum, and one of concurrent puts wins
+	Causal  Level = "causal"  // read at the nearest site; a session sees its own writes, and their causes
 )
 
 // Access says which players may call a method. The admin, groups and timers may call any.
@@ -50,7 +50,8 @@ type Function struct {
 	bound    time.Duration
 	deadline time.Duration
 	lifespan time.Duration
-	local    bool
+	local    string
+	outdated bool // it has declared LocalWrites
 	feed     bool
 	methods  []method
 
@@ -107,10 +108,23 @@ func (f *Function) Lifespan(span time.Duration) *Function {
 	return f
 }
 
-// LocalWrites lets a site that is cut off take the writes of a causal group, which then rest on its one disk until it is back.
-// Without it such a write waits, or fails. Declare it for state that soon replaces itself, such as positions.
+// LocalKeys lets a site that is cut off take some writes of a causal group: those that read nothing, and put or delete one key with this prefix.
+// Such a write rests on that one disk until the site is back, so declare it for state that soon replaces itself, such as positions.
+// A player may write only the prefix and its own ID in a cut, for 15 minutes at most. Of two writes to such a key, the later request ID wins,
+// and Add fails on it.
+func (f *Function) LocalKeys(prefix string) *Function {
+	if prefix == "" {
+		panic("guest: the prefix of " + f.name + "'s local keys is empty")
+	}
+	f.local = prefix
+	return f
+}
+
+// LocalWrites has no effect, but for a warning at each deploy.
+//
+// Deprecated: declare [Function.LocalKeys].
 func (f *Function) LocalWrites() *Function {
-	f.local = true
+	f.outdated = true
 	return f
 }
 

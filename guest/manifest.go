@@ -9,8 +9,13 @@ func (f *Function) Name() string { return f.name }
 
 // Manifest is what the function declares about itself, in the ABI's JSON.
 func (f *Function) Manifest() []byte {
-	text := `{"consistency":` + quote(string(f.level)) + `,"bound_ns":` + strconv.FormatInt(int64(f.bound), 10) +
-		`,"local_writes":` + strconv.FormatBool(f.local)
+	text := `{"consistency":` + quote(string(f.level)) + `,"bound_ns":` + strconv.FormatInt(int64(f.bound), 10)
+	if f.local != "" {
+		text += `,"local_keys":` + quote(f.local)
+	}
+	if f.outdated {
+		text += `,"local_writes":true`
+	}
 	if f.feed {
 		text += `,"feed":true`
 	}

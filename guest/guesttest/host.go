@@ -158,6 +158,9 @@ func (h *host) Delete(key string) {
 }
 
 func (h *host) Add(key string, n, expires int64) int64 {
+	if d := h.deployment; d.Level == guest.Causal && d.LocalKeys != "" && strings.HasPrefix(key, d.LocalKeys) && !strings.HasPrefix(h.method, "$") {
+		h.fail("can't add to %q: in a causal group, a key that begins with %q is only put or deleted", key, d.LocalKeys)
+	}
 	counter, err := h.draft.keys[key].Add(n, expires)
 	if h.store(key, counter); err != nil {
 		h.fail("can't add %d to %q: %w", n, key, err)

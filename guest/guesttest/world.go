@@ -40,10 +40,12 @@ type World struct {
 }
 
 type deployment struct {
-	function *guest.Function
-	version  uint64
-	Feed     bool
-	Lifespan time.Duration `json:"lifespan_ns"`
+	function  *guest.Function
+	version   uint64
+	Level     guest.Level `json:"consistency"`
+	LocalKeys string      `json:"local_keys"`
+	Feed      bool
+	Lifespan  time.Duration `json:"lifespan_ns"`
 	// Migrations is empty if the function has only a Migrate hook.
 	Migrations []string
 	Methods    map[string]struct {

@@ -36,6 +36,9 @@ func initCommand() *cobra.Command {
 }
 
 func printDeployment(cmd *cobra.Command, d client.Deployment, asJSON bool) error {
+	if d.Manifest.LocalWrites && d.Manifest.LocalKeys == "" {
+		cmd.PrintErrf("Warning: %q declares LocalWrites, which no longer lets a cut-off site take writes. Declare LocalKeys with the prefix of the keys that it may write\n", d.Name)
+	}
 	if asJSON {
 		return printJSON(cmd, d)
 	}

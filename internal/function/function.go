@@ -132,7 +132,7 @@ type Op uint8
 
 // The effects, and the fields that each uses.
 const (
-	Put         Op = iota + 1 // Key, Kind, Value; with At, the key expires then
+	Put         Op = iota + 1 // Key, Kind, Value; with At, the key expires then; N is its lifetime, if that is what the method gave
 	Delete                    // Key
 	Add                       // Key, N; At is the counter's end, as the call saw it
 	Send                      // To, Method, Value; with Key, that method of the sender takes an endpoint's response, or a message whose receiver is gone

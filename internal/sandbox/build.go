@@ -142,6 +142,8 @@ func checkManifest(m function.Manifest) error {
 		return fmt.Errorf("its deadline must be from %v to %v", call.MinDeadline, call.MaxDeadline)
 	case m.Lifespan != 0 && (m.Lifespan < time.Second || m.Lifespan > maxLifespan):
 		return errors.New("its life span must be from a second to 3,650 days")
+	case len(m.LocalKeys) > call.MaxNameBytes:
+		return fmt.Errorf("the prefix of its local keys may have %d bytes at most", call.MaxNameBytes)
 	case len(m.Methods) == 0:
 		return errors.New("it has no methods")
 	}

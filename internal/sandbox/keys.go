@@ -95,6 +95,7 @@ func (in *instance) putFor(a []uint64) {
 	in.observed = in.inv.Now.UnixMilli()
 	lifetime := min(int64(a[4]), math.MaxInt64-in.observed)
 	in.put(in.key(a[0], a[1]), entry.OfValue(in.value(a[2], a[3]), max(1, in.observed+lifetime)))
+	in.effects[len(in.effects)-1].N = lifetime
 }
 
 func (in *instance) value(address, length uint64) []byte {

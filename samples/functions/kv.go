@@ -5,7 +5,7 @@ import (
 	"tagalong/samples/internal/flat"
 )
 
-var kv = guest.Define("kv", guest.Strict).LocalWrites().
+var kv = guest.Define("kv", guest.Strict).LocalKeys(valuePrefix+"local/").
 	Write("put", guest.NoPlayers, keyed(valuePrefix, put)).
 	Write("delete", guest.NoPlayers, keyed(valuePrefix, remove)).
 	Read("get", guest.NoPlayers, keyed(valuePrefix, get)).
@@ -65,7 +65,7 @@ func add(c *guest.Call, key string, arg *flat.Object) []byte {
 	return number(c, `{"count":`, c.Add(key, arg.Int("n")))
 }
 
-// take deletes a counter, and gives what it held. In a causal group, the adds that it has not seen stay.
+// take deletes a counter, and gives what it held.
 func take(c *guest.Call, key string, arg *flat.Object) []byte {
 	held := count(c, key, arg)
 	c.Delete(key)

@@ -10,7 +10,7 @@ import (
 )
 
 // Each player is one key, whose value is the rest of its entry in nearby's result.
-var presence = guest.Define("presence", guest.Causal).LocalWrites().
+var presence = guest.Define("presence", guest.Causal).LocalKeys(playerPrefix).
 	Write("update", guest.AnyPlayer, method(update)).
 	Write("leave", guest.AnyPlayer, method(leave)).
 	Read("nearby", guest.AnyPlayer, method(nearby))

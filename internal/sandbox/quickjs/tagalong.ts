@@ -59,7 +59,9 @@ export interface Definition {
   boundMs?: number;
   /** How soon a player should have an answer. The default is 30. It guides where groups are kept, and fails no call. */
   deadlineMs?: number;
-  /** Lets a causal site that is cut off take writes, which then rest on its one disk until it is back. */
+  /** Lets a causal site that is cut off take puts and deletes of the keys with this prefix, which then rest on its one disk until it is back. */
+  localKeys?: string;
+  /** @deprecated It has no effect. Declare `localKeys`. */
   localWrites?: boolean;
   /** Has the platform report every committed write, for `tagalong changes` and other readers. */
   feed?: boolean;
@@ -103,9 +105,22 @@ export function migration(name: string, step: (call: Call) => void): Migration {
 /** Declares a function. */
 export function define(name: string, definition: Definition): void {
   if (functions.has(name)) throw new Error(`function ${name} is defined twice`);
-  const settings = ["consistency", "boundMs", "deadlineMs", "localWrites", "feed", "lifespanMs", "methods", "migrations", "migrate"];
+  const settings = [
+    "consistency",
+    "boundMs",
+    "deadlineMs",
+    "localKeys",
+    "localWrites",
+    "feed",
+    "lifespanMs",
+    "methods",
+    "migrations",
+    "migrate",
+  ];
   const stray = Object.keys(definition).find((key) => !settings.includes(key));
   if (stray) throw new Error(`function ${name} has the unknown setting ${stray}: use ${settings.join(", ")}`);
+  if (definition.localKeys !== undefined && (typeof definition.localKeys !== "string" || !definition.localKeys))
+    throw new Error(`${name}'s localKeys must be the prefix of some keys`);
   if (definition.lifespanMs !== undefined && !Number.isFinite(definition.lifespanMs)) throw new Error(`${name}'s lifespanMs must be a number`);
   if ("migrate" in definition && typeof definition.migrate !== "function") throw new Error(`${name}'s migrate must be a function`);
   const methods = new Map(Object.entries(definition.methods));
@@ -472,6 +487,7 @@ platform.__tagalong_manifest = () => {
       consistency: definition.consistency,
       bound_ns: Math.round((definition.boundMs ?? 0) * 1e6),
       deadline_ns: Math.round((definition.deadlineMs ?? 0) * 1e6),
+      local_keys: definition.localKeys,
       local_writes: definition.localWrites,
       feed: definition.feed,
       lifespan_ns: BigInt(Math.round((definition.lifespanMs ?? 0) * 1e6)), // a number past 2^53 would get an exponent

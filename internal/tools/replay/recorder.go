@@ -141,7 +141,7 @@ func (r *run) recordFunctions() error {
 		return fmt.Errorf("list the functions: %w", err)
 	}
 	for _, d := range deployed {
-		if sample := sampleOf(d.Name); d.Name == r.function(sample) && !d.Manifest.LocalWrites {
+		if sample := sampleOf(d.Name); d.Name == r.function(sample) && d.Manifest.LocalKeys == "" {
 			r.recorder.out.Function(history.Function{Name: sample, NoLocalWrites: true})
 		}
 	}

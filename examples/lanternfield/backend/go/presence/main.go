@@ -11,7 +11,7 @@ import (
 	"tagalong/guest/typed"
 )
 
-var _ = guest.Define("presence", guest.Causal).LocalWrites().
+var _ = guest.Define("presence", guest.Causal).LocalKeys("player/").
 	Write("update", guest.AnyPlayer, typed.Handler(update)).
 	Write("leave", guest.AnyPlayer, typed.Handler(leave)).
 	Read("around", guest.AnyPlayer, typed.Handler(around)).

@@ -13,7 +13,7 @@ const metresPerDegree = 111_195;
 
 define("presence", {
   consistency: "causal",
-  localWrites: true,
+  localKeys: "player/",
   methods: {
     update: write("any", (call, { player: claimed, lat, lon }: Position) => {
       if (!within(lat, 90) || !within(lon, 180)) throw new Refusal("lat and lon must be a place, in degrees");
