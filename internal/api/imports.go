@@ -7,7 +7,6 @@ import (
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/service"
-	"tagalong/internal/version"
 )
 
 // importGroup hands the node no part before all have come and are sound, since the first creates the group.
@@ -16,13 +15,6 @@ func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 	var seen *uint64
 	if err := x.query("seen_version", &seen); err != nil {
 		return err
-	}
-	if seen != nil {
-		if status, err := Look(x.Context(), s, service.Node.Status); err != nil {
-			return err
-		} else if status.Version < version.Third {
-			seen = nil
-		}
 	}
 	room := call.MaxArchiveBytes
 	if x.ContentLength >= 0 {

@@ -107,7 +107,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	radio := 16.5
 	_, err = admin.ChangeConditions(ctx, client.ConditionsChange{RadioMs: &radio})
 	check(true, err)
-	check(true, admin.FinishUpgrade(ctx, client.ClusterVersion{Version: 5, Barred: []string{"e2"}}))
+	check(true, admin.FinishUpgrade(ctx, client.ClusterVersion{Version: 7, Barred: []string{"e2"}}))
 	conditions, err := admin.Conditions(ctx)
 	check(conditions == client.Conditions{RadioMs: radio, OutageShare: 0.02}, err)
 	check(true, admin.AcceptClocks(ctx))

@@ -12,8 +12,8 @@ func (s *Server) raiseVersion(x *exchange) *call.Error {
 	if err := x.decode(&body); err != nil {
 		return err
 	}
-	if body.Version < version.First {
-		return call.Errorf(call.BadRequest, `the body must give "version": %d or more`, version.First)
+	if oldest := version.Supported().Oldest; body.Version < oldest {
+		return call.Errorf(call.BadRequest, `the body must give "version": %d or more`, oldest)
 	}
 	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
 		if now := n.Status().Version; now > body.Version {

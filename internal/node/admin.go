@@ -12,7 +12,6 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -142,9 +141,6 @@ func (n *Node) DeployVersion(next function.Deployment, done func(function.Deploy
 	err := invoke.CheckName(call.Group{Function: name, Name: name})
 	if err == nil && (strings.HasPrefix(name, "$") || strings.Contains(name, "/")) {
 		err = call.Errorf(call.BadRequest, "a function's name can't begin with $ or hold a slash: %q", name)
-	}
-	if err == nil && next.Manifest.Lifespan != 0 {
-		err = n.needs(version.Second, "a life span")
 	}
 	if err != nil {
 		done(function.Deployment{}, err)

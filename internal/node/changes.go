@@ -2,7 +2,6 @@ package node
 
 import (
 	"encoding/json"
-	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -11,7 +10,6 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/version"
-	"tagalong/internal/wire"
 )
 
 // needs refuses what a node of an earlier release would not understand.
@@ -26,8 +24,6 @@ func (n *Node) needs(least version.Cluster, what string) *call.Error {
 func (n *Node) openFeed(next *function.Deployment, done func(*call.Error)) {
 	if !next.Manifest.Feed || feed.EverOn(n.catalog.Versions(next.Name)) {
 		done(nil)
-	} else if err := n.needs(version.Second, "a feed"); err != nil {
-		done(err)
 	} else {
 		feed.Send(n.send).Create(next.Name, done)
 	}
@@ -46,14 +42,6 @@ func (n *Node) ReadFeed(function string, q service.FeedQuery, done func(func() s
 
 // Patch implements service.Changes.
 func (n *Node) Patch(group call.Group, patch []byte, done func(service.Patched, *call.Error)) {
-	err := n.needs(version.Second, "a patch")
-	if p := new(state.Patch); slices.ContainsFunc(n.catalog.Versions(group.Function), function.Deployment.Migrates) && wire.Decode(patch, p) == nil && p.Foreign {
-		err = n.needs(version.Third, `a patch with "function_version": 0`)
-	}
-	if err != nil {
-		done(service.Patched{}, err)
-		return
-	}
 	c := &route.Call{Op: route.Patch, Argument: patch, ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)}
 	n.manage(group, c, route.Options{Timeout: adminTimeout, Writes: true}, func(a *route.Answer) {
 		var patched service.Patched

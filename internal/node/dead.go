@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // To retire a disk can't be undone, and one node's view of who is up may be wrong. So every node in reach is first asked whether it can do
@@ -47,14 +46,12 @@ func (n *Node) removeDead(seen member.Member, loseGroups bool, tries int, done f
 
 // objection says why a node may not be given up, or gives nil.
 func objection(node string, all map[string]reliance, loseGroups bool) *call.Error {
-	var hearers, counting, unable []string
+	var hearers, counting []string
 	var stranded []state.Group
 	most := 0
 	for name, r := range all {
 		if r.Hears && !mutant.On("a node that others hear is given up") {
 			hearers = append(hearers, name)
-		} else if r.unable {
-			unable = append(unable, name)
 		} else if !r.Done {
 			counting = append(counting, name)
 		}
@@ -68,8 +65,6 @@ func objection(node string, all map[string]reliance, loseGroups bool) *call.Erro
 	case most > 0:
 		return call.Errorf(call.Conflict, "without %s's disk, at least %d groups would be lost for good, such as %s: bring it back, or give them up with --lose-groups",
 			node, max(most, len(stranded)), someOf(stranded))
-	case len(unable) > 0:
-		return call.Errorf(call.Conflict, "the release at %s can't count the groups that need %s: upgrade the nodes that answer first, or take the risk with --lose-groups", someOf(unable), node)
 	case len(counting) > 0:
 		return call.Errorf(call.Timeout, "nothing was changed, since the groups that need %s are still being counted at %s", node, someOf(counting))
 	}
@@ -98,9 +93,7 @@ func (n *Node) askReliance(on member.Member, done func(map[string]reliance)) {
 			if err != nil {
 				silences++
 			} else {
-				if !unmark(answer, &r) { // from version 7 on such a node is barred, and so as good as out
-					r = reliance{Done: true, unable: n.catalog.Version() < version.Third}
-				}
+				unmark(answer, &r) // one that can't be read is asked again
 				answers[m.Name] = r
 			}
 			if r.Done || silences == relianceSilences || n.mesh.Now() > deadline {

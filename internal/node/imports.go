@@ -156,7 +156,7 @@ func (n importer) hold(group call.Group, d time.Duration, options route.Options,
 }
 
 func (n importer) sendHold(group call.Group, d time.Duration, options route.Options, done func(*route.Answer)) {
-	holding := route.Holding{Millis: d.Milliseconds(), AtLeast: options.Bulk && n.barrier == 0 && n.mesh.Links.Version >= version.Third}
+	holding := route.Holding{Millis: d.Milliseconds(), AtLeast: options.Bulk && n.barrier == 0}
 	c := &route.Call{Op: route.Hold, Argument: wire.Encode(&holding), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
 	c.Began, c.Restores = n.barrier, n.barrier != 0
 	n.manage(group, c, options, done)

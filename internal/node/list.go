@@ -15,7 +15,6 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -44,10 +43,6 @@ func (n *Node) List(function, after string, which service.Listing, done func([]s
 	case service.DeletedGroups:
 		method = directory.ListDeleted
 	case service.RevivedGroups:
-		if err := n.needs(version.Third, "listing revived groups"); err != nil {
-			done(nil, "", err)
-			return
-		}
 		method = directory.ListRevived
 	}
 	read := func(hiding []member.Member, err *call.Error) {

@@ -47,11 +47,11 @@ func (n *Node) AddBirthplace(function string, voters []state.VoterID, done func(
 // Links lets the simulator say anything in this node's name, as its thief would.
 func (n *Node) Links() *frames.Links { return n.mesh.Links }
 
-// Inflate has a group that this node owns count so many more writes and request records, which would take the simulator too long to make.
-func (n *Node) Inflate(group call.Group, writes int32) {
+// Amend has a group that this node owns write a changed header: one that an earlier release stored, or that would take the simulator too long to reach.
+func (n *Node) Amend(group call.Group, change func(*state.Header)) {
 	if r := n.laneFor(group).Table.Get(state.GroupOf(group)); r != nil && r.Owns() {
 		header := r.Header
-		header.Version, header.Requests.Count = header.Version+uint64(writes), header.Requests.Count+writes
+		change(&header)
 		r.Write(header, nil, nil)
 	}
 }

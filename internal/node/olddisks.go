@@ -3,13 +3,10 @@ package node
 import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // oldDisks implements rollback.OldDisks.
 type oldDisks struct{ *Node }
-
-func (n oldDisks) MayConfess() bool { return n.mesh.Links.Version >= version.Third }
 
 func (n oldDisks) MostOfAGroup(among func(state.VoterID) bool) (found bool) {
 	const atOnce = 512

@@ -21,7 +21,6 @@ type relianceQuestion struct {
 // reliance is what one node would lose with another's disk.
 type reliance struct {
 	question relianceQuestion
-	unable   bool // to say, as its release is too old
 
 	Done, Hears bool
 	Stranded    int // groups that could never have a quorum again

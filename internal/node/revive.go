@@ -5,17 +5,12 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // Revive implements service.Importer.
 func (n importer) Revive(group call.Group, level call.Level, done func(*call.Error)) {
 	if n.barrier == 0 {
 		done(call.Errorf(call.Conflict, "only a restore revives a group"))
-		return
-	}
-	if err := n.needs(version.Third, "reviving a group"); err != nil {
-		done(err)
 		return
 	}
 	voters := n.votersInBulk(new(state.Archive))

@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/node/lane"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -98,7 +97,7 @@ func (n *Node) tickVacancy(now time.Duration) {
 // mayClose reports whether this node's empty disk shows that it has never voted in an unlisted group of some birthplaces.
 func (n *Node) mayClose(places []catalog.Birthplace) bool {
 	doubted := slices.ContainsFunc(places, func(p catalog.Birthplace) bool { return !n.anyLane().Table.MayVoteAmong(p.Voters) })
-	return n.catalog.Version() >= version.Third && (!doubted || mutant.On("an old disk is closed by its drain"))
+	return !doubted || mutant.On("an old disk is closed by its drain")
 }
 
 // askRegionals gives those that haven't said that the node is free to go. Each shard has other voters that speak for one that is out.

@@ -149,9 +149,7 @@ func (l *life) rotateCertificates(ctx context.Context, adminToken string) *call.
 	for len(behind) > 0 && sleep(waiting, 100*time.Millisecond) {
 		behind = l.notRenewed(waiting, behind, trust.RenewBelow)
 	}
-	if failure = l.maySpare(ctx, behind); failure == nil {
-		_, failure = l.changeTrust(ctx, trustChange{AdminToken: adminToken, RefuseBelow: trust.RenewBelow, Spare: behind})
-	}
+	_, failure = l.changeTrust(ctx, trustChange{AdminToken: adminToken, RefuseBelow: trust.RenewBelow, Spare: behind})
 	return unknownIf(true, failure)
 }
 

@@ -1,29 +1,13 @@
 package server
 
 import (
-	"context"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
-	"tagalong/internal/api"
-	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/server/pki"
-	"tagalong/internal/service"
-	"tagalong/internal/version"
 )
-
-// maySpare refuses while a node may run a release that would lock the absent ones out.
-func (l *life) maySpare(ctx context.Context, absent []string) *call.Error {
-	status, failure := api.Look(ctx, l.api, service.Node.Status)
-	if failure == nil && len(absent) > 0 && status.Version < version.Third {
-		return call.Errorf(call.Conflict, "the old certificates are still accepted, because these nodes have no new one: %s. "+
-			"Start or remove them, or finish the upgrade, and rotate again", strings.Join(absent, ", "))
-	}
-	return failure
-}
 
 // Spared lists the nodes whose certificates have outlasted a rotation.
 func (l *life) Spared() []string { return slices.Sorted(maps.Keys(l.keys.get().Trust.Spared)) }

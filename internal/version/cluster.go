@@ -32,7 +32,7 @@ var rehearsal string
 
 // Supported is this release's range.
 func Supported() Range {
-	r := Range{Oldest: First, Latest: Fourth}
+	r := Range{Oldest: Third, Latest: Fourth}
 	if rehearsal != "" {
 		r.Latest++
 	}

@@ -7,7 +7,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -106,10 +105,8 @@ func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, 
 		return
 	}
 	// A jump of the time would end the wait early, so the notice is then given again.
-	generation, era := k.Health.Generation(), uint64(0)
-	if k.Version() >= version.Third && !mutant.On("a jump ends the wait for a lower bound") {
-		era = generation + 1
-	}
+	generation := k.Health.Generation()
+	era := mutant.Zero("a jump ends the wait for a lower bound", generation+1)
 	if n, announced := k.boundNotice(current); announced && n.Bound <= bound && n.Era == era {
 		k.awaitBound(current, n, generation, func(err *call.Error) { done(wire.Encode(&n), err) })
 		return

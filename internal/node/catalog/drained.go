@@ -5,7 +5,6 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // A disk that was empty when it was retired took no group with it. A draining node records that it is,
@@ -55,7 +54,7 @@ func (r root) noteVacated(m *member.Member) {
 	if !fromJSON(decodeEntry(stored).Value, &d) || d.Incarnation != m.Incarnation || d.Revision != m.Revision && !mutant.On("an undone drain counts at a removal") {
 		return
 	}
-	if since := m.Incarnation - m.Vacated; m.Vacated != 0 && r.version() >= version.Third && !mutant.On("only a name's last drained disk is noted") {
+	if since := m.Incarnation - m.Vacated; m.Vacated != 0 && !mutant.On("only a name's last drained disk is noted") {
 		m.VacatedBefore, m.Closed = (m.VacatedBefore|1)<<since, m.Closed<<since
 	}
 	if m.Vacated = m.Incarnation; d.Closed {

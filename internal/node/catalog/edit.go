@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // edit changes the root, and answers once the nodes in reach know of it.
@@ -52,9 +51,7 @@ func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(func
 
 func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call.Error)) {
 	k.spread(req.Code.Module, func() {
-		if req.Restoring = req.Barrier; k.Version() >= version.Third {
-			req.Date, req.Key = k.Health.Time().UnixMilli(), req.Secret
-		}
+		req.Restoring, req.Date, req.Key = req.Barrier, k.Health.Time().UnixMilli(), req.Secret
 		k.edit(deployMethod, req, func(result []byte, err *call.Error) {
 			var deployed function.Deployment
 			if err == nil && json.Unmarshal(result, &deployed) != nil {

@@ -9,7 +9,6 @@ import (
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // The key that signs minted names is made when first needed, and never changes. No backup has it.
@@ -136,7 +135,7 @@ func (k *Catalog) outlastsALoss(voters []state.VoterID) bool {
 
 // Fenced is true, for good, of first voters that have lost too many disks. One that holds nothing then votes only in a group that the directory has.
 func (k *Catalog) Fenced(voters []state.VoterID) bool {
-	return !k.outlastsALoss(voters) && k.Version() >= version.Third
+	return !k.outlastsALoss(voters)
 }
 
 // stays is false of a draining node too: an operator who has seen it empty may remove it at any moment.

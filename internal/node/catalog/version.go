@@ -35,9 +35,8 @@ func (k *Catalog) RaiseVersion(to version.Cluster, barred []string, done func(*c
 	k.edit(raiseVersionMethod, raiseRequest{to, barred}, func(_ []byte, err *call.Error) { done(err) })
 }
 
-// versionIn gives First for an entry that is absent.
-func versionIn(e entry) version.Cluster {
-	v := version.First
+// versionIn gives zero for an entry that is absent.
+func versionIn(e entry) (v version.Cluster) {
 	fromJSON(e.Value, &v)
 	return v
 }
@@ -65,9 +64,9 @@ func (k *Catalog) takeVersion(news []entry) bool {
 	return true
 }
 
-// versionUnrecorded is true of a founder until the root has its version.
+// versionUnrecorded is true, until the root has its version, of a founder and of a regional that has opened a disk from before its oldest.
 func (k *Catalog) versionUnrecorded() bool {
-	return k.self.Kind == member.Regional && k.Version() > max(k.rootVersion, version.First)
+	return k.self.Kind == member.Regional && k.Version() > k.rootVersion
 }
 
 func (r root) version() version.Cluster {
@@ -78,6 +77,9 @@ func (r root) version() version.Cluster {
 func (r root) raiseVersion(req raiseRequest) function.Outcome {
 	if r.version() >= req.To {
 		return function.Outcome{}
+	}
+	if req.To <= version.Supported().Oldest { // no release that lacks it can reach this one, so none is waited for
+		return r.put(versionEntry, toJSON(req.To))
 	}
 	var behind []string
 	able := 0

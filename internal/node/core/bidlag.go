@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // An owner sends its writes to some voters lazily, so its outage leaves those behind, just when a commit needs them.
@@ -20,7 +19,7 @@ const (
 // offerBid sends a voter the bid for the first time.
 func (r *Replica) offerBid(voter state.VoterID) {
 	t, b, p := r.table, r.campaign.bid, r.bidTo(voter)
-	if t.Now() < t.hedges.lagging[voter.Node] && t.Links.Version() >= version.Second && !r.addSnapshot(p.First, maxPastBytes, r.Header.Base) {
+	if t.Now() < t.hedges.lagging[voter.Node] && !r.addSnapshot(p.First, maxPastBytes, r.Header.Base) {
 		slots, _, size := r.trace(0, maxPastBytes)
 		if size <= maxBidBytes {
 			r.addSteps(p.First, slots)
@@ -43,7 +42,7 @@ func (r *Replica) supplied(a *report) bool {
 	p := r.bidTo(a.Voter)
 	if slots, from, size := r.trace(a.Base.Seq, maxBidBytes); from == a.Base && size <= maxBidBytes {
 		r.addSteps(p.First, slots)
-	} else if t.Links.Version() < version.Second || !r.addSnapshot(p.First, maxBidBytes, a.Base) {
+	} else if !r.addSnapshot(p.First, maxBidBytes, a.Base) {
 		return false
 	}
 	t.Links.Send(a.Voter.Node, p)

@@ -4,7 +4,6 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // No ballot is lower than the first voter's, so it has nothing to ask the others. It must only never begin that round twice.
@@ -31,7 +30,7 @@ func unlisted(h *state.Header) bool { return h.Published == 0 && state.BornMinte
 // newborn is true of a voter that is unsettled only because it is unlisted, and whose fellows should take a write that it has yet to sync.
 func (r *Replica) newborn() bool {
 	t, h := r.table, &r.Header
-	return unlisted(h) && h.Config.Number == 1 && r.MintedUnder == 1 && h.Config.Has(r.ID) && !h.Deleted && t.bearsInOneSync() && t.Listener.MayBearUnlisted(r.Group)
+	return unlisted(h) && h.Config.Number == 1 && r.MintedUnder == 1 && h.Config.Has(r.ID) && !h.Deleted && t.Listener.MayBearUnlisted(r.Group)
 }
 
 // outdatedBirth reports whether an update could begin a group here that its sender has forgotten, after both have said that the name is unused.
@@ -43,6 +42,3 @@ func (t *Table) outdatedBirth(from frames.Sender, u *update) bool {
 	r := t.Get(u.Group)
 	return (r == nil || r.Header.Born != u.Header.Born) && !mutant.On("unsynced birth is taken after a lapse")
 }
-
-// bearsInOneSync is false while the node could go back to a release that lacks these rules.
-func (t *Table) bearsInOneSync() bool { return t.Links.Version() >= version.Second }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -114,7 +113,7 @@ func (r *Replica) cutSlice(k *link, left backlog, want int) bool {
 // stopAt gives an entry's header, if a link may be left at that state. A voter is only ever sent the present config,
 // since its witnesses, and its very place in the group, go by the config that it holds.
 func (r *Replica) stopAt(e *entry, k *link, header *state.Header) bool {
-	if len(e.checkpoint) == 0 || r.table.Links.Version() < version.Second {
+	if len(e.checkpoint) == 0 {
 		return false
 	}
 	var h state.Header

@@ -9,7 +9,6 @@ import (
 	"tagalong/internal/node/shared"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/version"
 )
 
 func TestTheHistoryKeepsEachGroupsLatestStepsWithinItsRoom(t *testing.T) {
@@ -82,10 +81,8 @@ func TestASliceEndsOnlyAtAStateThatTheGroupHasPassedThrough(t *testing.T) {
 		{"an earlier config, for a voter", voter, nil, func(r *Replica) { r.Header.Config.Number++ }, false},
 		{"an unpublished config, for a voter", voter, nil, func(r *Replica) { r.Header.Published++ }, false},
 		{"an earlier config, for a site", site, nil, func(r *Replica) { r.Header.Config.Number++ }, true},
-		{"a site that may not answer a slice", site, nil, func(*Replica) { links.Version = version.First }, false},
 	} {
 		r := &Replica{table: &Table{budget: 8 << 20, View: shared.View{Agenda: &turn.Agenda{Lanes: 1}, Links: links.NewPort()}}}
-		links.Version = version.Second
 		at := state.Position{Seq: checkpointWrites}
 		r.Header = state.Header{Position: at, Base: at, Bytes: 1 << 20}
 		if c.with != nil {

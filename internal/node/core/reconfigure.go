@@ -8,7 +8,6 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // changeTimeout is how long a change of voters may go without progress.
@@ -281,7 +280,7 @@ func (r *Replica) setConfig(voters, next []state.VoterID) {
 func (t *Table) configure(header *state.Header, voters, next []state.VoterID) {
 	last := header.Config
 	header.Config = state.Config{Number: last.Number + 1, Voters: voters, Next: next}
-	header.Revocable = header.Config.Joint() && t.Links.Version() >= version.Third
+	header.Revocable = header.Config.Joint()
 	for _, voter := range last.AllVoters() {
 		if !header.Config.Has(voter) && !t.Retired(voter) && !slices.Contains(header.FormerNodes(), voter.Node) {
 			header.Former = new(append(slices.Clip(header.FormerNodes()), voter.Node))

@@ -13,7 +13,6 @@ import (
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -179,7 +178,7 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 		learner := h.Exists() && !h.Config.Has(voter.ID) && !unlisted && !mutant.On("learner's position is a floor")
 		if reply.Promised = voter.Promised; !learner {
 			reply.Verdict, reply.Position = holds, h.Position
-		} else if t.Links.Version() >= version.Third && !mutant.On("a learner that lags is a gap") {
+		} else if !mutant.On("a learner that lags is a gap") {
 			reply.LearnerUnder = max(h.Config.Number, voter.MintedUnder)
 		}
 	}

@@ -17,7 +17,7 @@ type header struct {
 	pass        uint64
 	catalog     uint64
 	pressed     bool
-	dozes       bool // from version.Second on
+	dozes       bool
 	strain      uint8
 	doubled     bool   // the frame goes by both lanes
 	onlyFor     uint64 // the run that may take it then, or a call could run once on each side of a restart

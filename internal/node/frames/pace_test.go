@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -29,7 +28,6 @@ type bench struct {
 func newBench(name, peer string) *bench {
 	b := &bench{now: time.Second}
 	b.links = New(turn.New(env.Env{Clock: b, Disk: b, Network: b, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}), name)
-	b.links.Version = version.Second
 	b.links.Connect(b, b)
 	b.links.Learn(peer, "")
 	b.endTurn()
@@ -73,18 +71,16 @@ func (blank) Code(*wire.Coder)  {}
 
 func TestAnElectionRingsOnlyAPeerThatHasSaidThatItDozes(t *testing.T) {
 	for _, c := range []struct {
-		kind    wire.Kind
-		dozes   bool
-		version version.Cluster
-		want    []env.Lane
+		kind  wire.Kind
+		dozes bool
+		want  []env.Lane
 	}{
-		{wire.Prepare, true, version.Second, []env.Lane{env.Prompt, env.Bulk}},
-		{wire.Prepare, false, version.Second, []env.Lane{env.Prompt}},
-		{wire.Prepare, true, version.Second - 1, []env.Lane{env.Prompt}},
-		{wire.Update, true, version.Second, []env.Lane{env.Prompt}},
+		{wire.Prepare, true, []env.Lane{env.Prompt, env.Bulk}},
+		{wire.Prepare, false, []env.Lane{env.Prompt}},
+		{wire.Update, true, []env.Lane{env.Prompt}},
 	} {
 		a, b := newBench("a", "b"), newBench("b", "a")
-		b.links.Dozes, b.links.Version = c.dozes, c.version
+		b.links.Dozes = c.dozes
 		b.links.BeatNow(a.links.Self)
 		a.links.Receive("b", b.last)
 		a.links.Send(b.links.Self, blank(c.kind))

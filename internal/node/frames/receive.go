@@ -3,7 +3,6 @@ package frames
 import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -13,8 +12,8 @@ func (l *Links) Receive(from string, frame []byte) {
 	c := wire.Reading(frame)
 	h.Code(&c)
 	messages, ok := c.Rest()
-	if !ok || h.version < version.Supported().Oldest {
-		l.turns.Log.Warn("ignoring a frame that is malformed, or of a version that this release has left behind", "peer", from, "version", h.version)
+	if !ok {
+		l.turns.Log.Warn("ignoring a malformed frame", "peer", from)
 		return
 	}
 	p := l.peer(member.IDOf(from))

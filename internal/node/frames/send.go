@@ -5,7 +5,6 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -135,7 +134,7 @@ func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
 	h := header{
 		version: l.Version, incarnation: l.gate.OwnIncarnation(), run: l.turns.Run, mark: l.turns.Synced(), pass: p.pass, catalog: l.CatalogVersion,
 		pressed: l.Pressed, strain: uint8(min(l.OwnStrain.Milliseconds(), 255)), promise: l.watcher.PromiseTo(p.id),
-		dozes: l.Dozes && l.Version >= version.Second,
+		dozes: l.Dozes,
 	}
 	if mutant.On("announce an unsynced mark") {
 		h.mark = l.turns.Unsynced()

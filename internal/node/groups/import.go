@@ -7,7 +7,6 @@ import (
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // importArchive takes one part of an archive. It applies no limit: merges, senders and requests can take a group past any.
@@ -36,7 +35,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		return
 	}
 	d := g.Draft()
-	if part.Next == "" && s.Catalog.Version() >= version.Third {
+	if part.Next == "" {
 		d.NoteImport()
 	}
 	part.SortOutMail(g.Group, &g.Header, g.Keys())

@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // A group whose function gives it a life span deletes itself once that is over, and it has no work left.
@@ -72,9 +71,7 @@ func (s *Server) noteLife(g *group, d *state.Draft, versions []function.Deployme
 		} else if d.ByOperator() {
 			written = current
 		}
-		if s.Catalog.Version() >= version.Third {
-			life.Written = max(life.Written, written)
-		}
+		life.Written = max(life.Written, written)
 	} else if !found || g.running { // a slow write would have to run again if a key changed beside it
 		return
 	}
@@ -132,10 +129,10 @@ func endOf(name state.Group, h *state.Header, keys state.Keys, versions []functi
 	return life.Began + span.Milliseconds(), span != 0
 }
 
-// lasts reports whether a group stays although its function has a life span, or ends by it. It is neither if an archive can't say so.
+// lasts reports whether a group stays although its function has a life span, or ends by it.
 func (s *Server) lasts(g *group) (lasting, mortal bool) {
 	versions, _ := s.spans(g, &g.Header)
-	if versions == nil || s.Catalog.Version() < version.Third {
+	if versions == nil {
 		return false, false
 	}
 	_, mortal = endOf(g.Group, &g.Header, g.Keys(), versions)

@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // A group's mail can leave only as other groups run it. So if mail kept a group from running messages, a ring of full ones would never drain.
@@ -85,7 +84,7 @@ func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *s
 // awaitsRoomForMail lets a group that is full of mail take more only from one that is as full. So the fullest of a ring can always send,
 // and a receiver that is out makes none grow without end.
 func (s *Server) awaitsRoomForMail(g *group, c *route.Call) bool {
-	if g.Header.Bytes <= call.MaxGroupBytes || s.Catalog.Version() < version.Third || mutant.On("a full group takes any message") {
+	if g.Header.Bytes <= call.MaxGroupBytes || mutant.On("a full group takes any message") {
 		return false
 	}
 	mail := g.countOverhead().Mail

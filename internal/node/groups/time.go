@@ -18,7 +18,6 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/version"
 )
 
 // timeOf is the time at which a group's next call runs.
@@ -85,7 +84,7 @@ func (s *Server) stampTime(g *group, d *state.Draft) {
 	case d.Header.Time == g.Header.Time:
 	case !d.Reached && (!s.Health.TimeKnown() || g.Header.TimeEra > s.timeEra()):
 		d.Header.Time = g.Header.Time
-	case s.Links.Version() >= version.Third:
+	default:
 		d.Header.TimeEra = s.timeEra()
 	}
 }

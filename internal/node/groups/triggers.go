@@ -13,7 +13,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // A trigger is what makes a method run. All take the one way through invoke and conclude, and differ only in these steps.
@@ -85,9 +84,6 @@ func (s messageTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 
 func (s messageTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
 	if bounce, fixed := fixedOutcome(g.Keys(), c); fixed {
-		if bounce != nil && bounce.Unsure && s.Catalog.Version() < version.Third {
-			bounce = nil
-		}
 		a := s.answer(g)
 		a.Result = outcomeOf(c, bounce)
 		s.replyFromRecords(g, c, a)

@@ -8,7 +8,6 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
-	"tagalong/internal/version"
 )
 
 // start begins a client's call, whose time has run since began.
@@ -38,17 +37,10 @@ func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Repl
 }
 
 func (l *Lane) receiptsOf(resend *session.Resend) []session.Position {
-	if resend == nil || l.Links.Version() < version.Third {
+	if resend == nil {
 		return nil
 	}
 	return resend.Receipts()
-}
-
-func (l *Lane) credentialOf(req *call.Request) call.Credential {
-	if l.Links.Version() < version.Third {
-		return call.Credential{}
-	}
-	return req.Credential
 }
 
 func (l *Lane) watchesWrite(req *call.Request) bool {
@@ -132,6 +124,6 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 	}
 	t := l.newTrip()
 	t.passage, t.call = p, c
-	t.call.Credential = l.credentialOf(req) // a watch has none, since callers share it
+	t.call.Credential = req.Credential // a watch has none, since callers share it
 	t.start()
 }

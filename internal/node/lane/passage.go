@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
-	"tagalong/internal/version"
 )
 
 // passage is what an entry needs to finish a call.
@@ -107,9 +106,6 @@ func (l *Lane) newTrip() *trip {
 
 func (t *trip) start() {
 	t.call.Began = cmp.Or(t.call.Began, t.lane.Health.CatalogAtArrival()) // it may wait for a copy before it is sent
-	if t.lane.Links.Version() < version.Third {
-		t.call.Order.Stops = nil
-	}
 	if !t.lane.Copies.Has(t.group) || t.call.Order.CallOff {
 		t.toOwner()
 		return

@@ -20,7 +20,7 @@ func (l *Lane) refuse(req *call.Request, token session.Token, resend *session.Re
 	c := &route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument, ID: state.ParseRequestID(req.ID),
 		Caller: req.Caller, FunctionVersion: l.catalog.Current(req.Group.Function).Version, Past: token.Past, Receipts: l.receiptsOf(resend),
-		Credential: l.credentialOf(req),
+		Credential: req.Credential,
 	}
 	if req.Order.GivenUp {
 		c.Order = state.ParseOrder(&req.Order)

@@ -7,7 +7,6 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -23,9 +22,8 @@ const (
 type appraisal struct {
 	yours, mine uint32 // tardiness, in thousandths
 	diverted    uint8  // percent of the sender's own clients
-	// From version.Second on:
-	stalled uint32 // thousandths of the sender's time
-	asks    bool   // for one in return
+	stalled     uint32 // thousandths of the sender's time
+	asks        bool   // for one in return
 }
 
 func (*appraisal) Kind() wire.Kind { return wire.Appraisal }
@@ -94,12 +92,9 @@ func (d *Detector) onAppraisal(from frames.Sender, a *appraisal) {
 }
 
 func (d *Detector) appraisalOf(p *peer) appraisal {
-	a := appraisal{yours: p.judged, mine: max(uint32(d.tardiness*1000), d.bestLinkBut(p)), diverted: d.measured().Own}
+	a := appraisal{yours: p.judged, mine: max(uint32(d.tardiness*1000), d.bestLinkBut(p)), diverted: d.measured().Own, stalled: uint32(d.stalled * 1000)}
 	if !p.isJudged {
 		a.yours = unappraised
-	}
-	if d.links.Version >= version.Second {
-		a.stalled = uint32(d.stalled * 1000)
 	}
 	return a
 }

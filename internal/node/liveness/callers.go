@@ -6,7 +6,6 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -48,7 +47,7 @@ func (d *Detector) reportCallers() {
 	if d.ticks%callersTicks != 0 || len(d.recent.players) == 0 {
 		return
 	}
-	if standby := d.standby(); standby != nil && d.links.Version >= version.Second {
+	if standby := d.standby(); standby != nil {
 		d.links.Post(standby.id, &d.recent, true)
 	}
 	d.recent.players = d.recent.players[:0]

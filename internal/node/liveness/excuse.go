@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/version"
 )
 
 // A write is one step, however large: the disk keeps a turn whole or not at all. So a node that is about to take a long one
@@ -27,7 +26,7 @@ func (d *Detector) Excuse(work time.Duration) {
 	if d.excusedTick != d.ticks {
 		d.excusedFor, d.excusedTick = 0, d.ticks
 	}
-	if d.links.Version < version.Second || d.excusedFor == longestExcuse {
+	if d.excusedFor == longestExcuse {
 		return
 	}
 	d.excusedFor = min(d.excusedFor+work, longestExcuse)

@@ -7,7 +7,6 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -269,7 +268,7 @@ func (d *Detector) Judge() time.Duration {
 func (d *Detector) ping(p *peer) {
 	p.pingedAt = d.turns.Now()
 	probe := &ping{sent: p.pingedAt}
-	if p.down && p.pingedAt-p.changedAt > tolerance && d.links.Version >= version.Third && !mutant.On("a probe of a silent peer tells no time") {
+	if p.down && p.pingedAt-p.changedAt > tolerance && !mutant.On("a probe of a silent peer tells no time") {
 		probe.telling = d.tellTime()
 	}
 	d.links.Send(p.id, probe)

@@ -8,7 +8,6 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/service"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -76,7 +75,7 @@ func (d *Detector) ownReading() reading {
 
 func (d *Detector) tellTime() telling {
 	r := d.ownReading()
-	t := telling{clock: d.timeAt(r.clock).UnixMilli(), generation: d.generation, sure: r.sure, fast: r.fast && d.links.Version >= version.Third}
+	t := telling{clock: d.timeAt(r.clock).UnixMilli(), generation: d.generation, sure: r.sure, fast: r.fast}
 	if r.time != 0 {
 		t.time = d.timeAt(r.time).UnixMilli()
 	}

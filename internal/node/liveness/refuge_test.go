@@ -9,7 +9,6 @@ import (
 	"tagalong/internal/node/lanetest"
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/turn"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -56,7 +55,6 @@ func (e *slowEdge) start(t *testing.T) {
 	m := e.node.Mesh
 	e.Host, m.Host, m.Health.Geography = m.Host, e, street{m.Health.Geography}
 	m.Links.Learn("d", "")
-	m.Links.Version = version.Second
 }
 
 func (e *slowEdge) pass(d time.Duration) {

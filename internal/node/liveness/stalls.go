@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tagalong/internal/node/turn"
-	"tagalong/internal/version"
 )
 
 // A node whose host stalls it wakes late. It can measure that with no calls and no peers, and its own long turns don't count,
@@ -38,7 +37,7 @@ func (d *Detector) sampleStalls(late time.Duration) {
 
 // compareStalls asks the next entries how they fare, and sends all clients away once they would be far better off.
 func (d *Detector) compareStalls() {
-	if d.stalled < comparedFrom && d.tardiness < stallsFrom && d.forStalls == 0 || d.links.Version < version.Second {
+	if d.stalled < comparedFrom && d.tardiness < stallsFrom && d.forStalls == 0 {
 		return
 	}
 	for _, p := range d.nextEntries() {

@@ -61,7 +61,6 @@ type peer struct {
 	challengeAt, heedAt       time.Duration
 	disbelieved               bool // and that has been logged
 	wentBack, distrusted      bool // by its last vouch (wentback.go)
-	confessed                 bool // ahead of its next vouch
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration
@@ -292,12 +291,11 @@ func (g *Guard) testify(from frames.Sender) {
 	p := g.peer(from.ID)
 	reply := &vouch{p.storedCount, p.seenCount, append(g.unconfirmedOn(p), g.ShortcutWrites(p.id)...), g.wentBack}
 	reply.passRun = from.Run
-	g.turns.Await(g.witnessed, func() { g.sendVouch(from.ID, reply) })
+	g.turns.Await(g.witnessed, func() { g.net.Send(from.ID, reply) })
 }
 
 func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 	p := g.peer(from.ID)
-	p.hearConfession(v)
 	if v.seenCount.run == g.turns.Run && g.accused(p, v.seenCount) {
 		return
 	}

@@ -3,7 +3,6 @@ package rollback
 import (
 	"slices"
 
-	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 )
@@ -13,8 +12,6 @@ import (
 
 // OldDisks is what a Guard asks of its node about that.
 type OldDisks interface {
-	// MayConfess is false while a peer may run a release that can't read it in a vouch.
-	MayConfess() bool
 	// MostOfAGroup reports whether some disks are a majority of any group that this node votes in.
 	MostOfAGroup(among func(state.VoterID) bool) bool
 }
@@ -37,21 +34,6 @@ func (g *Guard) tickWentBack() {
 	if g.wentBack && !slices.ContainsFunc(g.peers.All, func(p *peer) bool { return p.met && !p.diskless && !g.hasVouched(p.id) }) {
 		g.setWentBack(false)
 	}
-}
-
-// sendVouch confesses, amid an upgrade, by an empty vouch ahead of the real one. Earlier releases send none, and ignore it.
-func (g *Guard) sendVouch(to member.ID, v *vouch) {
-	if v.wentBack && !g.OldDisks.MayConfess() {
-		if v.wentBack = false; !mutant.On("an unfinished upgrade hides that a disk went back") {
-			g.net.Send(to, &vouch{})
-		}
-	}
-	g.net.Send(to, v)
-}
-
-func (p *peer) hearConfession(v *vouch) {
-	v.wentBack = v.wentBack || p.confessed
-	p.confessed = v.passRun == 0 && v.seenCount.run == 0
 }
 
 // distrusts reports whether a peer's vouch is worth nothing.

@@ -50,7 +50,7 @@ type OutboxMessage struct {
 	Number          uint64
 	OnlyThatVersion bool  // no later version than the call's may run it
 	Imported        bool  // as state.OutboxMessage has it
-	SenderMiB       uint8 // its size, if that is over the limit. Zero before version.Third
+	SenderMiB       uint8 // its size, if that is over the limit
 }
 
 // Code implements wire.Value.
@@ -91,7 +91,7 @@ func (e *Exporting) Code(c *wire.Coder) {
 // Holding keeps a group's messages from leaving or arriving. One for no time ends that.
 type Holding struct {
 	Millis  int64
-	AtLeast bool // it shortens no hold. From version.Third
+	AtLeast bool // it shortens no hold
 }
 
 // Code implements wire.Value.

@@ -50,7 +50,7 @@ type Errand struct {
 	Endpoint string
 	Request  outbound.Request
 	Catalog  uint64 // the least version that the regional must know
-	// From and Attempt let the regional ask whether the request is still wanted. They are empty before version.Third.
+	// From and Attempt let the regional ask whether the request is still wanted.
 	From    state.Group
 	Attempt uint64
 }

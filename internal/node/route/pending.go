@@ -115,7 +115,8 @@ func (e *pendingCall) attempt() {
 		if c.Op == Invoke && !e.options.Writes {
 			c.ReadAck = r.Groups.ReadAck(c.Group)
 		}
-		if r.post(e.target, c); e.hasty() {
+		r.Links.Post(e.target, c, c.Lazy)
+		if e.hasty() {
 			r.Links.Ring(e.target)
 		}
 	}

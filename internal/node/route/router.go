@@ -18,7 +18,6 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/session"
-	"tagalong/internal/version"
 )
 
 // Groups is the part of the node that holds voters.
@@ -241,16 +240,10 @@ func (r *Router) Forward(c *Call, to member.ID) {
 	if c.Via == 0 && c.Entry == r.Self && c.Path&call.Retried != 0 {
 		c.Via = to
 	}
-	if r.post(to, c); c.Op == Invoke && !c.Lazy { // the extra hop has taken its spare time
+	r.Links.Post(to, c, c.Lazy)
+	if c.Op == Invoke && !c.Lazy { // the extra hop has taken its spare time
 		r.Links.Ring(to)
 	}
-}
-
-func (r *Router) post(to member.ID, c *Call) {
-	if r.Links.Version() < version.Second {
-		c.Timed, c.Shown = false, ""
-	}
-	r.Links.Post(to, c, c.Lazy)
 }
 
 // Answer answers a call. Calls that an owner makes to itself have no entry, and get none.

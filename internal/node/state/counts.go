@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -125,7 +124,7 @@ func (d *Draft) PutOffTidy(now int64) {
 // ShedCounts plans a pass that forgets all it can, and reports whether none was planned.
 func (d *Draft) ShedCounts(now int64) bool {
 	l := ledgerOf(d)
-	if l.Shedding || d.Cluster < version.Third {
+	if l.Shedding {
 		return false
 	}
 	l.Shedding, l.Counts, l.Cursor, l.Kept = true, max(l.Counts, manyCounts+1), "", 0

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -53,7 +52,7 @@ func latestOf(n client.NodeStatus) version.Cluster {
 	if n.Status == nil {
 		return n.Versions.Latest
 	}
-	return cmp.Or(n.Status.Release.Latest, min(n.Versions.Latest, version.Second))
+	return n.Status.Release.Latest
 }
 
 // checkHeard fails unless most regionals have answered. An entry that is cut off may know of no upgraded node.

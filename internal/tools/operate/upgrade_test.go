@@ -14,9 +14,9 @@ import (
 )
 
 func TestAnUpgradeIsFinishedOnlyByWhatTheNodesSay(t *testing.T) {
-	old, next := version.Range{Oldest: version.First, Latest: version.Second}, version.Range{Oldest: version.First, Latest: version.Third}
+	old, next := version.Range{Oldest: 5, Latest: 7}, version.Range{Oldest: 7, Latest: 8}
 	running := func(says version.Range) *service.Status {
-		return &service.Status{Ready: true, Version: version.Second, Release: says}
+		return &service.Status{Ready: true, Version: 7, Release: says}
 	}
 	for name, test := range map[string]struct {
 		edgeEntry      version.Range
@@ -24,8 +24,8 @@ func TestAnUpgradeIsFinishedOnlyByWhatTheNodesSay(t *testing.T) {
 		refusal        string
 	}{
 		"all are upgraded":                           {next, running(next), running(next), ""},
-		"an edge has gone back, unknown to the root": {next, running(version.Range{}), running(next), "upgrade them first: e1"},
-		"the entry is old, and cut off":              {old, running(version.Range{}), nil, "only 0 of 3 regionals"},
+		"an edge has gone back, unknown to the root": {next, running(old), running(next), "upgrade them first: e1"},
+		"the entry is old, and cut off":              {old, running(old), nil, "only 0 of 3 regionals"},
 	} {
 		var status client.ClusterStatus
 		for _, name := range []string{"e1", "r1", "r2", "r3"} {

@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"testing"
 	"time"
 
-	"tagalong/internal/tools/city"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -23,15 +20,6 @@ func (s *stage) moveToFiveAfterTwoBoots() {
 	s.drop(s.c, anyone, wire.Call)
 	s.voter(s.g, s.b, s.owner, s.d, s.byName["r1"], s.byName["r2"])
 	s.pass(time.Second)
-}
-
-// Before version 7 a survey takes every learner for a gap.
-func TestAMoveAfterTwoBootsNeedsNoDirectoryAtVersion6(t *testing.T) {
-	playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
-		s.settleAt(version.Second)
-		s.moveToFiveAfterTwoBoots()
-		s.mustWriteAt(s.b, failOverWithin)
-	})
 }
 
 func (s *stage) amidMove(m *machine) bool {

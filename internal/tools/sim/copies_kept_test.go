@@ -137,7 +137,9 @@ func (g aside) replaceBox(back func()) (bringBack func()) {
 // outlastPin has the group forget a request that its cut-off site has not seen.
 func (g aside) outlastPin(id string) {
 	g.mustWork(g.callWith("", g.owner, "add", `{"key":"n","n":10}`, id).Err)
-	g.owner.process.post(func() { g.owner.process.node.Inflate(g.Group, state.MaxPinned) })
+	g.owner.amend(g.Group, func(h *state.Header) {
+		h.Version, h.Requests.Count = h.Version+state.MaxPinned, h.Requests.Count+state.MaxPinned
+	})
 	g.pass(time.Second)
 	g.sleep(2 * time.Minute)
 	for range 4 {

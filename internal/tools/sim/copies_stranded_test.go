@@ -7,8 +7,8 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/state"
 	"tagalong/internal/tools/city"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -60,11 +60,8 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 	}
 }
 
-// settleAt founds a cluster of some version, with a group on nodes that the root can spare.
-func (s *stage) settleAt(v version.Cluster) {
-	for _, m := range s.machines {
-		m.Versions.Latest = v
-	}
+// settleApart founds a cluster, with a group on nodes that the root can spare.
+func (s *stage) settleApart() {
 	s.found()
 	s.g = s.addGroup("kv", call.Strict)
 	s.owner, s.a, s.b, s.c, s.d = s.byName["e4"], s.byName["e3"], s.byName["r4"], s.byName["e1"], s.byName["e2"]
@@ -74,9 +71,9 @@ func (s *stage) settleAt(v version.Cluster) {
 }
 
 // loseNextVoters gives up two of a move's three next voters, once its joint config has reached the owner and each follower that isn't deaf.
-// The deaf are then cut off, or they would take over at once. The cluster has a version at which no move is revocable.
+// The deaf are then cut off, or they would take over at once. The move can't be revoked, as after some takeovers.
 func (s *stage) loseNextVoters(deaf ...*machine) {
-	s.settleAt(version.Second)
+	s.settleApart()
 	next := []*machine{s.c, s.d}
 	acks := s.hold(anyone, s.owner, wire.Ack)
 	s.voter(s.g, s.owner, s.c, s.d)
@@ -90,6 +87,8 @@ func (s *stage) loseNextVoters(deaf ...*machine) {
 		s.drop(anyone, m, wire.Update)
 	}
 	acks()
+	s.within(time.Second, func() bool { return s.amidMove(s.owner) })
+	s.owner.amend(s.g.Group, func(h *state.Header) { h.Revocable = false })
 	s.pass(300 * ms)
 	for _, m := range []*machine{s.owner, s.a, s.b} {
 		if joint := m.disk.voterOf(s.g.Group).Header.Config.Joint(); joint == slices.Contains(deaf, m) {

@@ -433,16 +433,6 @@ func TestAReadAtASiteThatIsBackBeforeTheDropOwesItsHook(t *testing.T) {
 	})
 }
 
-func TestALateWriteRunsNoWithdrawnHookBeforeTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	showsAt(t, causalAtSecond, "late-write-runs-withdrawn-hook", func(s *stage) error {
-		return s.writeAround(true, func() {
-			s.deployWall("moving wall", 1)
-			s.deployWall("old wall", 2)
-		}).endsWith(2)
-	})
-}
-
 func TestADroppedHookThatFailsStopsNoGroupWhenASiteReturns(t *testing.T) {
 	t.Parallel()
 	shows(t, "late-write-revives-failing-hook", func(s *stage) error {

@@ -11,12 +11,6 @@ import (
 var _ = disksStories.tell(
 	story{"every folder goes back beneath its watermark, and the latest are then put in place", strict, putEveryFolderBack,
 		[]string{"disks that know they went back vouch for each other", "a restart hides that a disk went back"}},
-	story{"every folder goes back to before an upgrade was finished", causalAtSecond, func(s *stage) {
-		s.g = s.addGroup(strict.function, strict.level)
-		s.mustWriteAt(s.owner, progressWithin)
-		s.settleOn(s.owner, s.a, s.b)
-		putEveryFolderBack(s)
-	}, []string{"an unfinished upgrade hides that a disk went back"}},
 )
 
 func putEveryFolderBack(s *stage) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tagalong/internal/tools/city"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -82,7 +81,7 @@ func TestARevocableMoveThatLosesItsNextVoters(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			playIn(t, smallCity(city.Near, 1, 4, 4, 1), func(s *stage) {
-				s.settleAt(version.Third)
+				s.settleApart()
 				play(s)
 			})
 		})

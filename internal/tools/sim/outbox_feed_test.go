@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
-	"tagalong/internal/tools/city"
 	"tagalong/internal/wire"
 )
 
@@ -196,28 +194,6 @@ var _ = outboxStories.tell(story{
 		f.catchUp()
 	},
 })
-
-func TestAFeedAndAPatchWaitForTheUpgrade(t *testing.T) {
-	t.Parallel()
-	p := calm(smallCity(city.Near, 1, 3, 1, 1))
-	p.faults = []string{"upgrade"}
-	w := newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)
-	if failure := w.try(func() {
-		w.found()
-		g := w.addGroup("kv", call.Bounded)
-		w.fed = true
-		patch := func(at *node.Node, done func(*call.Error)) {
-			at.Patch(g.Group, wire.Encode(new(state.Patch)), func(_ service.Patched, err *call.Error) { done(err) })
-		}
-		for _, err := range []*call.Error{w.command(w.byName["r1"], w.deployment("kv", 1)), w.command(w.byName["r1"], patch)} {
-			if err == nil || !strings.Contains(err.Detail, "needs cluster version") {
-				w.failf("before the upgrade it gives %v", err)
-			}
-		}
-	}); failure != "" {
-		t.Error(failure)
-	}
-}
 
 var _ = outboxStories.tell(story{
 	name: "an edge asks to read a feed", kind: strict,

@@ -2,17 +2,12 @@ package sim
 
 import (
 	"maps"
-	"math/rand/v2"
-	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/node/state"
 	"tagalong/internal/service"
-	"tagalong/internal/tools/city"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -137,32 +132,3 @@ var _ = outboxStories.tell(
 		}
 	}, nil},
 )
-
-func TestABatchIsOpenedOnlyAtTheSecondVersion(t *testing.T) {
-	t.Parallel()
-	for _, v := range []version.Cluster{version.First, version.Second} {
-		w := newWorld(calm(smallCity(city.Near, 1, 3, 4, 1)), rand.New(rand.NewPCG(1, 1)), nil)
-		for _, m := range w.machines {
-			m.Versions.Latest = v
-		}
-		s, sender := &stage{world: w, a: w.byName["e1"], b: w.byName["r1"]}, named("post", "sender")
-		var archive *state.Archive
-		failure := w.try(func() {
-			w.found()
-			s.deployBusyPost()
-			s.write(sender, "burst", argument{Key: "receiver", N: 5000})
-			s.within(progressWithin, func() bool { return len(s.post.ran) > 0 })
-			s.slowCalls, s.slowTime = 1, 10*ms
-			s.pass(100 * ms)
-			s.demand("export", func(n *node.Node, done func(*call.Error)) {
-				n.Export(sender, func(part []byte, err *call.Error) {
-					archive, _ = state.ParsePart(part)
-					done(err)
-				})
-			})
-		})
-		if failure != "" || archive.Needs() != v {
-			t.Errorf("at version %d, the sender's state is of another: %s", v, failure)
-		}
-	}
-}

@@ -9,7 +9,6 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/tools/city"
-	"tagalong/internal/version"
 )
 
 // plan is what a seed decides before its world begins. Most features are off in most plans:
@@ -27,15 +26,14 @@ type plan struct {
 	slowCalls   float64       // the chance that Try gives up
 	slowTime    time.Duration // the longest that such a call then runs
 	maxSteps    uint64
-	upgradeFrom version.Cluster // if there are upgrades; zero means the oldest
-	pursued     bool            // an operator keeps trying to finish the upgrade
-	keepsMemory bool            // a crash ends only the process, unless the power is cut
-	trustsDisks bool            // as the operator says of all nodes, from their next start
-	fed         bool            // every function has a feed
-	trades      bool            // there are traders
-	otherLevels bool            // see LevelsFrom
-	twoBadDisks bool            // at a time, and not one
-	blind       bool            // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
+	pursued     bool // an operator keeps trying to finish the upgrade
+	keepsMemory bool // a crash ends only the process, unless the power is cut
+	trustsDisks bool // as the operator says of all nodes, from their next start
+	fed         bool // every function has a feed
+	trades      bool // there are traders
+	otherLevels bool // see LevelsFrom
+	twoBadDisks bool // at a time, and not one
+	blind       bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
 
 	kinds      []groupKind
 	players    int

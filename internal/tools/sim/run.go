@@ -20,7 +20,6 @@ import (
 	"tagalong/internal/service"
 	"tagalong/internal/tools/check"
 	"tagalong/internal/tools/history"
-	"tagalong/internal/version"
 )
 
 // Stats counts what happened, to show that a run met what it was meant to.
@@ -49,7 +48,6 @@ func Run(seed uint64, trace io.Writer) Result { return runOn(seed, trace, false)
 func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(rng)
-	p.upgradeFrom = earlierVersionOf(seed)
 	switch {
 	case seed >= ClocksFrom:
 		p = planWrongClocks(rng)
@@ -122,7 +120,7 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			feeds.catchUp()
 		case seed%lotteryEvery == 0:
 			w.playLottery(pick(rng, w.machines...), pick(rng, w.machines...))
-		case seed%lifespansEvery == 1 && !w.wrongClocks && w.machines[0].disk.format() >= version.Third: // an upgrade may be unfinished
+		case seed%lifespansEvery == 1 && !w.wrongClocks:
 			w.playLifespans()
 		}
 	})

@@ -11,6 +11,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/placement"
+	"tagalong/internal/node/state"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
@@ -55,7 +56,7 @@ func (s story) take(seed uint64) (failure string) {
 	if latest, old := map[groupKind]version.Cluster{causalAtSecond: version.Second, causalAtSixth: 6}[s.kind]; old {
 		s.kind = causal
 		for _, m := range w.machines {
-			m.Versions.Latest = latest
+			m.Versions = version.Range{Oldest: latest, Latest: latest}
 		}
 	}
 	return w.try(func() {
@@ -219,4 +220,8 @@ func (s *stage) makePatient(m *machine, peers ...*machine) {
 		deaf()
 		s.within(time.Second, func() bool { return down() == 0 })
 	}
+}
+
+func (m *machine) amend(g call.Group, change func(*state.Header)) {
+	m.process.post(func() { m.process.node.Amend(g, change) })
 }

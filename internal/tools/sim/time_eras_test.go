@@ -1,29 +1,14 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
-	"tagalong/internal/node/placement"
-	"tagalong/internal/tools/city"
-	"tagalong/internal/version"
+	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
 )
-
-// beforeEras founds another cluster, at a version whose headers name no era.
-func (s *stage) beforeEras() *stage {
-	p := calm(smallCity(city.Near, 1, 3, 4, 1))
-	p.policy = placement.Static
-	w := newWorld(p, rand.New(rand.NewPCG(s.rand.Uint64(), 1)), nil)
-	for _, m := range w.machines {
-		m.Versions.Latest = version.Second
-	}
-	w.found()
-	return &stage{world: w, owner: w.byName["e4"], a: w.byName["e3"], b: w.byName["r3"]}
-}
 
 var _ = timeStories.tell(
 	story{"a group has seen a time that no node keeps any more", strict, func(s *stage) {
@@ -53,10 +38,11 @@ var _ = timeStories.tell(
 	}, []string{"a node that has missed a jump serves the groups that have made it"}},
 
 	story{"a group with no era moves to a node that has been frozen, and later goes back with the clocks", strict, func(s *stage) {
-		s = s.beforeEras()
 		a := newAuction(s)
 		s.freeze(s.a, func() { s.pass(20 * time.Second) }, false)
 		before := a.call(s.owner, "now", argument{})
+		s.owner.amend(a.name, func(h *state.Header) { h.TimeEra = 0 })
+		s.pass(300 * ms)
 		hear := s.drop(anyone, s.a, wire.Pong)
 		s.a.campaign(&group{Group: a.name, level: call.Strict})
 		s.pass(20 * ms)

@@ -15,7 +15,6 @@ import (
 	"tagalong/internal/node"
 	"tagalong/internal/outbound"
 	"tagalong/internal/service"
-	"tagalong/internal/version"
 )
 
 // TradeFrom is the first of the seeds with traders (trader.go), whose requests and batches of messages meet the faults. Every function has a feed too.
@@ -39,7 +38,6 @@ func (p plan) withTraders(rng *rand.Rand) plan {
 		p = p.withTrustedDisks()
 	}
 	p.trades, p.fed, p.kinds, p.pause = true, true, p.kinds[:rng.IntN(2)], max(p.pause, 50*time.Millisecond)
-	p.upgradeFrom = max(p.upgradeFrom, version.Second) // no earlier one can serve them
 	for range 1 + rng.IntN(3) {
 		level := pick(rng, call.Strict, call.Strict, call.Bounded, call.Causal, call.Causal)
 		if p.twoBadDisks {

@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,17 +17,11 @@ import (
 func (p *plan) releases() (old, next version.Range) {
 	old, next = version.Supported(), version.Supported()
 	if slices.Contains(p.faults, "upgrade") {
-		old.Latest = cmp.Or(p.upgradeFrom, old.Oldest)
+		old.Latest = old.Oldest
 	} else {
 		next.Latest++
 	}
 	return old, next
-}
-
-// earlierVersionOf draws one that this release can upgrade, apart from all else that the seed decides.
-func earlierVersionOf(seed uint64) version.Cluster {
-	r := version.Supported()
-	return r.Oldest + version.Cluster(rand.New(rand.NewPCG(seed, 3)).Uint64N(uint64(r.Latest-r.Oldest)))
 }
 
 // format is zero for an empty disk.
@@ -62,10 +54,11 @@ func (p *process) noteVersion(peer string, v version.Cluster) {
 
 // checkVersion demands that a disk which the old release would open holds nothing of the next.
 func (p *process) checkVersion(of version.Cluster, heard wire.Kind) {
-	if of > version.First {
-		if format := p.format(); format > p.Versions.Latest || format < of && heard != wire.Pull && heard != wire.Changes {
-			p.failf("%s has a disk of format %d, and a release of version %v, but takes a message of version %d", p.Name, format, p.Versions, of)
-		}
+	if of <= p.Versions.Oldest {
+		return
+	}
+	if format := p.format(); format > p.Versions.Latest || format < of && heard != wire.Pull && heard != wire.Changes {
+		p.failf("%s has a disk of format %d, and a release of version %v, but takes a message of version %d", p.Name, format, p.Versions, of)
 	}
 }
 
@@ -104,7 +97,7 @@ func (n *nemesis) pursueUpgrade() {
 }
 
 func (n *nemesis) finishUpgrade() {
-	old, next := n.releases()
+	_, next := n.releases()
 	var behind []string
 	for _, m := range n.machines {
 		if m.Versions != next {
@@ -116,7 +109,6 @@ func (n *nemesis) finishUpgrade() {
 			at.RaiseVersion(next.Latest, behind, func(err *call.Error) {
 				if done(err); err == nil {
 					n.stats["upgrades finished"]++
-					n.stats[fmt.Sprint("upgrades from version ", old.Latest)]++
 				}
 			})
 		})

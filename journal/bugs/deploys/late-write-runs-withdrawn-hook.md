@@ -14,6 +14,6 @@
 
 Once some nodes run this release, they could each note when they heard of a deploy. That is not built. Such dates are late by a node's own outage, and differ between owners, so they could skip a good hook.
 
-**Test.** The stories "a cut-off site is written before a bad hook comes and goes, or after", "a cut-off site is written by the old code, after a hook that its group skips" and "a cut-off site is written under two hooks, and not under a bad one between them". Each failed without the fix. `TestALateWriteRunsNoWithdrawnHookBeforeTheUpgradeIsFinished` is expected to fail.
+**Test.** The stories "a cut-off site is written before a bad hook comes and goes, or after", "a cut-off site is written by the old code, after a hook that its group skips" and "a cut-off site is written under two hooks, and not under a bad one between them". Each failed without the fix. The case of an unfinished upgrade ended when releases stopped working at versions 5 and 6.
 
 **Cost.** A write from after the drop waits up to a second for other sites.

@@ -16,7 +16,6 @@ import (
 	"tagalong/internal/node/groups/sweep"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
-	"tagalong/internal/version"
 )
 
 // Feeder serves the groups that one lane owns.
@@ -71,7 +70,7 @@ func (f *Feeder) Feeds(r *core.Replica) bool {
 	if d == nil || d.Version < r.Header.FunctionVersion { // the last writer knew better
 		return r.Header.Backlog.Whole
 	}
-	return d.Manifest.Feed && f.Links.Version() >= version.Second
+	return d.Manifest.Feed
 }
 
 // mayBeKnown reports whether a reader may have heard of a group, though its function may have no feed now.

@@ -8,13 +8,12 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 // MarkUnposted marks a draft's new messages whose receivers may be forgotten before they leave.
 func (o *Outbox) MarkUnposted(d *state.Draft) {
 	d.MarkUnposted(func(to state.Group) bool {
-		if o.Catalog.Version() < version.Third || mutant.On("no message comes back from a forgotten group") {
+		if mutant.On("no message comes back from a forgotten group") {
 			return false
 		}
 		name, shaped := minted.Parse(to)

@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/outbound"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -66,9 +65,5 @@ func (o *Outbox) request(p *posting) {
 
 // errandFor leaves the request to be filled in.
 func (o *Outbox) errandFor(p *posting) route.Errand {
-	e := route.Errand{Endpoint: p.to.Public().Name, Catalog: max(o.Links.CatalogVersion(), p.barrier.Version)}
-	if o.Catalog.Version() >= version.Third {
-		e.From, e.Attempt = p.from, p.batch[0].Number
-	}
-	return e
+	return route.Errand{Endpoint: p.to.Public().Name, Catalog: max(o.Links.CatalogVersion(), p.barrier.Version), From: p.from, Attempt: p.batch[0].Number}
 }

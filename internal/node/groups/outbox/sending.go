@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -111,7 +110,7 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 	to, epoch, bytes := batch[0].OutboxMessage.To, g.Header.Epoch, 0
 	// It begins before the read, which shows that no restore has held the group since.
 	p := &posting{from: g.Group, to: to, batch: batch, began: o.Links.CatalogVersion(), barrier: state.BarrierOf(g.Keys())}
-	if g.Header.Bytes > call.MaxGroupBytes && o.Catalog.Version() >= version.Third {
+	if g.Header.Bytes > call.MaxGroupBytes {
 		p.senderMiB = uint8(min(g.Header.Bytes>>20, math.MaxUint8))
 	}
 	g.delivering = append(g.delivering, to)
@@ -261,9 +260,7 @@ func (o *Outbox) conclude(g *Group, p *posting, progress state.Progress) {
 	for _, reply := range mutant.Zero("a reply is not sent", p.replies) {
 		d.Send(reply, now)
 	}
-	if o.Catalog.Version() >= version.Second {
-		d.Gather(last.To)
-	}
+	d.Gather(last.To)
 	o.owner.Change(g.Replica, d, nil)
 	o.uncount(g)
 	o.Deliver(g)
