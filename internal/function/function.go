@@ -151,15 +151,6 @@ type Effect struct {
 	At     int64 // Unix milliseconds
 	To     call.Group
 	Method string
-	Seen   Seen // the node fills it in, after the run
-}
-
-// Seen is what a call knew of a key that is or may be a counter, for a merge that comes later.
-type Seen struct {
-	Now     int64
-	Stream  uint64 // of the causal site that ran the call, or zero at an owner
-	Tally   []byte // the counter's, in the site's copy
-	Version uint64 // of that copy
 }
 
 // Counter reads the bytes of a counter: eight bytes, little-endian. Anything else counts as zero.

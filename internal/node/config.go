@@ -47,7 +47,6 @@ func (c *Config) unsyncedBytes() int64 { return max(c.Self.SpareBytes()/128, 1<<
 func (c *Config) waitingBytes() int    { return int(max(c.Self.SpareBytes()/64, 4<<20)) }
 func (c *Config) intakeBytes() int     { return int(max(c.Self.SpareBytes()/8, 16<<20)) }
 func (c *Config) indexBytes() int64    { return c.Self.SpareBytes() / 32 }
-func (c *Config) pendingLogBytes() int { return int(max(c.Self.SpareBytes()/32, 4<<20)) }
 
 // An edge is under pressure, and sheds groups, beyond this many voters.
 func (c *Config) voters() int64 { return int64(c.mebibytes()) * 500 }
@@ -56,6 +55,6 @@ func (c *Config) laneLimits() lane.Limits {
 	return lane.Limits{
 		Routes: c.routes(), InFlight: c.inFlight(), LeastIndexed: cmp.Or(c.LeastIndexed, index.UsualLeastKeys),
 		IntakeBytes: c.intakeBytes(), WaitingBytes: c.waitingBytes(), ResidentBytes: c.residentBytes(), IndexBytes: c.indexBytes(),
-		Copies: copies.Limits{Copies: c.copies(), PendingLogBytes: c.pendingLogBytes()},
+		Copies: copies.Limits{Copies: c.copies()},
 	}
 }

@@ -29,12 +29,7 @@ func (n *Node) Leave() (ready func() bool) {
 		{250 * ms, 500 * ms, func() { handing = n.count(handOver) }, func() bool { return handing == 0 }},
 		// Its clients go, each once it has a connection to its next entry.
 		{250 * ms, 250 * ms, func() { m.Health.Unready = true }, quiet},
-		{100 * ms, 400 * ms, func() {
-			n.sendClientsAway()
-			for _, l := range n.allLanes() {
-				l.Copies.CloseIdleSites()
-			}
-		}, quiet},
+		{100 * ms, 400 * ms, n.sendClientsAway, quiet},
 	}
 	if m.Health.Resting() {
 		steps = steps[2:]

@@ -74,5 +74,4 @@ func (p places) Guess(group state.Group) []member.ID {
 
 func (p places) MetroRegionals() []member.ID { return p.planner().MetroRegionals() }
 
-func (p places) KeepsCopies() bool        { return p.planner().KeepsCopies() }
-func (p places) Buddies() []state.VoterID { return p.voters(p.planner().Buddies()) }
+func (p places) KeepsCopies() bool { return p.planner().KeepsCopies() }

@@ -6,7 +6,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
-	"tagalong/internal/version"
 )
 
 const (
@@ -18,19 +17,12 @@ const (
 // answered is the latest state from which a site's node has passed on an owner's answer.
 type answered struct{ born, seq uint64 }
 
-// forward sends a call to the owner, behind the site's pending writes. The site takes it back if it loses the owner meanwhile.
+// forward sends a call to the owner. The site takes a read back if it loses the owner meanwhile.
 func (r *replica) forward(q *Request, why call.Code) {
-	q.Call.Follows, q.Call.Expiry = r.last(), route.Expiry{}
-	if len(r.pending()) == 0 || r.holdsLateWrites() || mutant.On("a forwarded call passes its site's writes") { // late ones may stall for good
-		q.Call.Follows.At = 0
-	}
-	if r.keeper.Links.Version() >= version.Third && !mutant.On("an answer's update follows the last one sent") {
+	if !mutant.On("an answer's update follows the last one sent") {
 		q.Call.Copied = r.Header.Base.Seq
 	}
 	q.forwarded, q.Recallable = r.keeper.Now(), !r.ownerOutOfReach() && !mutant.On("a forwarded call never comes back")
-	if q.Writes && q.Recallable && r.takesLocalWrites() {
-		q.Call.Expiry, r.site.recallsUntil = r.age.Expiry(q.forwarded), q.forwarded+route.ExpiresWithin
-	}
 	q.Forward(why)
 }
 
@@ -62,5 +54,4 @@ func (r *replica) hear(a *route.Answer) {
 	if a.Saved != 0 {
 		r.keeper.DirtyLazily() // for the copy to show the write after a crash, on a node that has no other cause to sync
 	}
-	r.age.Note(a, r.keeper.Now())
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzASubscriptionIsReadAsItWasWritten(f *testing.F) {
-	for _, stream := range []*state.Stream{nil, {ID: 1}, {ID: 1, Lease: state.Lease{Floor: 2}}} {
+	for _, stream := range []*state.Stream{nil, {ID: 1}, {ID: 1, Doubted: 2}} {
 		f.Add(wire.Encode(&Subscription{Stream: stream}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -13,20 +13,7 @@ func (k *Keeper) SiteVersion(group state.Group) (version uint64, open bool) {
 	if r == nil || r.level != call.Causal {
 		return 0, false
 	}
-	return r.shown().Version, r.Header.Exists()
-}
-
-// shown is the header of the state that the site's reads run on.
-func (r *replica) shown() *state.Header {
-	if !r.showsPending() {
-		return &r.Header
-	}
-	view, _ := r.viewFor(false)
-	return &view.Header
-}
-
-func (r *replica) showsPending() bool {
-	return len(r.pending()) > 0 && r.ownerOutOfReach() && !r.holdsLateWrites()
+	return r.Header.Version, r.Header.Exists()
 }
 
 // KeyEnded reports whether a read of this node's site may find that a key has ended within some time, which no version shows.
@@ -41,12 +28,8 @@ func (k *Keeper) KeyEnded(group state.Group, within time.Duration) bool {
 	if !r.ownerOutOfReach() {
 		to -= ownersWhile.Milliseconds()
 	}
-	keys, wake := state.Keys(r), r.Header.Wake
-	if r.showsPending() {
-		view, _ := r.viewFor(false)
-		keys, wake = view, view.Header.Wake
-	}
-	return wake != 0 && max(wake, from) <= to && state.MayEndBetween(keys, from, to)
+	wake := r.Header.Wake
+	return wake != 0 && max(wake, from) <= to && state.MayEndBetween(r, from, to)
 }
 
 // CutOff reports whether this node has a copy that has lost its owner.

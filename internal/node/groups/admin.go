@@ -60,9 +60,6 @@ func (s *Server) delete(g *group, c *route.Call) {
 		s.Router.Answer(c, route.Refusal(call.Conflict, "%q has over %d MiB of message counts, which is too much to leave in the directory. It forgets the idle ones within minutes: try again then", g.Group, state.MaxRemainsBytes>>20))
 		return
 	}
-	if !s.closedFor(g, c) {
-		return
-	}
 	s.markDeleted(g)
 	c.Tainted = true
 	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })

@@ -7,7 +7,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
@@ -59,23 +58,12 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	if tooLarge(g.Header.SnapshotBytes()) {
 		return
 	}
-	unheard, gathered := s.gather(g, c)
-	if !gathered {
-		return
-	}
 	archive := state.NewArchive(&g.Header)
 	archive.Source, archive.Born = g.Group, g.Header.Born
 	archive.Lasting, archive.Mortal = s.lasts(g)
 	if s.Catalog.Version() >= version.Third {
 		archive.FirstOwed = state.PostponementOf(&g.Header, g.Keys()).Version
 		archive.Owed = s.Invoker.Queued(g.Group, &g.Header, g.Keys())
-	}
-	if unheard != 0 {
-		archive.Unheard = s.Links.Name(unheard)
-	}
-	if lack := archive.Lack(); lack != nil && wanted.MaxBytes > 0 && !mutant.On("bulk export counts a partial archive as done") {
-		s.Router.Answer(c, route.Refusal(call.NoQuorum, "%v", lack))
-		return
 	}
 	archive.Function, archive.Lineage = g.Group.Public().Function, state.LineageOf(&g.Header, g.Keys())
 	if versions := s.Catalog.Versions(archive.Function); archive.WriterVersion > uint64(len(versions)) {

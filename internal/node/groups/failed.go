@@ -68,9 +68,6 @@ func (s *Server) review(g *group, c *route.Call) {
 		d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
-	if g.Header.Level == call.Causal {
-		s.pursueMigration(g, false)
-	}
 }
 
 // goOnRetrying does a retry's next slice once the last has committed. What a fault leaves undone is tried after its usual wait.

@@ -31,8 +31,6 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case part.Overtaken(g.Keys()):
 		s.replyAfterRead(g, c, core.Committed, route.Refusal(call.Conflict, "%q has had another import since version %d", g.Group, part.Seen))
 		return
-	case part.Next == "" && !s.closedFor(g, c):
-		return
 	}
 	d := g.Draft()
 	if part.Next == "" {
@@ -54,7 +52,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		result = []byte("installing")
 	}
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
-	g.migrating, g.closing = migrating{}, closing{}
+	g.migrating = migrating{}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
 	if part.Next == "" {
 		s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))

@@ -32,23 +32,19 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	if refusal != nil {
 		job = &invoke.Job{Version: s.VersionOf(g.Group), Deployed: s.VersionOf(g.Group)}
 		job.Method, job.Argument, job.Write = c.Method, c.Argument, c.MayWrite && !c.Order.Read
-		// A site may have run it under the earlier code, and have yet to bring it.
-		refusal.Err.MaybeApplied = job.Write && g.Header.Level == call.Causal && !c.ID.Minted() && len(state.Streams(g.Keys())) > 0
 	}
 	reads := !job.Write && !s.wantsFence(c) && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Appends(c.Group, c.Method)
 	switch {
-	case s.keepsResend(g, c, job, refusal):
 	case !reads && (!s.mayWrite(g, c) || by.answerIfSpent(g, c, job)):
 	case refusal != nil:
 		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})
-	case job.Doubtful && !job.Outdated && s.awaitsSkip(g, c, job):
-	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration") && !s.migrate(g, c, job):
-	case reads && c.UsedID && g.Header.Level == call.Causal && s.Invoker.MayHaveWritten(job) && s.awaitsEarlyAnswer(g, c, job.Version):
+	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration"):
+		s.migrate(g, c, job)
 	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch:
 		s.serveWatch(g, c, job)
 	case reads && s.joinRead(g, c):
 		s.Invoker.Release(job)
-	case job.Write && (s.answerIfExpired(g, c) || s.awaitsEarlyAnswer(g, c, job.Version)):
+	case job.Write && s.answerIfExpired(g, c):
 	default:
 		job.Now, job.SkippedTicks = now, c.SkippedTicks
 		s.run(g, c, job)
@@ -68,7 +64,7 @@ func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
 func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	if outcome.Err.Code == call.Overloaded && c.Op != route.Migrate { // which is the node's own trouble, and says nothing of the group
 		s.Router.Answer(c, &route.Answer{Err: outcome.Err})
-	} else if outcome.Err = s.checkRefusal(g, c, job, outcome.Err); outcome.Err != nil {
+	} else {
 		s.triggerOf(c).fail(g, c, job, outcome)
 	}
 }
@@ -142,9 +138,6 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	now := s.Health.Time().UnixMilli()
 	d := g.Draft()
 	s.feeder.Leap(g.Replica, d)
-	if d.Header.FunctionVersion == 0 && c.Op != route.Migrate {
-		d.KeepFormer(job.Version)
-	}
 	if s.triggerOf(c).spend(d, c, job); outcome.Observed != 0 {
 		d.Reach(outcome.Observed, now)
 	}
@@ -157,7 +150,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		return
 	}
 	if c.Op == route.Migrate {
-		g.migrating, g.closing = migrating{}, closing{}
+		g.migrating = migrating{}
 	}
 	d.Header.Version++
 	d.Header.FunctionVersion, d.Cause = job.Version, state.Cause{Method: job.Method, Caller: c.Caller}
@@ -168,12 +161,12 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	if c.ID != "" {
 		d.Forget(now)
 		d.Record(c.ID, state.Record{
-			Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Result: outcome.Result, Origin: d.OriginOf(outcome.Effects),
+			Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Result: outcome.Result,
 			Node: s.Self, Epoch: d.Header.Epoch, Version: d.Header.Version, FunctionVersion: job.Version,
 		})
 	}
 	s.commit(g, c, d, func(a *route.Answer) {
-		a.Result, a.Saved, a.FunctionVersion, a.Blind = outcome.Result, call.SavedYes, job.Version, outcome.Blind
+		a.Result, a.Saved, a.FunctionVersion = outcome.Result, call.SavedYes, job.Version
 	})
 	s.Moves.NoteCall(&g.moves, c)
 }

@@ -9,65 +9,12 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/copies"
-	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/failures"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
-	"tagalong/internal/wire"
 )
-
-// cutShort seals a stream whose next write can't be merged. Those after it may rest on it, so all are kept,
-// and the sessions that have seen them are told.
-func (s *Server) cutShort(g *group, d *state.Draft, stream *state.Stream, p *copies.Push, cause string) {
-	d.CutShort(stream, p.Writes, cause, s.Health.Time().UnixMilli(), func(w *state.Write, f *state.Failure) { s.logKept(g, w, f) })
-	s.write(g, d, nil)
-	s.pursueMigration(g, false)
-}
-
-// pushToSealed keeps the writes of a push that lie beyond the end of its stream.
-func (s *Server) pushToSealed(g *group, c *route.Call, p *copies.Push) {
-	d := g.Draft()
-	through := d.KeepPastEnd(p.Stream, p.Nonce, p.Writes, s.Health.Time().UnixMilli(), func(w *state.Write, f *state.Failure) { s.logKept(g, w, f) })
-	if len(d.Changes()) > 0 {
-		s.write(g, d, nil)
-	}
-	// An owner that has been deposed may not know of a stream at all.
-	a := s.answer(g)
-	a.Result = wire.Encode(&copies.Pushed{Position: through, Sealed: true})
-	s.replyAfterRead(g, c, core.Linearizable, a)
-}
-
-// keepsResend keeps a local write that has been sent again and can't run, since its client will let go of what may be the last copy.
-// It reports whether the call is put off for that. The job and the refusal are what the present code makes of the call.
-func (s *Server) keepsResend(g *group, c *route.Call, job *invoke.Job, refusal *route.Answer) bool {
-	var cause string
-	switch requests := &g.Header.Requests; {
-	case len(c.Receipts) == 0 || requests.Taken(g.Keys(), c.ID) || !s.wasWrite(c):
-		return false
-	case refusal == nil && !job.Write || refusal != nil && refusal.Err.Code == call.NotFound:
-		cause = "its method is no longer a write"
-	case refusal == nil && requests.TooOld(g.Keys(), c.ID) && !state.PinsRecords(g.Keys(), c.Receipts[0].Stream):
-		cause = "its site was out for so long that the group had to forget requests"
-	default:
-		return false
-	}
-	if !s.mayWrite(g, c) {
-		return true
-	}
-	d, w := g.Draft(), &state.Write{
-		ID: c.ID, Run: state.Run{Method: c.Method, Argument: c.Argument, Caller: c.Caller},
-		Record: state.Record{Digest: state.Digest(c.Method, c.Argument), Player: c.Player(), Node: c.Entry, FunctionVersion: job.Version},
-	}
-	failure := d.KeepResend(c.Receipts, w, "its client sent it again, but "+cause, s.Health.Time().UnixMilli())
-	if failure != nil {
-		s.logKept(g, w, failure)
-		s.write(g, d, func(bool) { s.serveNext(c) })
-	}
-	return failure != nil
-}
 
 // logKept takes the failure of a write that has just been kept, or nil.
 func (s *Server) logKept(g *group, w *state.Write, failure *state.Failure) {
@@ -101,15 +48,18 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 		s.endRetry(g, c, k, nil, refusal.Err)
 	case !job.Write:
 		s.endRetry(g, c, k, nil, call.Errorf(call.BadRequest, "%q is no longer a write", job.Method))
-	case !job.Outdated || s.migrate(g, c, job):
+	case job.Outdated:
+		s.migrate(g, c, job)
+	default:
 		job.MayStepAside = false
 		job.Then = func(outcome function.Outcome) {
-			if s.answerIfSwamped(c, &outcome) {
+			if outcome.Err != nil && outcome.Err.Code == call.Overloaded && !outcome.Overran { // which is the node's own trouble
+				s.Router.Answer(c, &route.Answer{Err: outcome.Err})
 				return
 			}
 			d, now := g.draftRetry(w), s.Health.Time().UnixMilli()
-			run := s.asRun(g, w, job, &outcome)
-			run.Run.Now = max(job.Now.UnixMilli(), 0)
+			run := &state.Write{ID: w.ID, Effects: outcome.Effects, Record: w.Record, Run: state.Run{Method: w.Run.Method, Caller: w.Run.Caller, Now: job.Now.UnixMilli()}}
+			run.Record.Node, run.Record.Epoch, run.Record.FunctionVersion, run.Record.Result = s.Self, g.Header.Epoch, job.Version, outcome.Result
 			if d.Merge(run, now); outcome.Observed != 0 {
 				d.Reach(outcome.Observed, now)
 			}
@@ -121,39 +71,13 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 
 // retryEffects is retryKept for a write of the first three releases, which stored no call.
 func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
-	w, d := &k.Write, g.draftRetry(&k.Write)
-	switch {
-	case !s.Invoker.MigratedSince(g.Group, w):
-		d.Merge(w, s.Health.Time().UnixMilli())
-		s.endRetry(g, c, k, d, nil)
-		return
-	case state.MigratedTo(d, w.Record.FunctionVersion) == 0 || !s.Invoker.Crosses(g.Group, &d.Header, d, w):
-		s.endRetry(g, c, k, nil, call.Errorf(call.Conflict, "it ran under the code from before a migration, and the values that it ran on are gone"))
+	if s.Invoker.MigratedSince(g.Group, &g.Header, &k.Write) {
+		s.endRetry(g, c, k, nil, call.Errorf(call.Conflict, "it ran under the code from before a migration: make its changes by hand, and discard it"))
 		return
 	}
-	job, refusal := s.Invoker.PrepareLate(g.Group, &g.Header, g.Keys(), w)
-	if refusal != nil {
-		s.Router.Answer(c, refusal)
-		return
-	}
-	if job.Outdated { // the migration can't be run by the old code, so a postponed one is waited for
-		s.migrate(g, c, job)
-		return
-	}
-	s.translate(g, c, job, []state.Write{*w}, func(t *translation) {
-		switch _, kept := state.KeptNamed(g.Keys(), k.Name()); {
-		case !kept:
-			s.serveAgain(c)
-		case t.doubt != "":
-			s.endRetry(g, c, k, nil, call.Errorf(call.Conflict, "%s", t.doubt))
-		case t.err != nil:
-			s.endRetry(g, c, k, nil, t.err)
-		default:
-			d := g.draftRetry(w)
-			t.merge(d)
-			s.endRetry(g, c, k, d, nil)
-		}
-	})
+	d := g.draftRetry(&k.Write)
+	d.Merge(&k.Write, s.Health.Time().UnixMilli())
+	s.endRetry(g, c, k, d, nil)
 }
 
 // endRetry commits a draft that holds a kept write, or else the write's new failure.

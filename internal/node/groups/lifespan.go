@@ -159,7 +159,7 @@ func (s *Server) isAboutToEnd(g *group) bool {
 	return s.isOverdue(g) && (g.ending || state.HasMessages(g.Keys())) && !state.HasWorkBesidesMessages(&g.Header, g.Keys(), s.Health.Time().UnixMilli())
 }
 
-// endIfDue makes a call of it, since it may have to wait for a slow write or for causal sites.
+// endIfDue makes a call of it, since it may have to wait for a slow write.
 // It reads the root first: a deploy that this node has missed may have lengthened the life span, and an end can't be undone.
 func (s *Server) endIfDue(g *group) {
 	if g.ending || g.Header.Deleted || !g.Owns() || !s.isDone(g) {
@@ -186,7 +186,7 @@ func (s *Server) end(g *group, c *route.Call) {
 	case !s.mayWrite(g, c):
 	case !s.mayEnd(g):
 		s.Router.Answer(c, s.answer(g))
-	case s.closedFor(g, c):
+	default:
 		s.markDeleted(g)
 		s.publish(g, nil)
 		s.replyAfterRead(g, c, core.Committed, route.Ended(c.Group))

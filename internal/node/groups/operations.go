@@ -21,7 +21,7 @@ func init() {
 		route.Touch:     (*Server).touch,
 		route.Renumber:  withBody((*Server).renumber),
 		route.Subscribe: withBody((*Server).subscribe),
-		route.Push:      besideEnds(withBody((*Server).pushAfterReports)),
+		route.Push:      besideEnds(withBody((*Server).push)),
 		route.Inspect:   (*Server).inspect,
 		route.Move:      withBody((*Server).move),
 		route.Delete:    (*Server).delete,

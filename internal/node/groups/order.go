@@ -16,7 +16,7 @@ func (s *Server) wasWrite(c *route.Call) bool {
 	return s.Invoker.WasWrite(c.Group.Public(), c.Method, c.Caller)
 }
 
-// answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did. One that was given up runs only if it still can.
+// answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did.
 func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 	outdated := g.Header.CheckWideFence(g.Keys(), c.ID, c.Player(), &c.Order, &c.Past)
 	if len(c.Order.Stops) == call.MaxStops {
@@ -25,7 +25,6 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 	switch err := g.Header.Requests.CheckOrder(g.Keys(), c.ID, c.Player(), &c.Order); {
 	case err != nil && err.Code == call.OutOfTurn:
 		s.Router.Answer(c, &route.Answer{Err: err})
-	case err != nil && c.Order.GivenUp && !s.heardFromSites(g, c):
 	case err != nil:
 		a := s.answer(g)
 		a.Err = refusalOf(c, err)
@@ -37,8 +36,7 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 		s.replyFromRecords(g, c, a)
 	case c.Order.GivenUp && !canRun && !s.wasWrite(c): // a mere reader may store nothing
 		s.Router.Answer(c, route.Refusal(call.NoQuorum, "no version that the owner knows lets this caller write with %q", c.Method))
-	// A causal site may have run it and shown it to others, so it runs now, and that site's run becomes a repeat. A call-off waits for the sites instead.
-	case c.Order.GivenUp && (g.Header.Level != call.Causal || c.Order.CallOff || !canRun):
+	case c.Order.GivenUp:
 		s.fence(g, c, call.Errorf(call.Timeout, "the write was given up before it ran"), 0)
 	default:
 		return false
@@ -54,11 +52,6 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64)
 	}
 	d.Forget(now)
 	d.Fence(c.ID, c.Player(), &c.Order, err)
-	if c.Order.GivenUp && g.Header.Level == call.Causal {
-		s.write(g, d, nil)
-		s.answerUnlessInTurn(g, c, true)
-		return
-	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Err = refusalOf(c, err) })
 }
 
@@ -70,13 +63,6 @@ func (s *Server) stop(d *state.Draft, c *route.Call) {
 	}
 }
 
-// stop does the same for a site's write, whatever becomes of it.
-func (m *merge) stop(w *state.Write) {
-	if !mutant.On("a local write stops nothing") {
-		m.Stop(w.Run.Stops, w.Record.Player, m.now)
-	}
-}
-
 // storeStops is for a write that doesn't run now.
 func (s *Server) storeStops(g *group, c *route.Call) {
 	if len(c.Order.Stops) > 0 {
@@ -84,24 +70,6 @@ func (s *Server) storeStops(g *group, c *route.Call) {
 		s.stop(d, c)
 		s.write(g, d, nil)
 	}
-}
-
-// heardFromSites reports whether every site has seen a call's fence, and brought what it ran before that. If not, the call waits.
-func (s *Server) heardFromSites(g *group, c *route.Call) bool {
-	streams, age := g.Header.Requests.Unheard(g.Keys(), c.ID, c.Player(), &c.Order)
-	if len(streams) == 0 {
-		return true
-	}
-	g.mustBeSeen = max(g.mustBeSeen, age)
-	if g.Header.Requests.Age < age { // no site can have seen that yet
-		if d := g.Draft(); d.Header.Requests.Age >= age {
-			s.write(g, d, nil)
-		}
-	} else {
-		s.urgeSites(g, streams)
-	}
-	s.wait(g, c, forFence.at(s.Links.Name(streams[0].Holders[0].Node)))
-	return false
 }
 
 // refusalOf is nil for a call that was given up: the fence is what it came for.

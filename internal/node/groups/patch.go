@@ -23,9 +23,6 @@ func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
 		s.replyAfterRead(g, c, core.Linearizable, &route.Answer{Err: err})
 		return
 	}
-	if !s.closedFor(g, c) { // or a site may hold writes that the version doesn't count yet
-		return
-	}
 	d := g.Draft()
 	s.feeder.Leap(g.Replica, d)
 	patched := service.Patched{Version: d.Header.Version + 1}
@@ -39,7 +36,7 @@ func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
 	h.Version, h.Unwritten, d.Cause.Method = patched.Version, false, state.PatchMethod
 	result, _ := json.Marshal(patched) // has nothing that could fail
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
-	g.migration, g.closing = nil, closing{} // it may have mended what a migration failed on
+	g.migration = nil // it may have mended what a migration failed on
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
 }
 

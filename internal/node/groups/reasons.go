@@ -1,15 +1,13 @@
 package groups
 
 import (
-	"strings"
-
 	"tagalong/internal/call"
 )
 
 // A reason is why a call waits in its group's queue.
 type reason struct {
 	code call.Code // of the answer, if it waits too long
-	what string    // may name a NODE
+	what string
 	// holds tells the entry not to repeat the call, which would only add to the load. Otherwise the entry may find a better way.
 	holds bool
 }
@@ -29,21 +27,11 @@ var (
 	forVoters       = &reason{call.Timeout, "its voters to change", true}
 	forOtherExports = &reason{call.Overloaded, "other exports", true}
 	forOtherMove    = &reason{call.Timeout, "another move", true}
-	forSitesToShut  = &reason{call.Timeout, "its sites to close, before its migration", true}
-	forHolder       = &reason{call.Timeout, "the writes that NODE holds", true}
-	forOwnSite      = &reason{call.Timeout, "the earlier writes of the call's site", true}
 	forSession      = &reason{call.SessionBehind, "writes that this session has seen at another site", true}
 	forEnds         = &reason{call.SessionBehind, "the end of keys that this session has seen end at another site", true}
-	forFence        = &reason{call.SessionBehind, "its site at NODE, which may have run an earlier write of this client", true}
 )
 
 // stopsAllWrites is true of the reasons that are the same for a group's every write.
 func (r *reason) stopsAllWrites() bool {
 	return r == forSlowWrite || r == forEarlierCalls || r == forReplicas
-}
-
-// at names the node that is waited for.
-func (r reason) at(node string) *reason {
-	r.what = strings.Replace(r.what, "NODE", node, 1)
-	return &r
 }

@@ -41,8 +41,6 @@ func (s *Server) needsOwnerToEnd(g *group) string {
 		return "its counts of messages can't be kept"
 	case state.HasMessages(g.Keys()):
 		return "it has messages to deliver"
-	case len(state.Streams(g.Keys())) > 0:
-		return "its sites may hold writes"
 	case s.feeder.ReportsEnd(g.Replica):
 		return "its feed would never hear of that"
 	}

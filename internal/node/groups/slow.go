@@ -39,7 +39,7 @@ func (s *Server) runSlowly(g *group, c *route.Call, job *invoke.Job) {
 		overtaken := g.Header.Base != began.Base || g.Header.Deleted
 		return deposed || writes && overtaken
 	}
-	s.Invoker.Run(job, g.Draft().ViewFor(job.Reruns), g.Slot, func(outcome function.Outcome) {
+	s.Invoker.Run(job, g.Draft(), g.Slot, func(outcome function.Outcome) {
 		s.giveTimerRoom(room)
 		g.Pins--
 		g.running = g.running && !writes

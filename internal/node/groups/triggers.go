@@ -54,10 +54,6 @@ func (s requestTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 }
 
 func (s requestTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
-	// It is too old to run here, but a site may yet bring its run.
-	if c.Order.GivenUp && g.Header.Level == call.Causal && g.Header.Requests.TooOld(g.Keys(), c.ID) {
-		return s.answerUnlessInTurn(g, c, false)
-	}
 	return s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c, job.Write)
 }
 
@@ -156,13 +152,14 @@ func (s migrationTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 	return true
 }
 
-// It may have waited, or come back from a worker, while the group was migrated or opened a stream.
-func (migrationTrigger) answerIfSpent(g *group, _ *route.Call, job *invoke.Job) bool {
-	return !job.Outdated && !mutant.On("a migration runs again") || len(g.streamsInTheWay()) > 0
+// It may have waited, or come back from a worker, while the group was migrated.
+func (migrationTrigger) answerIfSpent(_ *group, _ *route.Call, job *invoke.Job) bool {
+	return !job.Outdated && !mutant.On("a migration runs again")
 }
 
 func (s migrationTrigger) spend(d *state.Draft, c *route.Call, job *invoke.Job) {
-	if d.KeepFormer(job.Version); d.Header.Postponed { // the retries after the deploy have run the old code
+	d.CutStreams("the group has since been migrated")
+	if d.Header.Postponed { // the retries after the deploy have run the old code
 		d.Retry(func(f state.Failed) bool { return f.Timer != nil }, s.Health.Time().UnixMilli())
 	}
 	s.Invoker.EndMigration(c.Group, d, job.Version)

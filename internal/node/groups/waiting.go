@@ -208,8 +208,6 @@ func (s *Server) RoleChanged(r *core.Replica) {
 	if r.Owns() {
 		s.Router.Learn(r.Group, parts.RouteOf(r))
 		s.feeder.Inherit(r)
-		if s.Moves.Won(&g.moves) {
-			s.greetSites(g)
-		}
+		s.Moves.Won(&g.moves)
 	}
 }

@@ -49,8 +49,6 @@ type Job struct {
 	Doubtful bool
 	// MeetsEnds says that some key may have ended and not yet been removed, so that whatever the run finds depends on its Now.
 	MeetsEnds bool
-	// Stream is that of the causal site which runs the job, or zero at an owner.
-	Stream uint64
 	// Alone says that a causal site runs the job because it has lost its owner.
 	Alone bool
 
@@ -61,9 +59,7 @@ type Job struct {
 	// Unwitnessed says that a write was dropped only for now. Its call should be marked Dated, and wait while it AwaitsWitnesses.
 	Unwitnessed bool
 
-	// Reruns, unless nil, is the stream's write whose run at its site doesn't count.
-	Reruns *state.Write
-	// Then, unless nil, takes the outcome of a site's write that the owner runs again.
+	// Then, unless nil, takes the outcome of a kept write that an operator retries.
 	Then func(function.Outcome)
 
 	// narrowed says that a later version than runs the job lets fewer call it. Its answer names only this one, so no other caller may share it.
@@ -203,9 +199,7 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	if job.Now.IsZero() {
 		job.Now = iv.Health.Time()
 	}
-	if job.State = &job.values; job.Reruns == nil {
-		job.Seed = iv.Rand.Uint64()
-	}
+	job.State, job.Seed = &job.values, iv.Rand.Uint64()
 	job.values = state.Values{Keys: keys, Now: job.Now.UnixMilli()}
 	job.began, job.generation = iv.Now(), iv.Health.Generation()
 	if job.native != nil {
@@ -230,13 +224,13 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	return outcome, finished
 }
 
-// ran notes when a run has ended and, in its outcome, what it had seen.
+// ran notes when a run has ended, and completes its outcome.
 func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 	if job.timed != nil {
 		job.timed.Ended = iv.Clock.Now()
 	}
 	outcome.Shareable = outcome.Shareable && (!job.narrowed || mutant.On("old code shares an answer that new code bars"))
-	if job.values.Witness(outcome.Effects, job.Stream); job.MeetsEnds {
+	if job.MeetsEnds {
 		outcome.Observed = job.Now.UnixMilli()
 	}
 }

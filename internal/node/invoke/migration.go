@@ -109,30 +109,6 @@ func (iv *Invoker) EndMigration(group state.Group, d *state.Draft, ran uint64) {
 	endMigration(iv.versionsOf(group), d, ran, iv.Catalog.Version() >= version.Third)
 }
 
-// Owe has a state owe the hooks that a site's write went without, and no others, unless later code has written it.
-func (iv *Invoker) Owe(group state.Group, d *state.Draft, hooks []uint64) {
-	owe(iv.versionsOf(group), d, hooks)
-}
-
-// The current version's hook is owed anyway. If it counted as postponed, a deploy with no hook couldn't mend its failure.
-func owe(versions []function.Deployment, d *state.Draft, hooks []uint64) {
-	header, latest := &d.Header, uint64(len(versions))
-	if !writtenByOther(header, latest) || state.MigrationFailedUnder(header, d) != 0 {
-		return
-	}
-	for _, v := range hooks {
-		if v <= header.Form() || v >= latest {
-			continue
-		}
-		isHook := func(m *function.Deployment) bool { return m.Original() == versions[v-1].Original() }
-		if lacked, _ := missed(versions, header); lacked == nil && !header.Postponed {
-			d.Postpone(state.Postponement{Version: v}) // a rollback has undone it, but it counts for a roll forward
-		} else if owed := queued(versions, header, d); !slices.ContainsFunc(owed, isHook) {
-			d.OweOnly(lackedSince(versions, header.Form()), latest, func(m *function.Deployment) bool { return isHook(m) || slices.Contains(owed, m) })
-		}
-	}
-}
-
 // Queued lists the migrations that wait behind a state's postponement, each by the first version that had its code.
 func (iv *Invoker) Queued(group state.Group, header *state.Header, keys state.Keys) (hooks state.Hooks) {
 	for _, m := range queued(iv.versionsOf(group), header, keys) {
@@ -172,18 +148,14 @@ func (iv *Invoker) NextMigration(group state.Group, header *state.Header, keys s
 	return 0
 }
 
-// Skipped gives a migration that a state has missed and doesn't owe, or nil.
-func (iv *Invoker) Skipped(group state.Group, header *state.Header) *function.Deployment {
-	if migration, owed := missed(iv.versionsOf(group), header); !owed {
-		return migration
+// MigratedSince reports whether a migration lies between a state and the code that ran a site's write, or may lie there.
+func (iv *Invoker) MigratedSince(group state.Group, header *state.Header, w *state.Write) bool {
+	versions, ran := iv.versionsOf(group), w.Record.FunctionVersion
+	if !writtenByOther(header, ran) {
+		return false
 	}
-	return nil
-}
-
-// Overtaken reports whether a state has skipped a migration since the code that ran a site's write, whose call can be run again.
-func (iv *Invoker) Overtaken(group state.Group, header *state.Header, w *state.Write) bool {
-	versions, form := iv.versionsOf(group), header.Form()
-	return w.HasCall() && len(w.Effects) > 0 && form <= uint64(len(versions)) && function.MigrationSince(versions[:form], w.Record.FunctionVersion) != nil
+	from, to := min(ran, header.Form()), max(ran, header.Form())
+	return uint64(len(versions)) < to || function.MigrationBetween(versions, from, to) != nil
 }
 
 // Readers gives a function's versions, up to the last that can read a state without a migration.

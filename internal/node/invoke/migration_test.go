@@ -68,27 +68,6 @@ func TestNoCodeMeetsAnotherFormInAnyHistoryOfFiveDeploys(t *testing.T) {
 	visit(history{}.with("first", function.Deployment{}, 0, 1), state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{}))
 }
 
-// The group is only written, at a cut-off site, until some version after which no new hook comes. Its owner hears of that at the end.
-func TestWritesAtACutOffSiteOweTheirHooksInAnyHistoryOfFiveDeploys(t *testing.T) {
-	var visit func(h history)
-	visit = func(h history) {
-		for lastWrite := slices.Max(h.forms); lastWrite <= uint64(len(h.versions)); lastWrite++ {
-			d := state.NewDraft(state.Header{Version: 1, FunctionVersion: 1}, noKeys{})
-			if len(function.HooksDuring(h.versions, 1, 1, 1)) > 0 {
-				t.Fatalf("%sa read from before every hook owes one", h.told)
-			}
-			owe(h.versions, d, function.HooksDuring(h.versions, 1, 1, int64(lastWrite)))
-			h.migrate(t, d)
-		}
-		if len(h.versions) <= 5 {
-			for _, next := range h.next() {
-				visit(next)
-			}
-		}
-	}
-	visit(history{}.with("first", function.Deployment{}, 0, 1))
-}
-
 func TestAGroupGetsJustTheHooksThatItOwesInAnyHistoryOfFiveDeploys(t *testing.T) {
 	var visit func(h history)
 	visit = func(h history) {

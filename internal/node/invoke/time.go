@@ -56,7 +56,7 @@ func (iv *Invoker) timeDoubt(job *Job) liveness.Doubt {
 // gate drops an outcome if it must, and then sets the job's Dropped. It reports false if it can't tell yet.
 func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 	observed := outcome.Observed != 0
-	if job.Reruns != nil || !observed && job.wake == 0 && !job.mortal || mutant.On("a call runs by an unchecked clock") {
+	if !observed && job.wake == 0 && !job.mortal || mutant.On("a call runs by an unchecked clock") {
 		return true
 	}
 	doubt := cmp.Or(iv.timeDoubt(job), job.Doubt)
@@ -83,7 +83,7 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 		doubt = liveness.Unchecked
 	case iv.Health.FarAhead(job.sent, job.arrived) && !mutant.On("a cut-off site goes on however far its caller is ahead"):
 		doubt = callerIsAhead
-	default: // a site that is cut off goes on, and moves its ends if its time proves to have lagged
+	default: // a site that is cut off goes on
 		return true
 	}
 	job.Dropped = iv.Untimely(doubt)

@@ -12,13 +12,13 @@ import (
 
 // start begins a client's call, whose time has run since began.
 func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Reply)) {
-	token, resend, err := l.tokens.ParseCall(req.Session)
+	token, _, err := l.tokens.ParseCall(req.Session)
 	if err != nil {
 		done(call.Reply{Err: call.Errorf(call.BadRequest, "%v", err)})
 		return
 	}
 	if l.Invoker.Allows(req.Group, req.Method, req.Caller) && !l.watchesWrite(req) {
-		l.dispatch(req, token, resend, began, done)
+		l.dispatch(req, token, began, done)
 		return
 	}
 	place, full := l.takePlace(req.Group, req.Caller.Player())
@@ -29,18 +29,11 @@ func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Repl
 	held := *req // so that only this rare path puts a request on the heap
 	l.resolve(&held, func(err *call.Error) {
 		if l.places.Give(place); err != nil {
-			l.refuse(&held, token, resend, began, err, done)
+			l.refuse(&held, token, began, err, done)
 		} else {
-			l.dispatch(&held, token, resend, began, done)
+			l.dispatch(&held, token, began, done)
 		}
 	})
-}
-
-func (l *Lane) receiptsOf(resend *session.Resend) []session.Position {
-	if resend == nil {
-		return nil
-	}
-	return resend.Receipts()
 }
 
 func (l *Lane) watchesWrite(req *call.Request) bool {
@@ -71,7 +64,7 @@ func (l *Lane) resolve(req *call.Request, done func(*call.Error)) {
 	})
 }
 
-func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.Resend, began time.Duration, done func(call.Reply)) {
+func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Duration, done func(call.Reply)) {
 	d := l.catalog.Current(req.Group.Function)
 	readOnly := req.Watch || req.ReadOnly
 	writes := d.Manifest.Methods[req.Method].Write || req.Order.GivenUp && !readOnly
@@ -86,7 +79,6 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 	} else {
 		c.ID = state.NewRequestID(l.Health.Time().UnixMilli(), l.Rand)
 	}
-	c.Receipts = l.receiptsOf(resend)
 	// A later version of the function may have run a read's ID as a write.
 	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
 	// All of this node's clocks may have stood still, and only a caller's that doesn't lag would show that.
@@ -102,7 +94,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, resend *session.
 		c.Watch, c.After, c.Shown = min(call.WatchWindow, req.Timeout*3/4), req.After, req.Shown
 	}
 	p := passage{
-		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, resend: resend,
+		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby,
 		options: route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk, Eviction: req.Eviction},
 		usedID:  c.Latest,
 	}

@@ -22,6 +22,7 @@ import (
 	"tagalong/internal/node/index"
 	"tagalong/internal/node/intake"
 	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/leftover"
 	"tagalong/internal/node/locate"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/reuse"
@@ -63,12 +64,13 @@ type Limits struct {
 // Lane is used only within turns.
 type Lane struct {
 	shared.View
-	Intake  *intake.Queue
-	Router  *route.Router
-	Copies  *copies.Keeper
-	Groups  *groups.Server
-	Invoker *invoke.Invoker
-	Table   *core.Table
+	Intake    *intake.Queue
+	Router    *route.Router
+	Copies    *copies.Keeper
+	Leftovers *leftover.Logs
+	Groups    *groups.Server
+	Invoker   *invoke.Invoker
+	Table     *core.Table
 
 	// Detour is what its clients' calls lose on their way to this node.
 	Detour time.Duration
@@ -101,6 +103,7 @@ func New(n Node, limits Limits) *Lane {
 	l.Groups = groups.New(l.Table, l.Router, l.Invoker, n.Planner, n.Locator, limits.WaitingBytes)
 	l.Groups.Repairs.AskStranded = n.Places.Stranded
 	l.Copies = copies.New(l.Router, l.Table.Store, l.Invoker, n.Places, limits.Copies)
+	l.Leftovers = leftover.Open(l.Router)
 	l.Table.Copies, l.Router.Places, l.rooms.Router = l.Copies, n.Places, l.Router
 	l.openDoor(limits)
 	return l
@@ -125,6 +128,7 @@ func (l *Lane) Tick() {
 	l.Router.Tick()
 	l.Groups.Tick()
 	l.Copies.Tick()
+	l.Leftovers.Tick()
 	l.Invoker.Indexes.Tick(now)
 	l.Invoker.ReviewHeld()
 }
@@ -137,10 +141,7 @@ func (l *Lane) Attend() {
 }
 
 // Hedge asks more nodes for the calls that one has kept waiting. It may be called while the lane rests.
-func (l *Lane) Hedge() {
-	l.Table.Hedge()
-	l.Copies.Hedge()
-}
+func (l *Lane) Hedge() { l.Table.Hedge() }
 
 // NewRuns counts those of guests since it was last asked.
 func (l *Lane) NewRuns() (runs uint64) {
@@ -158,7 +159,7 @@ func (l *Lane) EndTurn() {
 	l.unfinished = l.Intake.EndTurn()
 	l.unfinished = l.EndSlice() || l.unfinished
 	if l.Lanes > 1 && l.Load() == 0 && l.Intake.Empty() {
-		l.Rest(l.Table.MayHedge() || l.Copies.MayHedge())
+		l.Rest(l.Table.MayHedge())
 	}
 }
 

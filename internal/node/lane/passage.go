@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/node/intake"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/session"
 )
 
 // passage is what an entry needs to finish a call.
@@ -24,8 +23,7 @@ type passage struct {
 	noStandby bool
 	inPassing bool
 	usedID    bool
-	unsure    bool // its client doesn't know that its method writes, or once did
-	resend    *session.Resend
+	unsure    bool      // its client doesn't know that its method writes, or once did
 	behind    call.Code // why a copy couldn't answer
 }
 
@@ -60,9 +58,6 @@ func (p *passage) reply(a *route.Answer) call.Reply {
 	// Another attempt may meet code that writes. The client settles that only if it has sent the call as a write.
 	if p.unsure && a.Err == nil && a.Saved == 0 {
 		return call.Reply{Err: call.Errorf(call.OutOfTurn, "another version has this method as a write, so send it as one")}
-	}
-	if a.Err == nil && p.options.Writes {
-		p.resend.Complete(&a.Token)
 	}
 	return p.lane.reply(a)
 }
@@ -165,9 +160,6 @@ func (t *trip) ownerAnswered(a *route.Answer) {
 	} else {
 		t.inPassing = !t.noStandby && t.lane.Copies.InPassing(&t.call, a)
 		t.answered(a)
-	}
-	if a.Level == call.Causal && a.Saved != 0 && !t.usedID {
-		t.lane.Copies.Wrote(&t.call, a)
 	}
 	if t.room.Vacate() {
 		t.end()

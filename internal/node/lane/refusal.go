@@ -11,7 +11,7 @@ import (
 
 // refuse answers a call that the present code doesn't take. If earlier code may have taken it as a write, its group is asked first:
 // a repeat gets its first result, and a call that was given up is fenced off. The caller learns nothing else of the group.
-func (l *Lane) refuse(req *call.Request, token session.Token, resend *session.Resend, began time.Duration, refusal *call.Error, done func(call.Reply)) {
+func (l *Lane) refuse(req *call.Request, token session.Token, began time.Duration, refusal *call.Error, done func(call.Reply)) {
 	mayBeRepeat := req.ID != "" && (!req.FreshID || req.Order.GivenUp) && !req.Watch && !req.ReadOnly
 	if !mayBeRepeat || !byTheCode(refusal) || !l.Invoker.WasWrite(req.Group, req.Method, req.Caller) {
 		done(call.Reply{Err: refusal})
@@ -19,7 +19,7 @@ func (l *Lane) refuse(req *call.Request, token session.Token, resend *session.Re
 	}
 	c := &route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument, ID: state.ParseRequestID(req.ID),
-		Caller: req.Caller, FunctionVersion: l.catalog.Current(req.Group.Function).Version, Past: token.Past, Receipts: l.receiptsOf(resend),
+		Caller: req.Caller, FunctionVersion: l.catalog.Current(req.Group.Function).Version, Past: token.Past,
 		Credential: req.Credential,
 	}
 	if req.Order.GivenUp {

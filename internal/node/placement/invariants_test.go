@@ -166,14 +166,9 @@ func TestNodesAgreeOnWatchersAndSystemVoters(t *testing.T) {
 				t.Errorf("%s is no watcher of %s", w.member(id).Name, m.Name)
 			}
 		}
-		for _, id := range slices.Concat(w.planner(m.ID).Birth(), w.planner(m.ID).Buddies()) {
+		for _, id := range w.planner(m.ID).Birth() {
 			if id != m.ID && !slices.Contains(one.Audience(m.ID), id) {
 				t.Errorf("%s works with %s and would not be warned", w.member(id).Name, m.Name)
-			}
-		}
-		for _, id := range w.planner(m.ID).Buddies() {
-			if w.member(id).Domain == m.Domain {
-				t.Errorf("%s has a buddy in its own domain", m.Name)
 			}
 		}
 		voters, metros := one.SystemVoters(uint64(i)), map[string]bool{}

@@ -176,21 +176,3 @@ func (p *Planner) Voter(owner member.ID, g Group) []member.ID {
 	}
 	return nil
 }
-
-// Buddies gives the nearest usable nodes of two other domains, to back a causal site here, and the next nearest as a spare.
-// A site keeps its buddies for good, and sends its writes to only one or two of them.
-func (p *Planner) Buddies() []member.ID {
-	a := p.atlas()
-	if a.self == nil {
-		return nil
-	}
-	s := search{Planner: p}
-	pool := a.regionals
-	if p.policy != Regional {
-		pool = slices.Concat(a.partnersOf(a.self), pool)
-	}
-	l := layoutOf(a.self)
-	s.fill(&l, 3, pool, 1)
-	s.fill(&l, 4, slices.DeleteFunc(slices.Clone(pool), func(n *node) bool { return n.domain == a.self.domain }), 2)
-	return l.ids()[1:]
-}

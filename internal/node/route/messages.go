@@ -35,11 +35,11 @@ type Call struct {
 	Onlooker        bool                   // a read in bulk, which says nothing of where the group's players are
 	Restores        bool                   // of a hold or an import: it is a restore's, and Began is that restore's barrier
 	MayWrite        bool                   // the entry allows for a write, whatever its version of the function says
-	Follows         state.StreamPosition   // the last write that is pending at the entry's site, which must commit first
-	Receipts        []state.StreamPosition // at which sites have answered it "local"
+	Follows         state.StreamPosition   // the last write that is pending at an entry of the fifth release, which must commit first
 	Copied          uint64                 // the Seq of the base that the entry's site held
-	Expiry          Expiry
-	Timed           bool // its answer is to have a Timing
+	Expiry          Expiry                 // likewise only from such an entry
+	Receipts        []state.StreamPosition // likewise, and only passed on
+	Timed           bool                   // its answer is to have a Timing
 
 	Entry    member.ID
 	Number   uint64
@@ -126,6 +126,24 @@ func (m *Call) Code(c *wire.Coder) {
 	}
 }
 
+// Expiry is the age of a group, in one epoch, past which a write may not run, since its site may have run it by then. The zero Expiry is none.
+type Expiry struct {
+	Epoch uint64
+	Age   int64 // as in state.Requests
+}
+
+// Code implements wire.Value.
+func (x *Expiry) Code(c *wire.Coder) {
+	if wire.Int(c, &x.Age); x.Age != 0 {
+		wire.Uint(c, &x.Epoch)
+	}
+}
+
+// Passed reports whether a write has expired for an owner. No other epoch's age says anything of it.
+func (x *Expiry) Passed(epoch uint64, age int64) bool {
+	return x.Age != 0 && (epoch != x.Epoch || age > x.Age)
+}
+
 // RelayedFrom reports whether a node's answers to the call go through a third.
 func (m *Call) RelayedFrom(node member.ID) bool {
 	return m.Entry != node && m.Via != 0 && m.Via != node && m.Via != m.Entry
@@ -162,8 +180,9 @@ type Answer struct {
 	Saved                           call.Saved
 	Token                           session.Token
 	Deleted                         bool
-	Age                             int64 // of a causal group, when the answer was made
-	Blind, Shareable                bool  // as of a function.Outcome
+	Age                             int64 // of a causal group, when the answer was made, for an Expiry
+	Shareable                       bool  // as of a function.Outcome
+	Blind                           bool  // only from an owner of the fifth release, and only passed on
 
 	Entry   member.ID
 	Number  uint64

@@ -19,7 +19,7 @@ const (
 	Touch     Op = 5  // nothing: have an owner, and let it see to its work
 	Renumber  Op = 6  // a Renumbering
 	Subscribe Op = 7  // a copies.Subscription
-	Push      Op = 8  // a copies.Push
+	Push      Op = 8  // a leftover.Push
 	Inspect   Op = 9  // nothing
 	Move      Op = 10 // a Destination
 	Delete    Op = 11 // nothing

@@ -55,8 +55,6 @@ type pendingCall struct {
 	doubled                         bool // it was repeated with no fault, so both attempts will be answered
 	count                           count
 	lastError                       *call.Error
-	expiredAt                       time.Duration // when its Expiry has surely passed
-	prolonged                       uint8
 
 	refusal  *call.Error // of one attempt at a write, while others are unanswered
 	refuseAt time.Duration
@@ -185,7 +183,7 @@ func (e *pendingCall) onAnswer(a *Answer) {
 		// An ID of a moment ago is too old only if this node's clock is wrong. It has never run, so another may take its place.
 		if a.Err != nil && a.Err.Code == call.RequestExpired && e.call.ID.Minted() {
 			if e.target, e.retryAt = 0, r.Now()+e.backoff(); !e.tainted && e.unanswered == 0 {
-				e.call.ID, e.options.Recalls = e.call.ID.Timeless(), nil // its sender has the old ID
+				e.call.ID = e.call.ID.Timeless()
 			}
 			return
 		}
@@ -212,8 +210,6 @@ func (e *pendingCall) onAnswer(a *Answer) {
 	case Direct:
 		e.direct, e.route.Owner = a.Node, a.Node
 		e.attempt()
-	case Expired:
-		e.prolong(a)
 	case Miss:
 		e.call.Path |= call.Rerouted
 		// A shard that was only guessed to be there may be born there a moment later, and its other voters would then depose that owner.
@@ -253,7 +249,7 @@ func (e *pendingCall) tick(now time.Duration) {
 		e.giveUp(e.timedOut())
 	case e.options.Eviction.Due():
 		e.giveUp(call.Evicted(r.Links.Name(r.Self)))
-	case e.recalled(now):
+	case e.options.Recalls != nil && !e.options.Writes && e.options.Recalls():
 		e.finish(&Answer{Outcome: Recalled, Err: e.timedOut()})
 	case now >= e.retryAt && e.mayRepeat(now):
 		if !e.hurried {

@@ -122,7 +122,7 @@ type Options struct {
 	Yields    bool            // no caller waits, so a large argument gives way to other frames
 	Bulk      bool            // the directory is asked lazily
 	Eviction  call.Eviction   // is asked each tick
-	// Recalls, if not nil, is asked each tick whether the sender wants the call back. A write comes back only once it has expired.
+	// Recalls, if not nil, is asked each tick whether the sender wants a read back.
 	Recalls func() bool
 }
 
@@ -160,7 +160,7 @@ func (r *Router) SendIn(room *Room, c *Call, options Options, done func(*Answer)
 	}
 	e.router, e.call, e.options, e.done, e.began, e.route = r, *c, options, done, r.Now(), r.Route(c.Group)
 	e.call.Entry, e.call.Number, e.call.Began, e.remembered = r.Self, r.number, cmp.Or(c.Began, r.Links.CatalogVersion()), e.route
-	e.tainted, e.expiredAt = c.Tainted, e.began+ExpiresWithin
+	e.tainted = c.Tainted
 	if hint := options.Route; hint.Known() && (!e.route.Known() || hint.Epoch > e.route.Epoch) && r.namesMembers(hint) {
 		e.route = r.freshen(c.Group, hint)
 	}

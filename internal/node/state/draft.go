@@ -24,12 +24,10 @@ type Draft struct {
 	base      Keys
 	began     uint64 // the base's Version
 	changes   changeSet
-	counted   []counted // see OriginOf
-	ran       int64     // when the call of the last Apply did
-	applied   bool      // a run's effects
-	replays   bool      // a late write, on a value that has expired
-	revived   bool      // by an import, from which a life span counts
-	wasMortal bool      // by the word of that import's archive
+	merging   uint64 // the stream whose write is being applied, or zero
+	applied   bool   // a run's effects
+	revived   bool   // by an import, from which a life span counts
+	wasMortal bool   // by the word of that import's archive
 
 	returnable []string // the keys of the messages with a Reply that its runs have sent
 }
@@ -42,26 +40,17 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
-	d.Retrying, d.returnable, d.ran = nil, nil, 0
+	d.Retrying, d.returnable = nil, nil
 	d.Cause, d.Reached, d.KeepsSteps, d.Steps, d.Leapt, d.applied, d.revived = Cause{}, false, false, nil, 0, false, false
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.
 func (d *Draft) Fork(base Keys) *Draft {
-	if past, ok := d.base.(*asOf); ok {
-		base = &asOf{past.present.Fork(base), past.now, past.age, past.stream, past.write}
-	}
 	return &Draft{Header: d.Header, base: base, began: d.began, changes: d.changes.clone()}
 }
 
 // Changes lists the draft's changes. The list is valid until the next is made.
 func (d *Draft) Changes() []Change { return d.changes.all() }
-
-// Wrote reports whether the draft has changed a function's key.
-func (d *Draft) Wrote(key string) bool {
-	_, changed := d.changes.get(valueKeys + key)
-	return changed
-}
 
 // Get implements Keys.
 func (d *Draft) Get(key string) ([]byte, bool) {

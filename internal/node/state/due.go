@@ -100,10 +100,8 @@ func (d *Draft) Fire(t Timer, now int64) {
 func dueEntry(at int64, key string) string { return dueKeys + bigEndian(uint64(max(at, 1))) + key }
 
 // schedule indexes a key under the time at which it is due. Earlier releases left entries behind, so each is checked when its time comes.
-func (d *Draft) schedule(at int64, key string) { d.scheduleWith(at, key, nil) }
-
-func (d *Draft) scheduleWith(at int64, key string, note []byte) {
-	d.set(dueEntry(at, key), note)
+func (d *Draft) schedule(at int64, key string) {
+	d.set(dueEntry(at, key), nil)
 	d.Header.WakeBy(at)
 }
 
@@ -161,11 +159,11 @@ func (d *Draft) Expire(now int64) (timers []string) {
 		case at > now:
 			d.schedule(at, key)
 		default:
-			d.expireValue(key) // which reads the entry
+			d.endCounter(new(d.open(key)))
+			d.remove(key)
 		}
 		d.delete(entry)
 	}
-	d.releaseSeen()
 	if behind && len(timers) == 0 {
 		timers = d.dueTimers(now, expiryBatch)
 	}

@@ -1,12 +1,8 @@
 package state
 
 import (
-	"math"
-
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/version"
-	"tagalong/internal/wire"
 )
 
 // A look for old records costs each replica a seek of its disk, which is as dear as a call. So a group looks only when it can expect
@@ -16,7 +12,6 @@ const (
 	keepAtLeast = 68_000      // a minute, on a clock that NTP may hurry by a tenth
 	manyRecords = 50_000      // a group with more keeps the oldest for the least time
 	busyRecords = 48          // a group with fewer waits for a pause
-	MaxPinned   = 200_000     // that a causal site which is out may keep its group from forgetting
 
 	smallBatch  = 25  // is worth a look once in keepAtLeast
 	steadyBatch = 128 // a hot group looks again when so many more are old
@@ -39,8 +34,13 @@ func (d *Draft) Forget(now int64) {
 	if r.Newest == 0 || r.Age < r.ForgetAt || !paused && r.bytes() < busyRecords*recordBytes {
 		return
 	}
-	before, absent := d.pinned()
-	l := look{header: &d.Header, now: now, before: before, youngest: -1, wait: keepUsually}
+	var streams []Stream
+	if d.Header.Level == call.Causal {
+		streams = Streams(d)
+		d.dropRetained()
+	}
+	pinned, absent := d.pinned(streams)
+	l := look{header: &d.Header, now: now, before: min(r.Age-keepAtLeast, pinned), youngest: -1, wait: keepUsually}
 	d.Scan(timedKeys+bigEndian(uint64(r.Oldest) << 16)[:6], EndOfKeys, l.visit)
 	for _, key := range l.forgotten {
 		d.drop(key)
@@ -51,39 +51,8 @@ func (d *Draft) Forget(now int64) {
 			d.SetStream(&stream)
 		}
 	}
-	d.releaseSeen()
 	longest := max(keepAtLeast, keepUsually*smallBatch/int64(max(r.Count, smallBatch)))
 	r.ForgetAt = r.Age + min(max(l.wait, forgetPace), longest)
-}
-
-// awaitResends keeps the horizon where a lost site had pinned it. That site's clients hold the only copies of its local writes,
-// and send them again under their old IDs once they hear of the loss.
-func (d *Draft) awaitResends(lost *Stream) {
-	r := &d.Header.Requests
-	if r.ForgetAt = r.Age + keepUsually; d.Cluster >= version.Third && !d.Header.outlasts(lost) {
-		d.set(resendsKey, wire.Encode(&resends{seen: min(lost.Seen, d.pinnedForResends()), until: r.ForgetAt}))
-	}
-}
-
-// resends is the pin that lost sites have left, by Ages. A group with many records doesn't heed ForgetAt.
-type resends struct{ seen, until int64 }
-
-func (r *resends) Code(c *wire.Coder) {
-	wire.Int(c, &r.seen)
-	wire.Int(c, &r.until)
-}
-
-// pinnedForResends gives way well before the records would have the group refuse writes.
-func (d *Draft) pinnedForResends() int64 {
-	if pin, r := new(resends), &d.Header.Requests; load(d, resendsKey, pin) && r.Age < pin.until && r.Count < MaxRecords/2 {
-		return pin.seen
-	}
-	return math.MaxInt64
-}
-
-// outlasts reports whether a stream's site has been out for too many writes to pin anything.
-func (h *Header) outlasts(s *Stream) bool {
-	return h.Requests.Count > MaxPinned && h.Version-s.Heard > MaxPinned && !mutant.On("absent site pins every record")
 }
 
 // look goes through records in the order of their IDs, and counts those that may be forgotten out of a header.
@@ -143,22 +112,4 @@ func (r *Requests) keep() int64 {
 		return keepAtLeast
 	}
 	return keepUsually
-}
-
-// pinned gives the Age from which records must stay: a causal site may hold a repeat of any request that it had not seen.
-// It also gives the streams that have pinned too many, and pin none for now.
-func (d *Draft) pinned() (from int64, absent []Stream) {
-	h := &d.Header
-	if from = h.Requests.Age - keepAtLeast; h.Level != call.Causal || mutant.On("forget what a site may hold") {
-		return from, nil
-	}
-	from = min(from, d.pinnedForResends())
-	for _, stream := range Streams(d) {
-		if h.outlasts(&stream) {
-			absent = append(absent, stream)
-		} else {
-			from = min(from, stream.Seen)
-		}
-	}
-	return from, absent
 }

@@ -3,9 +3,6 @@ package state
 import (
 	"math/rand/v2"
 	"testing"
-
-	"tagalong/internal/call"
-	"tagalong/internal/version"
 )
 
 type countedScans struct {
@@ -57,62 +54,6 @@ func TestAGroupKeepsLittleMoreThanTenMinutesOfRecordsAndForgetsThemInBatches(t *
 			}
 			d.Record(NewRequestID(year2030+requests.Age, r), Record{})
 		}
-	}
-}
-
-// resendAfterLoss has a group that is written every few milliseconds lose a site, whose client sends its write again two minutes later.
-func resendAfterLoss(every, lostAt int64) (d *Draft, refusal error) {
-	r, site := rand.New(rand.NewPCG(8, 8)), &Stream{ID: 1}
-	d = NewDraft(Header{Level: call.Causal}, stored{})
-	d.Cluster = version.Third
-	d.SetStream(site)
-	requests, local := &d.Header.Requests, NewRequestID(year2030, r)
-	for ; requests.Age < lostAt+120_000; requests.Age += every {
-		if requests.Age == lostAt {
-			d.SealShort(site)
-		}
-		d.Header.Version++
-		d.Forget(year2030 + requests.Age)
-		d.Record(NewRequestID(year2030+requests.Age, r), Record{})
-	}
-	if _, err := requests.Admit(d, local, 0, ""); err != nil {
-		return d, err
-	}
-	return d, nil
-}
-
-func TestAVeryBusyGroupTakesALocalWriteThatIsSentAgain(t *testing.T) {
-	for _, every := range []int64{20, 3} {
-		d, err := resendAfterLoss(every, 60_000)
-		before := d.Header.Requests.Count
-		if err != nil {
-			t.Fatalf("with %d records: %v", before, err)
-		}
-		d.Header.Requests.Age += keepUsually
-		if d.Forget(year2030 + d.Header.Requests.Age); d.Header.Requests.Count == before {
-			t.Errorf("ten minutes on, the group forgets none of its %d records", before)
-		}
-	}
-}
-
-func TestAGroupThatHasOutlastedASiteKeepsAsManyResendsAsThatCouldHold(t *testing.T) {
-	d, refusal := resendAfterLoss(1, MaxPinned+20_000)
-	if refusal == nil {
-		t.Fatal("the group has forgotten nothing")
-	}
-	r := rand.New(rand.NewPCG(9, 9))
-	resend := func(stream uint64) bool {
-		w := &Write{ID: NewRequestID(year2030, r), Run: Run{Method: "m", Argument: make([]byte, 1<<20)}}
-		return d.KeepResend([]StreamPosition{{Stream: stream, At: 1}}, w, "late", year2030) != nil
-	}
-	if resend(2) {
-		t.Error("a write is kept for a stream that lacks none")
-	}
-	for range 40 {
-		resend(1)
-	}
-	if kept := len(under(d, keptKeys)); kept != MaxPendingBytes>>20 {
-		t.Errorf("%d writes of 1 MiB are kept", kept)
 	}
 }
 

@@ -62,6 +62,7 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	if d.set(importKey, wire.Encode(&progress)); part.Next != "" {
 		return nil
 	}
+	d.CutStreams("an import has since replaced the group")
 	h, r := &d.Header, &d.Header.Requests
 	h.Importing, h.FunctionVersion, h.SkippedTo, h.Undone, h.Unwritten = true, functionVersion, 0, false, false
 	// The group went on counting after it was saved, perhaps in a cluster that is gone, but never as fast as the clock.

@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A site's write that can't be merged rightly is kept among the group's failures, until an operator retries or discards it,
+// A leftover write that can't be merged rightly is kept among the group's failures, until an operator retries or discards it,
 // or its request commits by another way. Like request records, kept writes don't count in the group's size. See journal/decisions/bounded-and-causal/kept-writes.md.
 const (
 	keptRequestKeys = "j" // a call's request ID and digest; the value is its kept write's key
@@ -94,7 +94,6 @@ func (d *Draft) Unkeep(k *Kept) {
 		d.delete(k.key())
 		d.delete(keptRequestKey(k.ID, &k.Record))
 		d.countFailed(-1)
-		d.ForgetFormer()
 	}
 }
 
@@ -110,15 +109,14 @@ func (d *Draft) unkeepApplied(id RequestID, record *Record) {
 	}
 }
 
-// keepsEffectsBefore reports whether some kept write has only effects, which code from before a version made.
-func keepsEffectsBefore(keys Keys, version uint64) (found bool) {
-	keys.Scan(keptKeys, after(keptKeys), func(_, value []byte) bool {
-		var k Kept
-		wire.MustDecode(value, &k)
-		found = !k.HasCall() && k.Record.FunctionVersion < version
-		return !found
-	})
-	return found
+// refusedDigest marks the record of a call that an operator has discarded, or an earlier release's merge refused. Any run that does count is recorded beside it.
+func refusedDigest(digest uint64) uint64 { return ^digest }
+
+// recordRefusal keeps a client's repeat from running a discarded write after its later ones.
+func (d *Draft) recordRefusal(w *Write) {
+	if _, taken := d.Recorded(w.ID); !taken && !d.Header.Requests.expired(w.ID) {
+		d.Record(w.ID, Record{Digest: refusedDigest(w.Record.Digest), Player: w.Record.Player})
+	}
 }
 
 // wellFormedKept is wellFormed for those keys.

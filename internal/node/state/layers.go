@@ -54,12 +54,6 @@ func LayersOf(keys Keys) (l Layers) {
 	}
 }
 
-// Backdated reports whether the base holds expired values that no slot does.
-func (l Layers) Backdated() bool {
-	_, is := l.Base.(*asOf)
-	return is
-}
-
 // Pending visits the values under a prefix that differ from the base's, as EntryOf gives them. Of a key's visits, the first counts.
 func (l Layers) Pending(prefix string, visit func(key string, e entry.Entry)) {
 	for _, d := range l.drafts {

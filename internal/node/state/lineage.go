@@ -37,12 +37,12 @@ func (k *cut) reach(stream uint64) uint64 {
 	if stream > k.Seq {
 		return 0
 	}
-	return whole
+	return Whole
 }
 
 func (k *cut) holds(p *Past) bool {
 	return (p.Seq <= k.Seq || p.NextVersion != 0 && p.NextVersion-1 <= k.Version) &&
-		!slices.ContainsFunc(p.Pending, func(seen StreamPosition) bool { return !holds(p, seen, StreamPosition{}, k.reach) })
+		!slices.ContainsFunc(p.Pending, func(seen StreamPosition) bool { return seen.At > k.reach(seen.Stream) })
 }
 
 // Lineage is the archives that a causal group's state descends from.
@@ -77,7 +77,6 @@ func LineageOf(header *Header, keys Keys) Lineage {
 }
 
 // Descend records that the draft replaces the group's state with that of an archive. The zero Lineage keeps no session's past.
-// No stream may be open.
 func (d *Draft) Descend(from Lineage) {
 	h := &d.Header
 	if h.Level != call.Causal {
@@ -108,9 +107,6 @@ func undone(p *Past, group Group, header *Header, keys Keys) bool {
 			if r = new(restored); ok {
 				wire.MustDecode(value, r)
 			}
-		}
-		if part.Born == p.Born {
-			part.Reruns = p.Reruns
 		}
 		return r.undoes(&part, same)
 	}

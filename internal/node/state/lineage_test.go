@@ -14,7 +14,7 @@ const storyGroup Group = "kv/a"
 type life struct{ *Draft }
 
 func newLife(born uint64) life {
-	return life{NewDraft(Header{Born: born, Level: call.Causal}, noKeys{})}
+	return life{NewDraft(Header{Born: born, Level: call.Causal}, stored{})}
 }
 
 func (l life) write() Past {
@@ -59,10 +59,10 @@ func (l life) restore(from Lineage) Past {
 func (l life) want(t *testing.T, want Standing, pasts map[string]Past) {
 	t.Helper()
 	for name, p := range pasts {
-		if got, _ := l.Header.Judge(&p, storyGroup, l, StreamPosition{}); got != want {
+		if got := l.Header.Judge(&p, storyGroup, l); got != want {
 			t.Errorf("%s: the standing is %d, want %d", name, got, want)
 		}
-		if got, _ := l.Header.Judge(new(l.Header.Surviving(&p, l)), storyGroup, l, StreamPosition{}); got == Lost {
+		if got := l.Header.Judge(new(l.Header.Surviving(&p, l)), storyGroup, l); got == Lost {
 			t.Errorf("%s: what survives is lost too", name)
 		}
 	}
@@ -73,18 +73,13 @@ func TestASessionIsLostOnlyPastTheEndOfAStream(t *testing.T) {
 	short, whole, other := l.open(), l.open(), l.open()
 	l.commit(short)
 	l.commit(whole)
-	l.SealShort(short)
-	l.Seal(whole.ID)
-	resent := func(in StreamPosition) Past {
-		p := l.pending(short, 2)
-		p.AddReruns(Rerun{Stream: short.ID, From: 2, To: 2, In: in})
-		return p
-	}
+	l.CutShort(short, "")
+	l.seal(whole.ID)
 	both := l.pending(short, 2)
 	both.Join(l.pending(other, 1))
-	l.want(t, Met, map[string]Past{"committed": l.pending(short, 1), "sealed whole": l.pending(whole, 1), "sent again": resent(StreamPosition{})})
-	l.want(t, Lost, map[string]Past{"past the end": l.pending(short, 2), "beside a pending write": both, "lost twice": resent(StreamPosition{Stream: short.ID, At: 3})})
-	l.want(t, Behind, map[string]Past{"sent again to a slow site": resent(StreamPosition{Stream: other.ID, At: 1}), "what survives": l.Header.Surviving(&both, l)})
+	l.want(t, Met, map[string]Past{"committed": l.pending(short, 1), "sealed whole": l.pending(whole, 1)})
+	l.want(t, Lost, map[string]Past{"past the end": l.pending(short, 2), "beside a pending write": both})
+	l.want(t, Behind, map[string]Past{"pending": l.pending(other, 1), "what survives": l.Header.Surviving(&both, l)})
 }
 
 func TestASessionOutlivesARestoreIfItsWritesDo(t *testing.T) {
@@ -103,7 +98,7 @@ func TestASessionOutlivesARestoreIfItsWritesDo(t *testing.T) {
 	later := l.open()
 	lost["at a later site"] = l.pending(later, 1)
 	l.commit(later)
-	l.Seal(later.ID)
+	l.seal(later.ID)
 	l.commit(busy)
 	lost["wrote after the backup"] = l.write()
 	secondBackup := l.export()
@@ -120,8 +115,8 @@ func TestASessionOutlivesARestoreIfItsWritesDo(t *testing.T) {
 	}
 
 	l.commit(quiet)
-	l.Seal(quiet.ID)
-	l.Seal(busy.ID)
+	l.seal(quiet.ID)
+	l.seal(busy.ID)
 	afterwards := l.restore(backup)
 	l.want(t, Met, kept)
 	l.want(t, Lost, lost)

@@ -3,7 +3,6 @@ package state
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -108,35 +107,17 @@ func (r *Requests) CheckOrder(keys Keys, id RequestID, player string, order *Ord
 	return nil
 }
 
-// TooOld reports whether an ID has no record, and is too old to get one.
-func (r *Requests) TooOld(keys Keys, id RequestID) bool { return r.expired(id) && !r.Taken(keys, id) }
-
 func (r *Requests) ended(keys Keys, earlier Earlier, player string) bool {
 	if _, ran := r.find(keys, earlier.ID); ran {
 		return true
 	}
-	fence, fenced := r.findFence(keys, earlier, player)
-	return fenced && fence.Digest != behindSites
-}
-
-// behindSites is the Digest of a causal group's fence. A site may have run the call before it saw the fence, so that lets no later write run.
-const behindSites = 1
-
-// Unheard gives the streams that may yet bring a run of a call that is fenced off, and the Age that they must have Seen to bring none.
-func (r *Requests) Unheard(keys Keys, id RequestID, player string, order *Order) (streams []Stream, age int64) {
-	fence, fenced := r.findFence(keys, Earlier{id, order.Nonce}, player)
-	if !fenced || mutant.On("causal write is called off unknown to the sites") {
-		return nil, 0
-	}
-	return slices.DeleteFunc(Streams(keys), func(s Stream) bool { return s.Seen > fence.Age }), fence.Age + 1
+	_, fenced := r.findFence(keys, earlier, player)
+	return fenced
 }
 
 // Fence has every later attempt of a firm or given-up call refused with the error. If the call may be a repeat, the earlier calls are stopped too.
 func (d *Draft) Fence(id RequestID, player string, order *Order, err *call.Error) {
 	fence := Record{Result: []byte(string(err.Code) + " " + err.Detail)}
-	if d.Header.Level == call.Causal && !mutant.On("causal fence lets the next write run") {
-		fence.Digest = behindSites
-	}
 	if order.Firm || order.GivenUp {
 		d.Record(Earlier{id, order.Nonce}.fence(player), fence)
 	}

@@ -7,7 +7,8 @@ import (
 )
 
 func TestASessionAwaitsOnlyTheEndsThatItCanHaveSeen(t *testing.T) {
-	g, now := newCutGroup(addFor(1, 3000)), session.Date{Generation: 1, Milli: 1000}
+	g, now := newReplica(), session.Date{Generation: 1, Milli: 1000}
+	g.apply(0, addFor(1, 3000))
 	lacks := func(seen session.Date) bool {
 		var sent session.Token
 		sent.Past.SeeEnds(seen)
@@ -23,7 +24,9 @@ func TestASessionAwaitsOnlyTheEndsThatItCanHaveSeen(t *testing.T) {
 			t.Errorf("a session at %+v waits: %v", seen, !want)
 		}
 	}
-	if g.sweepAt(3000); lacks(farAhead) {
+	d := g.draft()
+	d.Expire(3000)
+	if g.commit(d); lacks(farAhead) {
 		t.Error("a session waits for a key that has been removed")
 	}
 }

@@ -114,8 +114,9 @@ func (p *Patch) Timers() (timers []Timer) {
 	return timers
 }
 
-// Patch changes what differs from a patch, and counts that. A causal group must have no open stream.
+// Patch changes what differs from a patch, and counts that.
 func (d *Draft) Patch(p *Patch, now int64) (set, deleted int) {
+	d.CutStreams("an operator has since patched the group")
 	for _, key := range p.lacks(d, valueKeys) {
 		old := d.open(key)
 		d.remove(key)

@@ -115,5 +115,5 @@ func (d *Draft) FailMigration(cause string, to, version uint64, now int64) *Fail
 // EndMigration follows one that has run, or is no longer needed.
 func (d *Draft) EndMigration() {
 	d.endPostponement()
-	d.endStall(StreamPosition{Stream: OwnMigration, At: whole})
+	d.endStall(StreamPosition{Stream: OwnMigration, At: Whole})
 }

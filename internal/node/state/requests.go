@@ -144,17 +144,13 @@ type Record struct {
 	Node                            member.ID
 	Epoch, Version, FunctionVersion uint64
 	Result                          []byte
-	Origin                          Origin
 }
 
-// Code implements wire.Value. An Age is never negative, so its complement says that an Origin follows.
+// Code implements wire.Value. An Age is never negative, so by its complement earlier releases said that an origin follows.
 func (r *Record) Code(c *wire.Coder) {
 	age := max(r.Age, 0) // whatever a peer's header said
-	if r.Origin.Version != 0 {
-		age = ^age
-	}
 	if wire.Int(c, &age); age < 0 {
-		r.Origin.Code(c)
+		skipOrigin(c)
 	}
 	if c.Reads() {
 		r.Age = max(age, ^age)

@@ -22,14 +22,6 @@ func CodeStops(c *wire.Coder, ids *[]RequestID) {
 	c.Require(func() bool { return len(*ids) <= call.MaxStops && !slices.Contains(*ids, "") })
 }
 
-// AllStops gives what a site logs of an Order's Stops. A full list may be a part, and a site can't ask for the rest.
-func (o *Order) AllStops() []RequestID {
-	if len(o.Stops) == call.MaxStops {
-		return []RequestID{anyID}
-	}
-	return o.Stops
-}
-
 // Stop stores the wide fences that a write asks for.
 func (d *Draft) Stop(ids []RequestID, player string, now int64) {
 	for _, id := range ids {

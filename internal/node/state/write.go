@@ -1,28 +1,26 @@
 package state
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 
+	"tagalong/guest/entry"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/mutant"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
-// Write is one call that a causal site has run.
+// Write is one call that a causal site ran under an earlier release, or that is kept.
 type Write struct {
 	Position uint64
 	ID       RequestID
 	Record   Record // its Age is that of the state it ran on
 	Effects  []function.Effect
 	Run      Run
-	From     uint64 // its stream, which isn't coded: the owner notes it for the merge
+
+	saw []seen // by its effects
 }
 
-// Run is what it takes to run a write again. The first three releases logged none, so their writes have no Method.
+// Run is a write's call. The first three releases logged none, so their writes have no Method.
 type Run struct {
 	Method   string
 	Argument []byte
@@ -42,7 +40,7 @@ type Run struct {
 	// Stops are its call's, which only the owner can store (version 7).
 	Stops []RequestID
 
-	// Unless shared is zero, Argument lacks, at an offset, the value of the effect with that number. See Write.Compact.
+	// Unless shared is zero, Argument lacks, at an offset, the value of the effect with that number.
 	shared, offset uint64
 }
 
@@ -79,7 +77,17 @@ func (w *Write) Code(c *wire.Coder) {
 	wire.Uint(c, &w.Position)
 	w.ID.Code(c)
 	w.Record.Code(c)
-	wire.Each(c, &w.Effects, CodeEffect)
+	if c.Reads() {
+		w.saw = nil
+	}
+	i := 0
+	wire.Each(c, &w.Effects, func(c *wire.Coder, e *function.Effect) {
+		if i == len(w.saw) {
+			w.saw = append(w.saw, seen{})
+		}
+		codeEffect(c, e, &w.saw[i])
+		i++
+	})
 	if wire.More(c, true) {
 		w.Run.Code(c)
 	} else {
@@ -88,18 +96,6 @@ func (w *Write) Code(c *wire.Coder) {
 	c.Require(func() bool {
 		return w.Run.shared == 0 || w.Run.shared <= uint64(len(w.Effects)) && w.Run.offset <= uint64(len(w.Run.Argument))
 	})
-}
-
-// Compact takes a large value out of the argument that it came in, or it would be stored and sent twice.
-func (w *Write) Compact() {
-	const large = 256
-	i := slices.IndexFunc(w.Effects, func(e function.Effect) bool { return len(e.Value) >= large })
-	if i < 0 || w.Run.shared != 0 {
-		return
-	}
-	if before, after, found := bytes.Cut(w.Run.Argument, w.Effects[i].Value); found {
-		w.Run.Argument, w.Run.shared, w.Run.offset = slices.Concat(before, after), uint64(i+1), uint64(len(before))
-	}
 }
 
 // Argument gives that of the write's call, whole.
@@ -118,7 +114,7 @@ func (w *Write) HasCall() bool { return w.Run.Method != "" }
 func (w *Write) Size() int {
 	bytes := 200 + len(w.Record.Result) + len(w.Run.Argument)
 	for i := range w.Effects {
-		bytes += 128 + len(w.Effects[i].Key) + len(w.Effects[i].Value) + len(w.Effects[i].Seen.Tally)
+		bytes += 128 + len(w.Effects[i].Key) + len(w.Effects[i].Value)
 	}
 	for _, id := range w.Run.Stops {
 		bytes += 16 + len(id)
@@ -126,61 +122,45 @@ func (w *Write) Size() int {
 	return bytes
 }
 
-// Merge applies a site's write, unless its request has been applied already, and reports whether it did.
-func (d *Draft) Merge(w *Write, now int64) (applied bool) {
-	id, first := d.recordOf(w)
-	backdated := d.backdate(w, now)
-	if first != nil && !mutant.On("merge counts a repeat twice") {
-		d.skip(w.Effects, first)
-		for _, b := range backdated {
-			d.skipBackdated(b, first)
-		}
-		return false
-	}
-	d.applyRun(w.Effects, cmp.Or(w.Run.Now, now), now)
-	for _, b := range backdated {
-		d.applyBackdated(b, w.Run.Now, now)
-	}
-	d.Header.Version++
-	record := w.Record
-	record.Version, record.Origin = d.Header.Version, d.OriginOf(w.Effects)
-	if d.Record(id, record); id != w.ID {
-		d.unkeepApplied(w.ID, &record)
-	}
-	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
-	d.endStep(w)
-	return true
+// seen is what an effect's call knew of a counter. It is only passed on, for an owner of the fifth release.
+type seen struct {
+	now             int64
+	stream, version uint64
+	tally           []byte
 }
 
-// skip tells the counters of a site's run that doesn't count.
-func (d *Draft) skip(effects []function.Effect, first *Record) {
-	d.noteHidden(effects, first.Version)
-	d.noteRepeat(effects, &first.Origin)
-}
-
-// Conflicts reports whether another call has taken the ID of a write that was answered "local", and so may yet be refused.
-func (d *Draft) Conflicts(w *Write) bool {
-	if !w.Run.Local || d.Cluster < version.Third || mutant.On("two calls under one ID both count") {
-		return false
+// codeEffect has a bit in the Op say that Kind and what was seen follow, and another that this has a version.
+func codeEffect(c *wire.Coder, e *function.Effect, saw *seen) {
+	const long, versioned = 0x40, 0x20
+	op := e.Op
+	if e.Kind != entry.Plain || saw.now != 0 || saw.stream != 0 {
+		op |= long
 	}
-	id, first := d.recordOf(w)
-	return id != w.ID && first == nil
-}
-
-// Repeats reports whether a write's request has been applied.
-func (d *Draft) Repeats(w *Write) bool {
-	_, first := d.recordOf(w)
-	return first != nil
-}
-
-// recordOf gives the key of a write's record, and the record if the write is a repeat. Two sites can't know that they have taken
-// different calls under one ID. Both were acknowledged, so the later is recorded beside the earlier.
-func (d *Draft) recordOf(w *Write) (RequestID, *Record) {
-	id := w.ID
-	record, _ := d.Recorded(id)
-	if record != nil && !record.isOf(w.Record.Digest, w.Record.Player) && !mutant.On("any call under a used ID is a repeat") {
-		id = id.beside(w.Record.Digest, w.Record.Player)
-		record, _ = d.Recorded(id)
+	if saw.version != 0 {
+		op |= versioned
 	}
-	return id, record
+	wire.Uint(c, &op)
+	if c.Reads() {
+		e.Op = op &^ (long | versioned)
+	}
+	wire.View(c, &e.Key)
+	wire.Bytes(c, &e.Value)
+	wire.Int(c, &e.N)
+	wire.Int(c, &e.At)
+	wire.String(c, &e.To.Function)
+	wire.String(c, &e.To.Name)
+	wire.String(c, &e.Method)
+	if op&long != 0 {
+		wire.Uint(c, &e.Kind)
+		wire.Int(c, &saw.now)
+		wire.Uint(c, &saw.stream)
+		wire.Bytes(c, &saw.tally)
+	}
+	if op&versioned != 0 {
+		wire.Uint(c, &saw.version)
+	}
+	c.Require(func() bool {
+		return (e.Kind == entry.Plain || e.Kind == entry.Value && len(e.Value) == 8) && (e.At >= 0 || e.Op == function.SetTimer) &&
+			(len(saw.tally) == 0 || wire.Decode(saw.tally, new(tally)) == nil)
+	})
 }

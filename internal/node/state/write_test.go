@@ -16,6 +16,7 @@ func TestAWriteKeepsItsCall(t *testing.T) {
 		Position: 7, ID: ParseRequestID("a"), Record: Record{Player: "ann", Result: []byte("1")},
 		Effects: []function.Effect{{Op: function.Put, Key: "k", Value: []byte("v")}},
 		Run:     Run{Method: "set", Argument: []byte("{}"), Caller: call.Caller{Kind: call.Player, ID: "ann"}, Now: 5, Seed: 9, Blind: true, Base: 3, Stops: []RequestID{anyID}},
+		saw:     []seen{{now: 5, stream: 2, version: 3, tally: wire.Encode(new(tally))}},
 	}
 	var got Write
 	if err := wire.Decode(wire.Encode(&w), &got); err != nil || !reflect.DeepEqual(got, w) {
@@ -57,14 +58,13 @@ func TestAStreamKeepsItsDoubts(t *testing.T) {
 	}
 }
 
-func TestAValueThatCameInTheArgumentIsLoggedOnce(t *testing.T) {
+func TestAnArgumentThatWasLoggedWithoutItsValueIsWhole(t *testing.T) {
 	value := strings.Repeat("x", 1000)
 	argument := `{"value":"` + value + `"}`
 	w := Write{
-		ID: ParseRequestID("a"), Run: Run{Method: "put", Argument: []byte(argument)},
+		ID: ParseRequestID("a"), Run: Run{Method: "put", Argument: []byte(`{"value":""}`), shared: 2, offset: 10},
 		Effects: []function.Effect{{Op: function.Delete, Key: "old"}, {Op: function.Put, Key: "k", Value: []byte(value)}},
 	}
-	w.Compact()
 	var got Write
 	stored := wire.Encode(&w)
 	if err := wire.Decode(stored, &got); err != nil || string(got.Argument()) != argument || len(stored) > 1100 {

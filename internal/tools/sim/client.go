@@ -332,11 +332,6 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 		c.tokens[r.group], r.tokens = reply.Session, recent(r.tokens, reply.Session)
 	}
 	c.versions[r.group] = max(c.versions[r.group], reply.Version)
-	if token, _ := session.Parse(reply.Session); reply.Saved == call.SavedYes && len(token.Past.Pending) > 0 && token.Past.Pending[0].Stream != 0 {
-		if c.stats["early writes"]++; r.careful {
-			c.stats["early writes with no local ones"]++
-		}
-	}
 	if reply.Saved == call.SavedLocal && r.id != "" {
 		c.stats["local writes"]++
 		if len(r.receipts) == 0 {

@@ -35,24 +35,6 @@ func (g aside) lacksCause(at *machine) error {
 
 const putCause, putEffect = `{"key":"cause","value":"x"}`, `{"key":"effect","value":"x"}`
 
-var _ = copiesStories.tell(
-	story{"a site that has restarted in a cut-off domain refuses a write, and says why", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		back := s.isolate(s.c, s.d)
-		g.addLocally(s.c)
-		s.restart(s.c)
-		s.pass(time.Second)
-		req, began := invoking(g.Group, "add", `{"key":"n","n":1}`, ""), s.now
-		req.Timeout = 10 * time.Second
-		if err := s.callAt(s.c, req).Err; err == nil || err.Code != call.NoQuorum || err.MaybeApplied || s.now-began > 3*time.Second {
-			s.failf("after %v the write gives %+v", s.now-began, err)
-		}
-		s.after(200*ms, back)
-		g.add(s.c)
-		g.mustCount(3)
-	}, nil},
-)
-
 func TestASiteThatRestartsWhileCutOffTakesLocalWrites(t *testing.T) {
 	t.Parallel()
 	shows(t, "restarted-cut-off-site-refuses-writes", func(s *stage) error {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/env"
 	"tagalong/internal/member"
 )
 
@@ -70,51 +69,6 @@ func (s *stage) exportWithoutBuddy(removed member.Standing) (lack error) {
 	s.setStanding(member.Active, s.d)
 	return lack
 }
-
-var _ = copiesStories.tell(
-	story{"a site is out, and its buddy is removed after a drain", causal, func(s *stage) {
-		if lack := s.exportWithoutBuddy(member.RemovedDrained); lack != nil {
-			s.failf("%v", lack)
-		}
-	}, []string{"drained buddy counts as a lost disk"}},
-
-	story{"a site is out, and its buddy is removed as dead during a drain", causal, func(s *stage) {
-		if s.exportWithoutBuddy(member.Removed) == nil {
-			s.failf("the archive passes for whole")
-		}
-	}, nil},
-
-	story{"a site is killed twice while its buddy is out", causal, func(s *stage) {
-		g := s.crashBesideAbsentBuddy(true, 2)
-		archive := g.export()
-		if archive.Lack() != nil {
-			s.failf("%v", archive.Lack())
-		}
-		s.mustWork(g.restore(archive))
-		g.mustCount(2)
-		s.deployExport("mended kv")
-		g.mustRun(s.owner, "plus", `{"key":"n","n":1}`, 2, nil)
-		s.mustWork(g.delete())
-	}, nil},
-
-	story{"a site goes back to before a write that only its absent buddy holds", causal, func(s *stage) {
-		s.goBackBesideAbsentBuddy(false, func() {})
-	}, nil},
-
-	story{"a site's volume moves, and a copy from before such a write is started on the first machine", causal, func(s *stage) {
-		s.remember()
-		s.c.crash()
-		first := s.c.watermark
-		s.c.watermark = env.Watermark{}
-		s.c.start()
-		s.await(repairWithin, s.weakness)
-		s.goBackBesideAbsentBuddy(false, func() { s.c.watermark = first })
-	}, []string{"watermark speaks for a run elsewhere"}},
-
-	story{"a site's machine goes back with its memory, to before such a write", causal, func(s *stage) {
-		s.goBackBesideAbsentBuddy(true, func() {})
-	}, []string{"lineage needs no hearing"}},
-)
 
 func TestAFarSitesPowerCutBesideAnAbsentBuddyHoldsNothingUp(t *testing.T) {
 	t.Parallel()

@@ -19,29 +19,6 @@ func (g aside) mustReadAfterRestart(m *machine) {
 }
 
 var _ = copiesStories.tell(
-	story{"a site with no pending write restarts while it is cut off", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		s.pass(2 * time.Second)
-		s.isolate(s.c)
-		s.restart(s.c)
-		s.pass(200 * ms)
-		g.mustReadAt(s.c)
-	}, nil},
-
-	story{"a site with no pending write restarts while it is cut off with a neighbour", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		s.pass(2 * time.Second)
-		s.isolate(s.c, s.d)
-		g.mustReadAfterRestart(s.c)
-	}, nil},
-
-	story{"a site with a pending write restarts while it is cut off with a neighbour", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		s.isolate(s.c, s.d)
-		s.pass(4 * time.Second)
-		g.addLocally(s.c)
-		g.mustReadAfterRestart(s.c)
-	}, nil},
 
 	story{"nodes that have only refused or watched a causal group are cut off", causal, func(s *stage) {
 		g := s.asideAt()

@@ -1,32 +1,15 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/node/keyspace"
 	"tagalong/internal/tools/history"
 	"tagalong/internal/wire"
 )
 
 var _ = copiesStories.tell([]story{
-	{"a site loses its disk, and its buddy does as soon as all looks well", causal, func(s *stage) {
-		s.openFar(s.g.Group, s.c)
-		mute := s.drop(s.c, anyone, wire.Call)
-		s.do(s.c, withNoID(s.put()))
-		s.c.replaceDisk(newDisk())
-		mute()
-		holders := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool {
-			empty := true
-			m.disk.Scan(keyspace.Effect.Start(), keyspace.Effect.End(), func(_, _ []byte) bool { empty = false; return false })
-			return empty
-		})
-		s.c.start()
-		s.await(repairWithin, s.weakness)
-		holders[0].replaceDisk(newDisk())
-	}, []string{"pending writes hide a lost disk"}},
 
 	{"an owner and a copy are cut off together", bounded, func(s *stage) {
 		s.useCopy(s.c)
@@ -80,34 +63,6 @@ var _ = copiesStories.tell([]story{
 		s.pass(1200 * ms)
 		s.do(s.c, s.dump())
 	}, []string{"proof dates from the latest renewal"}},
-
-	{"a site is cut off as it answers its first call", causal, func(s *stage) {
-		player, first := s.newClient(s.c), s.dump()
-		first.noStandby = true
-		s.as(player, s.c, first)
-		s.isolate(s.c)
-		if reply := outcome(s.world, func(then func(call.Reply)) { player.attempt(s.put(), s.c, time.Second, then) }); reply.Saved != call.SavedLocal {
-			s.failf("the site refuses a write: %v", reply.Err)
-		}
-	}, nil},
-
-	{"a buddy misses a write, and gets the next", causal, func(s *stage) {
-		s.openFar(s.g.Group, s.c)
-		s.drop(s.c, anyone, wire.Call)
-		s.delay(s.c, anyone, wire.Hold, func() { s.begin(s.c, withNoID(s.put())) })
-		s.do(s.c, withNoID(s.put()))
-	}, []string{"buddy holds past a gap"}},
-
-	{"a site is wiped while only its buddy has a write", causal, func(s *stage) {
-		s.openFar(s.g.Group, s.c)
-		s.drop(anyone, s.owner, wire.Call)
-		player := s.newClient(s.c)
-		s.as(player, s.c, withNoID(s.put()))
-		s.c.replaceDisk(newDisk())
-		s.c.start()
-		s.pass(500 * ms)
-		s.as(player, s.owner, s.dump())
-	}, []string{"seal before the buddies are drained"}},
 
 	{"a site is removed, hasn't heard, and takes a write", causal, func(s *stage) {
 		s.openFar(s.g.Group, s.c)

@@ -95,37 +95,6 @@ var _ = copiesStories.tell(
 		}
 	}, []string{"an owner holds reads unconfirmed"}},
 
-	story{"a saved write is repeated at a cut-off site, whose copy would refuse it", causal, func(s *stage) {
-		g, _ := s.cutOffPurse()
-		g.add(s.owner)
-		spend := invoking(g.Group, "spend", `{"key":"n","n":2}`, "spend")
-		s.expect(s.owner.Name, spend, `{"count":0}`)
-		s.mustBeRefused(s.callAt(s.c, spend), true)
-		spend.ID, spend.FreshID = s.timedID(0), true
-		s.mustBeRefused(s.callAt(s.c, spend), false)
-	}, []string{"a site denies a write that it may have missed"}},
-
-	story{"a local write is repeated at the owner, whose state would refuse it", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		spend := invoking(g.Group, "spend", spendOne, "spend")
-		g.writeLocally("spend", spendOne, spend.ID)
-		s.mustWork(g.callWith("", s.owner, "spend", spendOne, "").Err)
-		s.mustBeRefused(s.callAt(s.owner, spend), true)
-		back()
-		s.pass(3 * time.Second)
-		s.expect(s.owner.Name, spend, `{"count":0}`)
-		s.mustBeRefused(g.callWith("", s.owner, "spend", spendOne, "another"), false)
-	}, []string{"an owner denies a write that a site may hold"}},
-
-	story{"a write under a program's own ID is refused beside a site that is out", causal, func(s *stage) {
-		g, _ := s.cutOffPurse()
-		for _, entry := range []*machine{s.owner, s.c} {
-			spend := invoking(g.Group, "spend", `{"key":"n","n":2}`, s.timedID(0))
-			spend.Order.Nonce = 2
-			s.mustBeRefused(s.callAt(entry, spend), false)
-		}
-	}, nil},
-
 	story{"an entry passes on the news of a delete that its site has missed", causal, func(s *stage) {
 		g := s.carefulAt(s.c)
 		s.drop(anyone, s.c, wire.Update, wire.Hint)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
@@ -138,7 +136,7 @@ func (g aside) replaceBox(back func()) (bringBack func()) {
 func (g aside) outlastPin(id string) {
 	g.mustWork(g.callWith("", g.owner, "add", `{"key":"n","n":10}`, id).Err)
 	g.owner.amend(g.Group, func(h *state.Header) {
-		h.Version, h.Requests.Count = h.Version+state.MaxPinned, h.Requests.Count+state.MaxPinned
+		h.Version, h.Requests.Count = h.Version+200_000, h.Requests.Count+200_000
 	})
 	g.pass(time.Second)
 	g.sleep(2 * time.Minute)
@@ -148,185 +146,3 @@ func (g aside) outlastPin(id string) {
 	}
 	g.mustGet(call.RequestExpired, g.callWith("", g.owner, "add", `{"key":"n","n":10}`, id))
 }
-
-var _ = copiesStories.tell(
-	story{"writes spend what only a skipped run gave them", causal, func(s *stage) {
-		g, back := s.skipAMove()
-		s.slowCalls, s.slowTime = pick(s.rand, 0, 0.3), 5*ms
-		from := "bank"
-		for i := range 100 { // more than one commit runs again
-			to := fmt.Sprint("purse", i%2)
-			g.writeLocally("move", `{"key":"`+from+`","item":"`+to+`"}`, "")
-			from = to
-		}
-		back()
-		g.mustHaveCounts(`{"purse1":0,"safe":1}`)
-	}, []string{"write builds on a skipped run"}},
-
-	story{"a write spends what a blind run gave it, which was repeated under other code", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		g.writeLocally("bump", `{"key":"bank","n":5}`, "twice")
-		g.writeLocally("move", `{"key":"bank","item":"purse"}`, "")
-		s.deployExport("stingy purse kv")
-		s.mustWork(g.callWith("", s.owner, "bump", `{"key":"bank","n":5}`, "twice").Err)
-		back()
-		g.mustHaveCounts(`{"n":1,"purse":0}`)
-	}, []string{"blind runs are alike across a deploy"}},
-
-	story{"a take runs again beside an add that its site never saw", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		g.writeLocally("add", `{"key":"other","n":1}`, "twice")
-		g.writeLocally("take", `{"key":"n"}`, "take")
-		s.mustWork(g.callWith("", s.owner, "add", `{"key":"other","n":1}`, "twice").Err)
-		s.mustWork(g.callWith("", s.owner, "add", `{"key":"n","n":20}`, "").Err)
-		s.pass(time.Second)
-		back()
-		g.mustHaveCounts(`{"n":20,"other":1}`)
-		s.expect(s.owner.Name, invoking(g.Group, "take", `{"key":"n"}`, "take"), `{"count":1}`)
-	}, []string{"second run takes adds that the first never saw"}},
-
-	story{"a write that is refused when it runs again waits for an operator", causal, func(s *stage) {
-		g, id := s.refuseASpend()
-		g.retry(id)
-		g.awaitKept(1, "refused")
-		g.fillBank()
-		// It stays through a deploy, a retry of all else, and a move.
-		s.deployExport("purse kv")
-		g.mustReview(service.Review{Action: service.RetryFailed})
-		s.voter(&group{Group: g.Group}, s.d, s.a, s.b)
-		g.mustHaveCounts(`{"bank":5,"later":7,"safe":1}`)
-		g.retry(g.awaitKept(1, "refused")...)
-		g.awaitKept(0, "")
-		s.expect(s.owner.Name, invoking(g.Group, "spend", `{"key":"bank","n":1}`, "spend"), `{"count":4}`)
-		g.mustHaveCounts(`{"bank":4,"later":7,"safe":1}`)
-	}, []string{"write that can't be merged is dropped"}},
-
-	story{"a client sends a kept write again", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		g.writeLocally("add", `{"key":"n","n":10}`, "add")
-		g.replaceBox(back)()
-		g.awaitKept(1, "retired")
-		s.expect(s.owner.Name, invoking(g.Group, "add", `{"key":"n","n":10}`, "add"), `{"count":11}`)
-		g.awaitKept(0, "")
-	}, []string{"kept write outlives its request's commit"}},
-
-	story{"a kept write is exported, discarded and imported", causal, func(s *stage) {
-		g, id := s.refuseASpend()
-		archive := g.export()
-		g.mustReview(service.Review{Action: service.DiscardFailed, IDs: []string{id}})
-		g.awaitKept(0, "")
-		for _, archive.Exact = range []bool{true, false, true} {
-			s.mustWork(g.restore(archive))
-			g.awaitKept(1, "now refused")
-		}
-		g.fillBank()
-		g.retry(id)
-		g.mustHaveCounts(`{"bank":4,"later":7,"safe":1}`)
-	}, nil},
-
-	story{"an import undoes a kept write's retry", causal, func(s *stage) {
-		g, id := s.refuseASpend()
-		g.fillBank()
-		archive := g.export()
-		g.retry(id)
-		archive.Exact = false
-		s.mustWork(g.restore(archive))
-		g.awaitKept(1, "now refused")
-		g.retry(id)
-		g.mustHaveCounts(`{"bank":4,"later":7,"safe":1}`)
-	}, []string{"a retry believes an undone record"}},
-
-	story{"a box returns after a second has taken its name", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		g.writeLocally("add", `{"key":"n","n":10}`, "sent again")
-		g.writeLocally("add", `{"key":"bank","n":3}`, "")
-		last := g.writeLocally("spend", `{"key":"bank","n":2}`, "")
-		bringBack := g.replaceBox(back)
-		s.mustGet(call.SessionLost, g.callWith(last.Session, s.owner, "count", `{"key":"n"}`, ""))
-		s.mustWork(g.callWith("", s.owner, "add", `{"key":"n","n":10}`, "sent again").Err)
-		bringBack()
-		ids := g.awaitKept(2, "retired")
-		g.mustHaveCounts(`{"n":11}`)
-		g.retry(ids[1], ids[0]) // they run in their own order
-		g.awaitKept(0, "")
-		g.mustHaveCounts(`{"bank":1,"n":11}`)
-	}, []string{"a retired disk takes its writes with it"}},
-
-	story{"a box hears that its disk was retired, and is killed before it has set that aside", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		g.writeLocally("add", `{"key":"n","n":10}`, "")
-		s.c.crash()
-		retired := s.c.disk
-		g.replaceBox(back)
-		for range 2 {
-			s.c.replaceDisk(retired)
-			s.c.start()
-			for until := s.now + progressWithin; s.c.disk == retired; s.pass(100 * time.Microsecond) {
-				if s.now > until {
-					s.failf("the node goes on with its retired disk")
-				}
-			}
-			retired = &disk{reader: reader{keys: retired.keys.Copy()}} // with all that it had heard
-		}
-		s.await(repairWithin, s.weakness)
-		g.awaitKept(1, "retired")
-	}, []string{"only news shows that a disk is retired"}},
-
-	story{"a box returns with writes whose calls an earlier release didn't store", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		g.writeLocally("add", `{"key":"n","n":10}`, "")
-		s.c.crash()
-		for key, value := range s.c.disk.keys.Copy().Scan {
-			if key[0] == byte(keyspace.Effect) {
-				s.c.disk.keys.Set(key, value[:bytes.LastIndex(value, []byte("\x03add"))])
-			}
-		}
-		g.replaceBox(back)()
-		ids := g.awaitKept(1, "retired")
-		if changes := g.mustReview(service.Review{}).Failed[0].Changes; changes != `add "c/n" 10` {
-			s.failf("the write is listed as %q", changes)
-		}
-		g.retry(ids...)
-		g.mustHaveCounts(`{"n":11}`)
-	}, nil},
-
-	story{"a box returns after it was removed as dead", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		last := g.writeLocally("add", `{"key":"n","n":10}`, "")
-		s.removeInOrder(s.c)
-		s.pass(5 * time.Second)
-		s.mustGet(call.SessionLost, g.callWith(last.Session, s.owner, "count", `{"key":"n"}`, ""))
-		back()
-		g.retry(g.awaitKept(1, "retired")...)
-		g.mustHaveCounts(`{"n":11}`)
-	}, nil},
-
-	story{"a retired disk returns twice", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		g.writeLocally("add", `{"key":"n","n":10}`, "")
-		bringBack := g.replaceBox(back)
-		s.mustWork(g.callWith("", s.owner, "add", `{"key":"n","n":1}`, "").Err)
-		bringBack()
-		g.mustReview(service.Review{Action: service.DiscardFailed, IDs: g.awaitKept(1, "retired")})
-		bringBack()
-		s.pass(10 * time.Second)
-		g.awaitKept(0, "")
-	}, []string{"each holder's copy of a write is kept"}},
-
-	story{"a site stays out until its group has forgotten a request that it ran too", causal, func(s *stage) {
-		g, back := s.cutOffPurse()
-		id := s.timedID(0)
-		g.writeLocally("add", `{"key":"first","n":1}`, "never forgotten")
-		g.writeLocally("add", `{"key":"n","n":10}`, id)
-		g.outlastPin(id)
-		last := g.writeLocally("add", `{"key":"last","n":1}`, "")
-		back()
-		ids := g.awaitKept(2, "out for so long")
-		g.mustHaveCounts(`{"first":1,"n":11}`)
-		s.mustGet(call.SessionLost, g.callWith(last.Session, s.c, "count", `{"key":"n"}`, ""))
-		g.mustReview(service.Review{Action: service.DiscardFailed, IDs: ids[:1]})
-		g.retry(ids[1])
-		g.add(s.c)
-		g.mustHaveCounts(`{"first":1,"last":1,"n":12}`)
-	}, []string{"absent site pins every record", "write from behind the horizon is merged"}},
-)

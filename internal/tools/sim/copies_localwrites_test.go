@@ -39,29 +39,6 @@ func takeAsTheCutBegins(s *stage, late time.Duration) {
 
 // Rule 13 of docs/protocol.md.
 var _ = copiesStories.tell(
-	story{"a domain is cut off, and its site is written and read before it knows", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		s.isolate(s.c, s.d)
-		wrote := g.callWith("", s.c, "put", putCause, "")
-		g.mustBeLocal(wrote)
-		g.mustShow(wrote.Session, s.c, "cause", "x")
-	}, []string{"a forwarded call never comes back"}},
-
-	story{"an owner is cut off with its site, just before a write there", causal, func(s *stage) {
-		g := s.asideAt(s.owner)
-		back := s.isolate(s.owner)
-		g.addLocally(s.owner)
-		back()
-		g.mustCount(2)
-	}, nil},
-
-	story{"a take is forwarded as a cut begins, and arrives when it heals", causal, func(s *stage) {
-		takeAsTheCutBegins(s, 3*time.Second)
-	}, []string{"a forwarded write never expires"}},
-
-	story{"a take is forwarded as a cut begins, and arrives just after its site has answered", causal, func(s *stage) {
-		takeAsTheCutBegins(s, 0)
-	}, []string{"a site takes a write back at once"}},
 
 	story{"a write comes from a site that knows only the last owner's clock", causal, func(s *stage) {
 		g := s.asideAt(s.c)
@@ -71,21 +48,6 @@ var _ = copiesStories.tell(
 			s.failf("the write takes %v", s.now-began)
 		}
 	}, nil},
-
-	story{"a far site that has lost the owner, but not its buddy, runs a write that reads", causal, func(s *stage) {
-		g := s.farAt(s.c)
-		s.isolate(s.c, s.d)
-		s.pass(6 * time.Second)
-		g.addLocally(s.c)
-	}, nil},
-
-	story{"a far site has lost the owner, and its buddy stores a blind write before it does", causal, func(s *stage) {
-		g := s.farAt(s.c)
-		s.isolate(s.c, s.d)
-		s.pass(6 * time.Second)
-		s.after(400*ms, s.c.stallDisk())
-		g.mustBeLocal(g.callWith("", s.c, "put", putCause, "")) // one that reads would stay here until its time is checked
-	}, []string{"a write that ran in a cut counts as saved"}},
 
 	story{"a cut-off site's disk stalls under a write, and it is read", causal, func(s *stage) {
 		s.useCopy(s.c)
@@ -97,13 +59,6 @@ var _ = copiesStories.tell(
 		s.pass(100 * ms)
 		s.do(s.c, s.dump())
 	}, []string{"site shows an unsynced write"}},
-
-	story{"a client reads another's local write, and goes to a site in reach", causal, func(s *stage) {
-		g := s.asideAt(s.c, s.d)
-		s.isolate(s.c)
-		s.mustBeLocal(g.callWith("", s.c, "put", putCause, ""))
-		s.mustGet(call.SessionBehind, g.callWith(g.mustShow("", s.c, "cause", "x").Session, s.d, "dump", `{}`, ""))
-	}, []string{"token omits pending writes"}},
 
 	story{"a near site's power is cut while its neighbours are out", causal, func(s *stage) {
 		s.keepsMemory = false

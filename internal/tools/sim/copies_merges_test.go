@@ -17,24 +17,6 @@ func init() {
 }
 
 var _ = copiesStories.tell(
-	story{"a counter is renewed while a site is cut off with an add to it", causal, func(s *stage) {
-		release := s.strand(s.counting("open", 1, 6*time.Second))
-		s.stranded(s.counting("hit", 20, 0))
-		s.do(s.d, s.counting("renew", 0, time.Minute))
-		s.pass(6 * time.Second)
-		release()
-		s.pass(5 * time.Second)
-		s.mustPeek(s.owner, "21")
-	}, []string{"add misses its renewed counter"}},
-
-	story{"a cut-off site gives a counter an end, which passes", causal, func(s *stage) {
-		release := s.strand(s.counting("hit", 5, 0))
-		s.stranded(s.counting("open", 1, 2*time.Second))
-		s.pass(3 * time.Second)
-		release()
-		s.pass(5 * time.Second)
-		s.mustPeek(s.owner, "")
-	}, []string{"counter misses the end that an add gave it"}},
 
 	story{"a bounded counter is renewed in time, unknown to a copy", bounded, func(s *stage) {
 		s.do(s.owner, s.counting("open", 7, 3*time.Second))

@@ -85,23 +85,6 @@ var _ = copiesStories.tell(
 		g.mustShow(wrote.Session, s.c, "cause", "x")
 	}, []string{"an answer outruns its site's copy"}},
 
-	story{"a site is cut off just after it has told a watcher of another's write", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		watch, session := invoking(g.Group, "dump", `{}`, ""), ""
-		watch.Watch, watch.After = true, g.callWith("", s.c, "dump", `{}`, "").Version
-		s.c.process.post(func() {
-			s.c.process.node.Call(watch, func(reply call.Reply) {
-				s.isolate(s.c)
-				session = reply.Session
-			})
-		})
-		s.pass(100 * ms)
-		s.mustWork(g.callWith("", s.d, "put", putCause, "").Err)
-		s.pass(2 * time.Second)
-		g.mustShow(session, s.c, "cause", "x")
-		s.mustWork(g.callWith(session, s.c, "put", putEffect, "").Err)
-	}, nil},
-
 	story{"a write takes a short cut, and its site hears no more of the owner", causal, func(s *stage) {
 		g := s.carefulAt(s.c)
 		s.drop(g.abroad(), s.c, wire.Answer, wire.Update)

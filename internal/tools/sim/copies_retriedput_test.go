@@ -211,25 +211,6 @@ var _ = copiesStories.tell(
 		r.session = r.callAt(r.entry, req).Session
 		r.read()
 	}), nil},
-
-	story{"a client overwrites its own pending puts, by its session and by its order", causalAtSecond, func(s *stage) {
-		g := s.farAt(s.c)
-		s.hold(s.c, s.owner, wire.Call)
-		began := s.now
-		first := g.putFresh("1", s.c, "").Session
-		g.putFresh("2", s.c, first)
-		g.putFresh("3", s.c, first, call.Earlier{ID: idOf("2"), Nonce: 1})
-		g.putFresh("4", s.c, first, call.Earlier{ID: idOf("3"), Nonce: 1})
-		if s.now-began > 500*ms {
-			s.failf("the calls wait %v for the owner", s.now-began)
-		}
-	}, nil},
-
-	story{"players share a key at a site that is cut off", causal, func(s *stage) { shareAKey(s, call.Request{FreshID: true}) }, nil},
-	story{"players who don't mark their IDs fresh share a key at a site that is cut off", causal, func(s *stage) { shareAKey(s, call.Request{}) }, nil},
-	story{"players with no standby share a key at a site that is cut off", causal, func(s *stage) {
-		shareAKey(s, call.Request{FreshID: !s.unmarked, NoStandby: true})
-	}, nil},
 )
 
 // shows plays a story whose check is expected to fail.

@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"strings"
-	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/service"
 )
 
 // deployFussy deploys kv with a migration that fails on any counter.
@@ -49,24 +47,3 @@ func (s *stage) awaitFailedCount(want int64) {
 		return ""
 	})
 }
-
-var _ = copiesStories.tell(story{"a migration fails only on the writes of a site that was cut off", causal, func(s *stage) {
-	s.useCopy(s.c)
-	back, late := s.isolate(s.c), s.add(0)
-	late.arg.Key = "late"
-	s.do(s.c, late)
-	s.deployFussy()
-	s.stranger().must(s.put(), s.owner, progressWithin)
-	back()
-	s.awaitFailedCount(1)
-	s.pass(20 * time.Second)
-	listed, _ := s.review(service.Review{Action: service.ListFailed})
-	if len(listed.Failed) != 1 || listed.Failed[0].Kind != "writes" || listed.Failed[0].Attempts < 2 || listed.Failed[0].Attempts > 12 {
-		s.failf("the list is %+v", listed)
-	}
-	if _, err := s.review(service.Review{Action: service.DiscardFailed, IDs: []string{listed.Failed[0].ID}}); err == nil || err.Code != call.Conflict {
-		s.failf("discarding them gives %v", err)
-	}
-	s.migrateAt(s.owner)
-	s.awaitFailedCount(0)
-}, []string{"failed migration goes unlisted"}})

@@ -7,13 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/function"
-	"tagalong/internal/node"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/service"
-	"tagalong/internal/wire"
 )
 
 // leftLate plays in a cluster of the second release's making, which migrated groups beside their open streams. There e1 was cut off
@@ -66,96 +62,6 @@ func (s *stage) formerValues() string {
 	}
 	return ""
 }
-
-var _ = copiesStories.tell(
-	story{"writes that the second release left late arrive", causal, leftLate(func(s *stage, back func()) {
-		back()
-		s.awaitFailedCount(1)
-		s.expectLateWrites()
-		dump := invoking(named("kv", "stalled"), "dump", `{}`, "")
-		if reply := s.callAt(s.c, dump); reply.Node == s.c.Name {
-			s.failf("the site shows %s, as if that held its writes", reply.Result)
-		}
-		rejoin := s.isolate(s.c)
-		s.pass(2 * time.Second)
-		if reply := s.callAt(s.c, dump); reply.Err == nil {
-			s.failf("once it is cut off, the site shows %s", reply.Result)
-		}
-		rejoin()
-		s.demand("deploy", s.movingDeployment("kv"))
-		s.awaitFailedCount(0)
-		s.pass(5 * time.Second)
-		s.expect("e3", dump, `{"counts":{"late":4,"n":11},"values":{}}`)
-		s.await(progressWithin, s.formerValues)
-	}), []string{
-		"old code's write merges as it is", "late write doesn't see the repeat before it", "stalled stream goes unlisted",
-		"site lays old code's writes over migrated state",
-	}},
-
-	story{"a count is taken before the second release's late adds to it arrive", causal, leftLate(func(s *stage, back func()) {
-		late := named("kv", "late")
-		lift := s.drop(s.c, anyone, wire.Call)
-		back()
-		s.expect("e4", invoking(late, "take", `{"key":"n"}`, ""), `{"count":11}`)
-		s.pass(time.Second)
-		lift()
-		s.pass(10 * time.Second)
-		s.expect("e3", invoking(late, "count", `{"key":"n"}`, ""), `{"count":2}`)
-	}), nil},
-
-	story{"a count is moved by a put before the second release's late adds to it arrive", causal, leftLate(func(s *stage, back func()) {
-		s.deployExport("putting kv")
-		back()
-		s.pass(10 * time.Second)
-		s.expectLateWrites()
-	}), nil},
-
-	story{"the second release's late writes would change a message that a migration has sent", causal, leftLate(func(s *stage, back func()) {
-		g := aside{s, named("kv", "late")}
-		s.deployExport("handing kv")
-		back()
-		g.retry(g.awaitKept(3, "a message or a timer")...)
-		g.awaitKept(1, "a message or a timer")
-		if changes := g.mustReview(service.Review{}).Failed[0].Changes; !strings.Contains(changes, `c/n" 2`) {
-			s.failf("the add of 2 is listed as %q", changes)
-		}
-		s.deployExport("putting kv")
-		s.pass(time.Minute)
-		g.retry(g.awaitKept(1, "")...)
-		g.awaitKept(0, "")
-		s.expectLateWrites()
-		s.expect("e4", invoking(named("kv", "bank"), "count", `{"key":"n"}`, ""), `{"count":11}`)
-		s.await(progressWithin, s.formerValues)
-	}), []string{"late writes are merged whatever the migration does"}},
-
-	story{"the second release's late writes meet a migration that asks for the time", causal, leftLate(func(s *stage, back func()) {
-		s.deployExport("dating kv")
-		back()
-		aside{s, named("kv", "late")}.awaitKept(3, "asks for the time")
-	}), nil},
-
-	story{"the second release has left late a put of a number", causal, leftLateWith("1234", func(s *stage, back func()) {
-		g := aside{s, named("kv", "late")}
-		back()
-		g.await(progressWithin, func() string {
-			listed := g.mustReview(service.Review{}).Failed
-			if len(listed) == 0 || !strings.Contains(listed[0].Changes, `word" "1234"`) || !strings.Contains(listed[0].Cause, "changes a number") {
-				return "the group lists " + string(encode(listed))
-			}
-			return ""
-		})
-	}), []string{"late put of a number is merged by difference"}},
-
-	story{"a deploy drops the migration that the second release's late writes need", causal, leftLate(func(s *stage, back func()) {
-		code := function.Code{Module: "fussy", Export: "settled kv"}
-		s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
-			at.Deploy("kv", code, functions[code.Export].manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
-		})
-		back()
-		s.pass(5 * time.Second)
-		s.expectLateWrites()
-	}), []string{"only the current code translates"}},
-)
 
 // The migration of "putting kv" moves counters by puts. That of "handing kv" also sends the count of kv/late to kv/bank,
 // and that of "dating kv" asks for the time.

@@ -102,32 +102,6 @@ func (g aside) mustEndNew(count int, version uint64) {
 }
 
 var _ = deploysStories.tell(
-	story{"a postponed hook is dropped, rolled back and rolled forward", causal, func(s *stage) {
-		g, back := s.undoPostponedHook()
-		if s.chance(0.5) {
-			back()
-			s.pass(10 * time.Second)
-		}
-		s.deployWall("new wall", 1)
-		g.mustCount(2)
-		back()
-		g.mustEndNew(2, 5)
-	}, nil},
-
-	story{"a group is restored that was saved while its postponed hook was rolled back, or forward again", causal, func(s *stage) {
-		g, back := s.undoPostponedHook()
-		undone := g.export()
-		s.deployWall("new wall", 1)
-		g.mustCount(2)
-		owed := g.export()
-		back()
-		g.mustEndNew(2, 5)
-		undone.Migrate, owed.Migrate = true, true
-		s.mustWork(g.restore(undone))
-		g.mustEndNew(2, 5)
-		s.mustWork(g.restore(owed))
-		g.mustEndNew(2, 5)
-	}, nil},
 
 	story{"a bad hook comes and goes with no call, while a site is out", causal, func(s *stage) {
 		g := s.oldWallAt(s.c)
@@ -181,21 +155,6 @@ var _ = deploysStories.tell(
 		g.mustEndNew(1, 3)
 	}, nil},
 
-	story{"a cut-off site is written before a bad hook comes and goes, or after", causal, func(s *stage) {
-		s.writeAround(s.chance(0.5), func() {
-			s.deployWall(pick(s.rand, "moving wall", "failing wall"), 1)
-			s.deployWall("old wall", 2)
-		}).mustEndNew(2, 3)
-	}, nil},
-
-	story{"a cut-off site is written by the old code, after a hook that its group skips", causal, func(s *stage) {
-		g := s.writeAround(false, func() {
-			s.deployWall("growing wall", 1)
-			s.deployWall("new wall", 1)
-		})
-		g.mustEndNew(1, 3)
-	}, nil},
-
 	story{"a group that has skipped a bad hook is saved while a good one is postponed", causal, func(s *stage) {
 		g := s.oldWallAt(s.c)
 		s.deployWall("failing wall", 1)
@@ -206,34 +165,6 @@ var _ = deploysStories.tell(
 		g.mustEndNew(1, 4)
 		s.mustWork(g.restore(archive))
 		g.mustEndNew(1, 4)
-	}, nil},
-
-	story{"an owner that lacks the old code is read beside a silent site, after a hook has been dropped", causal, func(s *stage) {
-		g, back := s.readBeyondHook(true, 0)
-		for release := range 4 { // so that no node loads the first at its start
-			s.deployWall("moving wall", release+2)
-		}
-		s.deployWall("new wall", 2)
-		s.restart(s.owner)
-		for range 10 {
-			s.expect(s.owner.Name, invoking(g.Group, "count", `{}`, ""), `{"count":1}`)
-		}
-		back()
-	}, nil},
-
-	story{"a group is imported that was saved while a bad hook was postponed", causal, func(s *stage) {
-		g := s.oldWallAt(s.c)
-		back := g.postponeWall("moving wall")
-		archive := g.export()
-		back()
-		g.mustEndNew(1, 2)
-		s.deployWall("old wall", 2)
-		if err := g.restore(archive); err == nil || err.Code != call.Conflict {
-			s.failf("an import with no answer gives %v", err)
-		}
-		archive.Keep = true
-		s.mustWork(g.restore(archive))
-		g.mustEndNew(1, 3)
 	}, nil},
 
 	story{"a cut-off site is read under a bad hook, which is dropped", causal, func(s *stage) {
@@ -253,23 +184,6 @@ var _ = deploysStories.tell(
 		deploy("old wall", 2)
 		back()
 		g.mustEndNew(1, 3)
-	}, nil},
-
-	story{"a cut-off site is written while a hook comes and goes", causal, writeBeyondGoodHook, nil},
-	story{"a cut-off site is written while a hook comes and goes, and deploys have no dates", causalAtSecond, writeBeyondGoodHook, nil},
-
-	story{"a cut-off site is written under two hooks, and not under a bad one between them", causal, func(s *stage) {
-		g, back := s.writeBeyondHook("moving wall")
-		s.deployWall("failing wall", 1)
-		s.deployWall("growing wall", 1)
-		s.pass(2 * time.Second)
-		g.mustRun(s.c, "add", `{}`, 1, s.c)
-		s.pass(2 * time.Second)
-		s.deployWall("failing wall", 2)
-		s.deployWall("new wall", 1)
-		g.mustRun(s.owner, "count", `{}`, 1, nil)
-		back()
-		g.mustEndNew(103, 6)
 	}, nil},
 
 	story{"a group is imported from before a dropped hook, and a bad one that was mended", causal, func(s *stage) {

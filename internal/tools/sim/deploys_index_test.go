@@ -34,12 +34,6 @@ var _ = deploysStories.tell(
 		s.dumpAt(s.owner, 1)
 	}, []string{"index misses the writes beside its build"}},
 
-	story{"a cut-off site reads its own write through an index", causal, func(s *stage) {
-		s.strand(s.counting("add", 1, 0))
-		s.stranded(s.counting("add", 1, 0))
-		s.dumpAt(s.c, 3)
-	}, []string{"index overlooks pending writes"}},
-
 	story{"a copy with an index runs slow reads beside an ended key", bounded, func(s *stage) {
 		s.do(s.owner, s.counting("add", 1, 0))
 		s.useCopy(s.c)

@@ -2,13 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/wire"
 )
 
 // A wall counts under one key in its old form, and under another in its new one. Its migration moves the count, adds to it, or fails.
@@ -66,104 +64,6 @@ func (g aside) postponeWall(export string) (back func()) {
 }
 
 var _ = deploysStories.tell(
-	story{"a postponed migration is rolled back, to later code than wrote the group", causal, func(s *stage) {
-		g := s.oldWallAt(s.c)
-		s.deployWall("old wall", 2)
-		back := g.postponeWall("moving wall")
-		if s.deployWall("old wall", 2); s.chance(0.5) {
-			s.deployWall("old wall", 3)
-		}
-		back()
-		g.mustCount(1)
-	}, nil},
-
-	story{"a postponed migration is dropped, and then fails", causal, func(s *stage) {
-		g := s.oldWallAt(s.c, s.d)
-		back := g.postponeWall("failing wall")
-		s.deployWall(pick(s.rand, "new wall", "growing wall"), 1)
-		back()
-		s.pass(10 * time.Second)
-		for _, m := range []*machine{s.owner, s.c, s.d, s.owner} {
-			if reply := s.callAt(m, invoking(g.Group, "count", `{}`, "")); reply.Err == nil || !strings.Contains(reply.Err.Detail, "migration") {
-				s.failf("a read at %s gives %s, %v", m.Name, reply.Result, reply.Err)
-			}
-			s.pass(time.Second)
-		}
-		s.deployWall(pick(s.rand, "old wall", "moving wall"), 1)
-		g.mustCount(1)
-	}, nil},
-
-	story{"a postponed migration is followed by another", causal, func(s *stage) {
-		g := s.oldWallAt(s.c)
-		back := g.postponeWall("moving wall")
-		s.deployWall("growing wall", 1)
-		if g.mustCount(1); s.chance(0.5) {
-			s.deployWall("new wall", 1)
-		}
-		archive := g.export()
-		back()
-		g.mustCount(101)
-		archive.Migrate = true // the operator's answer, if the hook has been dropped
-		s.mustWork(g.restore(archive))
-		g.mustCount(101)
-	}, nil},
-
-	story{"a site opens after a migration has been dropped, and is cut off", causal, func(s *stage) {
-		g := s.oldWallAt()
-		s.deployWall("moving wall", 1)
-		s.deployWall("new wall", 1)
-		for range 5 {
-			g.mustRun(s.c, "count", `{}`, 3, nil)
-			s.pass(200 * ms)
-		}
-		back := s.isolate(s.c)
-		s.pass(3 * time.Second)
-		g.mustRun(s.c, "add", `{}`, 3, s.c)
-		back()
-		g.mustCount(1)
-	}, nil},
-
-	story{"a site is cut off before it hears whether its group has skipped a dropped migration", causal, func(s *stage) {
-		g := s.oldWallAt(s.c)
-		s.drop(anyone, s.c, wire.Update)
-		s.deployWall("moving wall", 1)
-		s.deployWall("new wall", 1)
-		g.add(s.owner)
-		s.isolate(s.c)
-		s.pass(6 * time.Second)
-		g.mustRun(s.c, "add", `{}`, 1, s.c)
-		s.heal()
-		g.mustCount(2)
-	}, nil},
-
-	story{"only a cut-off site is called while a migration is deployed", causal, func(s *stage) {
-		g := s.oldWallAt(s.c)
-		s.deployWall("moving wall", 1)
-		back := s.isolate(s.c)
-		s.pass(6 * time.Second)
-		g.mustRun(s.c, "add", `{}`, 1, s.c)
-		if s.chance(0.5) {
-			back()
-			s.pass(5 * time.Second)
-		}
-		s.deployWall("new wall", 1)
-		s.pass(6 * time.Second)
-		back()
-		g.mustCount(2)
-	}, nil},
-
-	story{"a group skips a dropped migration while a cut-off site holds the old code's writes", causal, func(s *stage) {
-		g := s.oldWallAt(s.c)
-		back := s.isolate(s.c)
-		s.pass(6 * time.Second)
-		g.mustRun(s.c, "add", `{}`, 1, s.c)
-		g.mustRun(s.c, "add", `{}`, 1, s.c)
-		s.deployWall("moving wall", 1)
-		s.deployWall("new wall", 1)
-		g.mustRun(s.owner, "add", `{}`, 3, nil)
-		back()
-		g.mustCount(3)
-	}, nil},
 
 	story{"a deploy shuts players out of a shared watch, while its migration is postponed", causal, func(s *stage) {
 		deploy := func(export string, access function.Access) {

@@ -8,7 +8,6 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/member"
 	"tagalong/internal/node"
 )
 
@@ -48,56 +47,6 @@ var _ = deploysStories.tell(
 		back()
 		s.pass(2 * time.Second)
 		g.mustCount(21)
-	}, nil},
-
-	story{"messages wait for a postponed migration, beside one that the old code takes", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		s.isolate(s.c)
-		s.deployExport("mended kv")
-		tell := func(sender int, method string) {
-			s.expect(s.a.Name, invoking(named("kv", fmt.Sprint("teller", sender)), "tell", `{"key":"`+method+`"}`, ""), `{}`)
-		}
-		for sender := range 20 {
-			tell(sender, "plus")
-			s.pass(50 * ms)
-		}
-		s.pass(12 * time.Second)
-		tell(20, "add")
-		g.mustCount(2)
-	}, nil},
-
-	story{"a buddy is drained and stopped, and then its site's process is killed", causal, func(s *stage) {
-		g := s.farAt(s.c)
-		s.setStanding(member.Draining, s.d)
-		s.pass(time.Second)
-		back := s.isolate(s.d)
-		s.restart(s.c)
-		s.pass(5 * time.Second)
-		s.mustWork(g.delete())
-		back()
-		s.setStanding(member.Active, s.d)
-	}, nil},
-
-	story{"a buddy is out, and its site is restarted cleanly", causal, func(s *stage) {
-		g := s.farAt(s.c)
-		s.isolate(s.d)
-		s.pass(2 * time.Second)
-		s.stopCleanly(s.c)
-		s.c.start()
-		s.pass(5 * time.Second)
-		s.mustWork(g.delete())
-	}, nil},
-
-	story{"a drained buddy's site goes on writing", causal, func(s *stage) {
-		g := s.farAt(s.c)
-		s.setStanding(member.Draining, s.d)
-		s.pass(time.Second)
-		for range 20 {
-			if g.bump(s.c); s.d.status().Streams > 0 {
-				s.failf("the drained node says that it holds writes")
-			}
-		}
-		s.setStanding(member.Active, s.d)
 	}, nil},
 )
 

@@ -45,26 +45,3 @@ func (s *stage) renameBeside(painted, method, argument string, lasts time.Durati
 	s.pass(10 * time.Second)
 	return g
 }
-
-var _ = deploysStories.tell(
-	story{"a write of two keys is late for the renaming of one", causal, func(s *stage) {
-		g := s.renameBeside(`{"value":"red"}`, "paint", `{"value":"red"}`, time.Second, func(g aside) {
-			s.expect(s.owner.Name, invoking(g.Group, "paint", `{"value":"blue"}`, ""), `{}`)
-		})
-		s.expect(s.a.Name, invoking(g.Group, "dump", `{}`, ""), `{"counts":{"n":1},"values":{"banner":"red","squad":"red"}}`)
-	}, nil},
-
-	story{"a delete is late for a renaming, and for its key's old end", causal, func(s *stage) {
-		g := s.renameBeside(`{"value":"red","lat":8000}`, "delete", `{"key":"team"}`, 8*time.Second, func(g aside) { g.add(s.owner) })
-		s.expect(s.a.Name, invoking(g.Group, "dump", `{}`, ""), `{"counts":{"n":2},"values":{}}`)
-	}, nil},
-
-	story{"a pot is taken at a cut-off site, and again after a deploy", causal, func(s *stage) {
-		s.strand(s.counting("add", 10, 0))
-		s.stranded(s.counting("take", 0, 0))
-		s.migrateAt(s.owner)
-		player := s.newClient(s.owner)
-		player.must(s.counting("take", 0, 0), s.owner, progressWithin)
-		player.must(s.counting("add", 3, 0), s.owner, progressWithin)
-	}, nil},
-)

@@ -38,18 +38,6 @@ func (s *stage) mustOutliveFullDisks(limit time.Duration, full ...*machine) {
 }
 
 var _ = deploysStories.tell(
-	story{"a site is cut off before it has a deploy's module", causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		s.c.cantLoad = true
-		s.demand("the deploy", deployment("kv", 1))
-		back := s.isolate(s.c)
-		s.pass(3 * time.Second)
-		g.mustRun(s.c, "count", `{"key":"n"}`, 1, s.c)
-		g.addLocally(s.c)
-		s.c.cantLoad = false
-		back()
-		g.mustCount(2)
-	}, nil},
 
 	story{"the owner can't load a deploy", strict, func(s *stage) { s.mustOutliveFullDisks(2*time.Second, s.owner) }, nil},
 	story{"the owner of a causal group can't load a deploy", causal, func(s *stage) { s.mustOutliveFullDisks(2*time.Second, s.owner) }, nil},

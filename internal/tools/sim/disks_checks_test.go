@@ -156,30 +156,6 @@ var _ = disksStories.tell(
 		}
 	}, nil},
 
-	story{"a causal write is repeated after its method is removed, while its site is cut off", causalAtSecond, func(s *stage) {
-		p := purse{s, call.Group{Function: "purse", Name: "ann"}}
-		p.deploy("plain")
-		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(p.name, call.Causal, done) })
-		p.moveTo(s.b)
-		for range 10 {
-			s.callAt(s.c, p.request("buy", "ann", call.Order{}))
-			s.pass(200 * ms)
-		}
-		s.voter(&group{Group: p.name}, s.b, s.byName["r1"], s.byName["r2"])
-		s.openFar(p.name, s.c)
-		s.isolate(s.c, s.d, s.a, s.owner)
-		jot := p.request("jot", "ann", call.Order{})
-		jot.FreshID = true
-		if first := s.callAt(s.c, jot); first.Saved != call.SavedYes {
-			s.failf("the write gets %v", first.Err)
-		}
-		p.deploy("without jot")
-		jot.FreshID = false
-		if again := s.callAt(s.b, jot); again.Err != nil && !again.Err.MaybeApplied {
-			s.failf("the repeat of a saved write gets %v, and is told that it was not applied", again.Err)
-		}
-	}, nil},
-
 	story{"an owner is cut off just after a migration has failed", strict, func(s *stage) {
 		p := newPurse(s)
 		p.deploy("broken")

@@ -77,11 +77,6 @@ func readAfterFreeze(s *stage, m *machine, setsDate, tellsTime bool) {
 }
 
 var _ = disksStories.tell(
-	story{"a cut-off site is wiped", causal, func(s *stage) { loseLocalWrite(s, newDisk) }, []string{"a sealed stream is taken for whole"}},
-
-	story{"a cut-off site comes back from an old copy", causal, func(s *stage) {
-		loseLocalWrite(s, func() *disk { return s.c.disk.afterCrash(0) })
-	}, []string{"a restarted site knows its last write"}},
 
 	story{"a client has sent its write again when the site is wiped", causal, func(s *stage) {
 		s.useCopy(s.c)

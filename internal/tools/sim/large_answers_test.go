@@ -58,39 +58,6 @@ func TestALargeResultThatFindsItsEntryFullIsTriedAgainAndThenRefused(t *testing.
 	})
 }
 
-func TestASitePendingLogsNoMoreThanItMayOfWritesThatRanTogether(t *testing.T) {
-	t.Parallel()
-	playOnce(t, causal, func(s *stage) {
-		s.shrink(s.c)
-		groups := s.addGroups(30, s.put)
-		for _, s.g = range groups {
-			s.useCopy(s.c)
-		}
-		s.slowRadio()
-		s.pass(5 * time.Second)
-		for _, s.g = range groups {
-			s.do(s.c, withNoID(s.put()))
-		}
-		s.pass(time.Second)
-		s.slowCalls, s.slowTime = 1, 40*ms
-		lift, answered := s.hold(s.c, s.owner, wire.Call), 0
-		for _, s.g = range groups {
-			s.stranger().attempt(withNoID(s.putLarge()), s.c, 10*time.Second, func(reply call.Reply) {
-				if reply.Err == nil {
-					answered++
-				}
-			})
-		}
-		if s.pass(150 * ms); answered < 5 || answered > 14 {
-			s.failf("a site with 6 MiB for them took %d writes of 500 kB", answered)
-		}
-		lift()
-		if s.pass(10 * time.Second); answered < len(groups) {
-			s.failf("only %d were answered in the end", answered)
-		}
-	})
-}
-
 func TestCopiesTakeTurnsAtOutsizedSnapshots(t *testing.T) {
 	t.Parallel()
 	playOnce(t, causal, func(s *stage) {

@@ -75,9 +75,6 @@ func refuseElsewhere(s *stage, next *machine, cutOff bool) {
 }
 
 var _ = movesStories.tell(
-	story{"a causal write is accepted at a cut-off site, and refused at another", inventory, func(s *stage) {
-		refuseElsewhere(s, s.d, true)
-	}, []string{"causal write is called off unknown to the sites"}},
 
 	story{"a causal write is given up at a cut-off site that refuses it", inventory, func(s *stage) {
 		g := s.addGroup("inventory", call.Causal)
@@ -89,10 +86,6 @@ var _ = movesStories.tell(
 			s.failf("the site settles it, though another may have run it")
 		}
 	}, []string{"site refuses a given-up write by itself"}},
-
-	story{"a causal write is accepted at a cut-off site, and refused at the owner", inventory, func(s *stage) {
-		refuseElsewhere(s, s.b, true)
-	}, []string{"causal fence lets the next write run"}},
 
 	story{"a causal write is refused and given up, and an attempt of it arrives late", inventory, func(s *stage) {
 		refuseElsewhere(s, s.d, false)

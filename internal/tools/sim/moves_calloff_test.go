@@ -91,7 +91,6 @@ func settleAnExpiredID(s *stage) {
 }
 
 var _ = movesStories.tell(
-	story{"a causal write is given up when its ID has expired", inventory, settleAnExpiredID, nil},
 	story{"a strict write is called off under a method that has become a read", strict, settleUnderARead(true), nil},
 	story{"a bounded write is called off under a method that has become a read", bounded, settleUnderARead(true), nil},
 	story{"a causal write is called off under a method that has become a read", causal, settleUnderARead(true), nil},
@@ -101,6 +100,5 @@ var _ = movesStories.tell(
 			s.failf("the call-off gets %q", code)
 		}
 	}, nil},
-	story{"a causal write is called off while a cut-off site holds it", inventory, func(s *stage) { callOffElsewhere(s, true) }, nil},
 	story{"a causal write is called off before it arrives", inventory, func(s *stage) { callOffElsewhere(s, false) }, nil},
 )

@@ -1,9 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"testing"
-
 	"tagalong/internal/call"
 	"tagalong/internal/node"
 )
@@ -139,45 +136,6 @@ func stopByLocalWrite(failures int) func(*stage) {
 	}
 }
 
-func TestALocalWriteStopsAnAttemptAtItsOwnSite(t *testing.T) {
-	t.Parallel()
-	showsAt(t, inventory, "late-write-passes-local-write-at-its-site", func(s *stage) error {
-		g, heal := s.cutOffInventory(call.Order{})
-		defer heal()
-		id, gem := s.newID(), argument{Item: "gem", N: 1}
-		if code := s.unrecorded(s.c, g, "grant", gem, s.newID(), call.Order{Nonce: 1, Stops: []string{id}}); code != "" {
-			s.failf("the local write gets %q", code)
-		}
-		if s.unrecorded(s.c, g, "spend", gem, id, call.Order{Nonce: 1}) == "" {
-			return errors.New("the delayed write has run after the later one")
-		}
-		return nil
-	})
-}
-
-func TestAWriteStopsAnAttemptThatACutOffSiteHasRun(t *testing.T) {
-	t.Parallel()
-	showsAt(t, inventory, "ended-clients-local-write-lands-last", func(s *stage) error {
-		g, heal := s.cutOffInventory(call.Order{})
-		list := func() string {
-			return string(s.callAt(s.b, call.Request{Group: g, Method: "list", Argument: []byte("{}")}).Result)
-		}
-		id := s.newID()
-		first := s.unrecorded(s.c, g, "grant", argument{Item: "gem", N: 1}, id, call.Order{Nonce: 1})
-		next := s.unrecorded(s.b, g, "grant", argument{Item: "coin", N: 1}, s.newID(), call.Order{Nonce: 1, Stops: []string{id}})
-		if first != "" || next != "" {
-			s.failf("the writes get %q and %q", first, next)
-		}
-		before := list()
-		heal()
-		s.pass(10_000 * ms)
-		if list() != before {
-			return errors.New("the earlier write has taken effect after the later one")
-		}
-		return nil
-	})
-}
-
 var _ = movesStories.tell(
 	story{"a strict write arrives after its repeat was refused", inventory, failRepeat(call.Strict, call.Order{Nonce: 2}, call.FunctionError), []string{"write passes a wide fence"}},
 	story{"a bounded write arrives after its firm repeat was refused", inventory, failRepeat(call.Bounded, call.Order{Nonce: 2, Firm: true}, call.FunctionError), nil},
@@ -188,7 +146,4 @@ var _ = movesStories.tell(
 	story{"a bounded write arrives after the next one has stopped all", inventory, stopRepeat(call.Bounded, false, false), nil},
 	story{"a causal write arrives after a repeat has stopped all", inventory, stopRepeat(call.Causal, false, true), nil},
 	story{"a write arrives after the next one has stopped it among many", inventory, stopManyRepeats, nil},
-	story{"a write arrives after a local one has stopped it", inventory, stopByLocalWrite(1), []string{"a local write stops nothing"}},
-	story{"a write arrives after a local one has stopped too many to name", inventory, stopByLocalWrite(call.MaxStops + 1), nil},
-	story{"a cut-off site lets a stopped write go on with its session", inventory, stoppedAtCutOffSite, nil},
 )

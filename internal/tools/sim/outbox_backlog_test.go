@@ -6,7 +6,6 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/wire"
 )
 
 func init() {
@@ -54,15 +53,5 @@ var _ = outboxStories.tell(story{"a node's room for pending writes is taken by a
 	s.within(2*time.Minute, func() bool { return s.owner.status().Failed == 3 })
 	if reply := send(); reply.Err == nil || reply.Err.Code != call.FunctionError {
 		s.failf("a fourth send gives %v", reply.Err)
-	}
-}, nil}, story{"a site with megabytes of pending writes gets no answers for a while", causal, func(s *stage) {
-	g := s.farAt(s.c)
-	s.drop(anyone, s.c, wire.Answer, wire.Update)
-	const writes, size = 30, 100_000
-	before, began := s.c.bytesSent, s.now
-	s.mustWork(g.flood(s.c, writes, size).Err)
-	s.pass(began + 10*time.Second - s.now)
-	if sent := s.c.bytesSent - before; sent > 3*writes*size {
-		s.failf("the site has sent %d bytes, for writes of %d", sent, writes*size)
 	}
 }, nil})

@@ -20,7 +20,7 @@ func TestSeedsWithFeeds(t *testing.T) {
 	summary := sweep(t, FedFrom, *seeds/5)
 	t.Logf("\n%s", summary)
 	for _, name := range []string{"fed repeats", "fed calls by admin", "fed calls by group", "fed calls by timer", "fed $expire", "fed $migrate", "fed $import", "fed $patch", "fed $delete",
-		"early writes", "local writes", "moves", "takeovers"} {
+		"moves", "takeovers"} {
 		if summary.Stats[name] == 0 {
 			t.Errorf("no seed had %s", name)
 		}

@@ -22,7 +22,7 @@ func TestSeedsWithTraders(t *testing.T) {
 	summary := sweep(t, TradeFrom, *seeds/5)
 	t.Logf("\n%s", summary)
 	for _, name := range []string{"requests sent", "requests repeated", "requests failed", "messages returned", "fed repeats", "fed $delete",
-		"early writes", "local writes", "moves", "takeovers", "disks lost", "pairs of disks lost", "upgrades finished"} {
+		"moves", "takeovers", "disks lost", "pairs of disks lost", "upgrades finished"} {
 		if summary.Stats[name] == 0 {
 			t.Errorf("no seed had %s", name)
 		}

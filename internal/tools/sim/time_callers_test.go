@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -100,49 +99,6 @@ var _ = timeStories.tell(
 	story{"a write awaits witnesses at an owner, beside another caller's", strict, func(s *stage) {
 		s.passesUnwitnessed(s.owner, invoking(newAuction(s).name, "start", `{"lat":20000}`, ""))
 	}, []string{"a write keeps its group's turn while it awaits witnesses", "a write passes its client's last, which awaits witnesses"}},
-
-	story{"a write awaits witnesses at a far site, beside another caller's", causal, func(s *stage) {
-		sign := s.signAt(s.c)
-		s.openFar(sign, s.c)
-		s.passesUnwitnessed(s.c, invoking(sign, "jot", `{"key":"first"}`, ""))
-	}, nil},
-
-	story{"a caller whose clock is fast calls a cut-off site", causal, func(s *stage) {
-		sign := s.signAt(s.c)
-		alone := len(s.cutOffSite()) == 1
-		if err := s.callAt(s.c, showing(sign, s.callerAhead(time.Minute))).Err; alone && (err == nil || !strings.Contains(err.Detail, "caller's time")) {
-			s.failf("a call that looks like one after a minute's freeze gets %v", err)
-		}
-		s.expect(s.c.Name, showing(sign, s.callerAhead(pick(s.rand, 3*time.Second, 9*time.Second))), "{}")
-		s.heal()
-		s.lastsTwentySeconds(sign)
-	}, []string{"a cut-off site goes on however far its caller is ahead"}},
-
-	story{"a cut-off site sets a key after a freeze of all its clocks", causal, func(s *stage) {
-		sign := s.signAt(s.c)
-		s.freezeTogether(s.cutOffSite())
-		s.expect(s.c.Name, showing(sign, pick(s.rand, untold, s.callerAhead(s.c.skew))), "{}")
-		s.heal()
-		s.lastsTwentySeconds(sign)
-		setClocks(s.machines, 0)
-	}, []string{"a site's ends stay behind when its time leaps", "a local write leaves before its time is checked"}},
-
-	story{"a cut-off site sets a key after a freeze, and its process restarts", causal, func(s *stage) {
-		s.keepsMemory = true
-		s.lastsTwentySeconds(s.restartAfterFreeze())
-		s.c.skew = 0
-	}, []string{"a restarted site trusts its last run's time"}},
-
-	story{"a cut-off site sets a key after the time has followed the clocks ahead", causal, func(s *stage) {
-		sign := s.signAt(s.c)
-		s.isolate(s.c)
-		setClocks(s.machines, 9*time.Second)
-		s.c.skew = 0
-		s.pass(80 * time.Second)
-		s.expect(s.c.Name, showing(sign, time.Time{}), "{}")
-		s.heal()
-		s.lastsTwentySeconds(sign)
-	}, nil},
 )
 
 // The site can't tell such a caller from one that is right, after a freeze.
@@ -153,19 +109,6 @@ func TestACutOffSiteServesACallerThatIsAMinuteAhead(t *testing.T) {
 		s.pass(3 * time.Second)
 		if err := s.callAt(s.c, showing(sign, s.callerAhead(time.Minute))).Err; err != nil {
 			return err
-		}
-		return nil
-	})
-}
-
-// The next run can't tell a freeze before the write from a stop after it.
-func TestALocalKeyOutlivesAFreezeAndABootOfItsSite(t *testing.T) {
-	showsAt(t, causal, "cut-off-site-falls-behind", func(s *stage) error {
-		s.keepsMemory = false
-		sign := s.restartAfterFreeze()
-		s.pass(5 * time.Second)
-		if seen := s.callAt(s.c, invoking(sign, "look", "{}", "")); seen.Err == nil && !strings.Contains(string(seen.Result), "first") {
-			return errors.New("a key of twenty seconds has ended after five")
 		}
 		return nil
 	})

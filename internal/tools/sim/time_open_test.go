@@ -59,36 +59,6 @@ func TestAFrozenCopyInReachKeepsItsBoundForACallerThatLagsByTheFreeze(t *testing
 	})
 }
 
-// The key may be short by an eighth and 3 s, so it must last for 14.5 s.
-func TestALocalKeyOutlivesABootOfItsSiteAfterTheTimeHasFollowedTheClocks(t *testing.T) {
-	t.Parallel()
-	showsAt(t, causal, "cut-off-site-falls-behind", func(s *stage) error {
-		s.keepsMemory = false
-		sign := s.signAt(s.c)
-		s.isolate(s.c)
-		setClocks(s.machines, 9*time.Second)
-		s.c.skew = 0
-		s.pass(80 * time.Second)
-		began := s.now
-		s.expect(s.c.Name, showing(sign, time.Time{}), "{}")
-		s.restart(s.c)
-		s.heal()
-		lasts := func(age time.Duration) bool {
-			s.pass(began + age - s.now)
-			seen := s.callAt(s.owner, invoking(sign, "look", "{}", ""))
-			s.mustWork(seen.Err)
-			return strings.Contains(string(seen.Result), "first")
-		}
-		if !lasts(8 * time.Second) {
-			s.failf("the write doesn't reach the owner")
-		}
-		if !lasts(14 * time.Second) {
-			return errors.New("a key of twenty seconds has ended after fourteen")
-		}
-		return nil
-	})
-}
-
 // The stop seems to have taken no time, and one edge's word against that isn't enough.
 func TestNoTokenOutlivesItsEndAfterAStopThatTheClocksMissed(t *testing.T) {
 	t.Parallel()
@@ -105,25 +75,6 @@ func TestNoTokenOutlivesItsEndAfterAStopThatTheClocksMissed(t *testing.T) {
 		s.heal()
 		if s.pass(10 * time.Second); !s.b.timeOfTokens().IsZero() && s.b.tokensAreLate() > timesAgreeWithin {
 			return fmt.Errorf("a token would outlive its end by %v", s.b.tokensAreLate())
-		}
-		return nil
-	})
-}
-
-func TestAFrozenSitesKeyOutlivesASecondRunBeforeTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	showsAt(t, causalAtSixth, "cut-off-site-falls-behind", func(s *stage) error {
-		sign := s.freezeAfterResend()
-		s.expect(s.c.Name, showing(sign, untold), "{}")
-		s.expect(s.c.Name, invoking(sign, "reward", `{"key":"third"}`, ""), "{}")
-		s.heal()
-		s.pass(8 * time.Second)
-		seen := s.callAt(s.owner, invoking(sign, "look", "{}", ""))
-		if s.c.skew = 0; !strings.Contains(string(seen.Result), "third") {
-			s.failf("the site's writes don't reach the owner: %s, %v", seen.Result, seen.Err)
-		}
-		if !strings.Contains(string(seen.Result), "first") {
-			return errors.New("a key of twenty seconds has ended after eight")
 		}
 		return nil
 	})

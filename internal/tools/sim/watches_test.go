@@ -73,26 +73,6 @@ var _ = watchesStories.tell(
 		}
 	}, nil},
 
-	story{"one of a crowd has written at a site that is out of reach", causal, func(s *stage) {
-		s.openFar(s.g.Group, s.d)
-		seen, writer := s.replyTo(s.owner, s.dump()), s.stranger()
-		s.drop(anyone, s.owner, wire.Call)
-		write := withNoID(s.put())
-		s.as(writer, s.d, write)
-		for range 2 {
-			s.watchAs(call.Caller{}, s.owner, "dump", seen.Version-1, seen.Session)
-		}
-		own := s.watchAs(call.Caller{}, s.owner, "dump", seen.Version-1, writer.tokens[s.g])
-		s.pass(200 * ms)
-		s.heal()
-		if s.pass(3 * time.Second); !strings.Contains(string(own.Result), `"`+write.arg.Key+`":"x"`) {
-			s.failf("a watcher that wrote key %s got %s, %v", write.arg.Key, own.Result, own.Err)
-		}
-	}, []string{"watchers share whatever their sessions"}},
-
-	story{"watchers are at a site that is cut off", causal, func(s *stage) { s.watchCutOff(s.c) }, []string{"a watch waits for the owner alone"}},
-	story{"watchers are at an owner that is cut off", causal, func(s *stage) { s.watchCutOff(s.owner) }, nil},
-
 	story{"the answer to a watch is lost", strict, func(s *stage) {
 		after := s.version()
 		reply := s.watchAs(call.Caller{}, s.c, "dump", after, "")

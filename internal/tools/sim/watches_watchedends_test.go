@@ -30,15 +30,6 @@ func init() {
 }
 
 var _ = watchesStories.tell(
-	story{"keys end at a watched site that is cut off", causal, func(s *stage) {
-		s.watchEnds(s.c, func() { s.isolate(s.c) }, true)
-	}, []string{"a site's watch overlooks the end of a key"}},
-	story{"keys end at a watched site that is cut off with a neighbour", causal, func(s *stage) {
-		s.watchEnds(s.c, func() { s.isolate(s.c, s.d) }, true)
-	}, nil},
-	story{"keys end at a watched owner that is cut off", causal, func(s *stage) {
-		s.watchEnds(s.owner, func() { s.isolate(s.owner) }, true)
-	}, nil},
 	story{"keys end at a watched site that has restarted while cut off", causal, func(s *stage) {
 		s.watchEnds(s.c, func() { s.isolate(s.c); s.c.crashKeeping(len(s.c.disk.turnEnds)); s.c.start() }, false)
 	}, nil},

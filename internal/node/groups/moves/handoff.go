@@ -96,8 +96,7 @@ func (mv *Mover) Describe(group state.Group, m state.Move) service.Move {
 	return service.Move{Group: group.Public(), At: time.UnixMilli(m.At).UTC(), From: mv.Links.Name(m.From), To: mv.Links.Name(m.To), Reason: m.Reason}
 }
 
-// TellSites has the sites that this owner feeds subscribe again, by a route. They would otherwise go on for seconds with their old state,
-// and give their writes this owner's Expiry.
+// TellSites has the sites that this owner feeds subscribe again, by a route. They would otherwise go on for seconds with their old state.
 func (mv *Mover) TellSites(g *core.Replica, route session.Route) {
 	if g.Header.Level != call.Causal || mutant.On("sites aren't told of a move or a delete") {
 		return

@@ -1,0 +1,128 @@
+package groups
+
+import (
+	"time"
+
+	"tagalong/internal/node/core"
+	"tagalong/internal/node/leftover"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
+)
+
+// The owner's part in draining the streams that earlier releases have opened. It opens none, runs no code for one, and waits for none.
+// It merges a stream's writes in order. From the first that may not fit the group as it is now, it keeps them for an operator.
+
+const (
+	flushEvery = 10 * time.Second
+	urgeEvery  = 100 * time.Millisecond // while a call waits
+	// noNewStream is the answer to a site of the fifth release that asks for one.
+	noNewStream = "closed"
+)
+
+// push merges or keeps some of a stream's writes.
+func (s *Server) push(g *group, c *route.Call, p *leftover.Push) {
+	if !s.mayWrite(g, c) {
+		return
+	}
+	d, now := g.Draft(), g.Header.Now(s.Health.Time().UnixMilli())
+	stream, open := state.StreamByID(d, p.Stream)
+	if open = open && stream.Nonce == p.Nonce; open {
+		open = s.merge(g, d, &stream, p, now)
+	}
+	result := leftover.Pushed{Position: stream.Position}
+	if !open {
+		result.Position, result.Sealed = d.KeepPastEnd(p.Stream, p.Nonce, p.Writes, now, func(w *state.Write, f *state.Failure) { s.logKept(g, w, f) }), true
+	} else if p.Final && stream.Position >= p.Through {
+		d.NoteDrained(&stream, c.Entry, p.Lineage)
+	}
+	s.write(g, d, nil)
+	a := s.answer(g)
+	a.Result = wire.Encode(&result)
+	s.replyAfterRead(g, c, core.Linearizable, a) // an owner that has been deposed may not know of a stream at all
+	if stream, open := state.StreamByID(g.Keys(), p.Stream); open && p.Final && stream.Drained&1 != 0 {
+		s.flush(g, &stream)
+	}
+	s.resume(g)
+}
+
+// merge applies those of a push's writes that come next, and reports whether their stream is still open.
+func (s *Server) merge(g *group, d *state.Draft, stream *state.Stream, p *leftover.Push, now int64) (open bool) {
+	d.KeepsSteps = s.feeder.Feeds(g.Replica)
+	for i := range p.Writes {
+		w := &p.Writes[i]
+		if w.Position != stream.Position+1 {
+			continue
+		}
+		obstacle := d.Obstacle(stream, w, now)
+		if s.Invoker.MigratedSince(g.Group, &d.Header, w) && !d.Repeats(w) {
+			obstacle = "a migration lies between the code that ran it and the group's"
+		}
+		if obstacle != "" && !mutant.On("every leftover write is merged") {
+			d.CutShort(stream, "it or a write before it ran at a site under an earlier release, and "+obstacle)
+			return false
+		}
+		s.feeder.Leap(g.Replica, d)
+		d.MergeNext(stream, w, now)
+	}
+	d.SetStream(stream)
+	return true
+}
+
+// flushStreams has a group's streams end, now and then. It follows a site's renewal, so an idle group costs nothing.
+func (s *Server) flushStreams(g *group, urgent bool) {
+	if now := s.Now(); g.flushedAt == 0 || now-g.flushedAt >= flushEvery || urgent && now-g.flushedAt >= urgeEvery {
+		g.flushedAt = now
+		for _, stream := range state.Streams(g.Keys()) {
+			s.flush(g, &stream)
+		}
+	}
+}
+
+// flush asks a stream's holders for what they have, or seals it if none can have more. A timeout never seals:
+// a holder counts as drained only on its own word, or when its disk is retired.
+func (s *Server) flush(g *group, stream *state.Stream) {
+	open := false
+	for i, holder := range stream.Holders {
+		if stream.Drained&(1<<i) == 0 && !s.Table.Retired(holder) {
+			open = true
+			s.Links.Send(holder.Node, leftover.NewFlush(g.Group, stream, i))
+		}
+	}
+	if !open && g.freeToWrite() {
+		d := g.Draft()
+		d.CutShort(stream, "")
+		s.write(g, d, nil)
+	}
+}
+
+// followsSite reports whether the owner holds the writes that a site of the fifth release had answered before it forwarded a call.
+// If not, the call waits for them.
+func (s *Server) followsSite(g *group, c *route.Call) bool {
+	if c.Follows.At == 0 {
+		return true
+	}
+	stream, open := state.StreamByID(g.Keys(), c.Follows.Stream)
+	if !open || stream.Position >= c.Follows.At {
+		return true
+	}
+	s.flushStreams(g, true)
+	s.wait(g, c, forSession)
+	return false
+}
+
+// answerIfExpired turns away a write that such a site may have taken back and run itself, and reports whether it did.
+func (s *Server) answerIfExpired(g *group, c *route.Call) bool {
+	if !c.Expiry.Passed(g.Header.Epoch, g.Age()) {
+		return false
+	}
+	// A bid runs on the last owner's state, and that may hold nothing from after the expiry.
+	if !g.Owns() && !c.Expiry.Passed(g.Header.Epoch-1, g.Header.Requests.Age) {
+		return false
+	}
+	a := s.answer(g)
+	a.Outcome = route.Expired
+	s.replyAfterRead(g, c, core.Committed, a)
+	return true
+}
