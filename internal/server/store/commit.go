@@ -55,6 +55,7 @@ func (e *engine) pour(l *layer, from mark, to pebbleWriter) error {
 		p.write(key, pieceAt(value, 0))
 	}
 	p.deleteBefore(nil)
+	l.freed += p.freed
 	return p.err
 }
 
@@ -63,7 +64,8 @@ type pouring struct {
 	stored view
 	gaps   []gap    // that have yet to be looked into
 	hidden [][]byte // by the last that has been, and not yet deleted
-	err    error    // the first
+	freed  uint64
+	err    error // the first
 }
 
 func (p *pouring) note(err error) { p.err = cmp.Or(p.err, err) }
@@ -97,7 +99,7 @@ func (p *pouring) deleteBefore(key []byte) {
 func (p *pouring) lookInto(g gap) {
 	var freed uint64
 	p.stored.Scan(g.from, g.to, func(key, value []byte) bool {
-		freed += uint64(len(key) + len(value))
+		freed += uint64(2*len(key) + len(value)) // its tombstone takes room too
 		p.hidden = append(p.hidden, bytes.Clone(key))
 		return len(p.hidden) <= fewKeys
 	})
@@ -108,5 +110,5 @@ func (p *pouring) lookInto(g gap) {
 		p.note(err)
 		freed = max(freed, inTables)
 	}
-	p.stored.reclaimer.freed.Add(freed)
+	p.freed += freed
 }

@@ -25,6 +25,7 @@ type layer struct {
 	sealed   address              // a snapshot may see the values below this, so they aren't rewritten in place
 	snapped  bool                 // a snapshot has been taken, so others may be reading
 	bytes    int
+	freed    uint64 // about how much of the disk its deletions leave unused, once Pebble has them
 	warmed   uint32 // keeps the compiler from dropping the loads of warm
 }
 

@@ -10,15 +10,15 @@ import (
 // Pebble compacts as writes push it to, so what a quiet node deletes would keep its room for good.
 // The store counts what has been deleted, and rewrites its tables once that may be half of them.
 const (
-	leastFreedBytes = 256 << 10
+	leastFreedBytes = 64 << 10
 	// dropsWait is how long a layer that has dropped slots may last, at a node that is neither busy nor quiet.
 	dropsWait = 2 * time.Minute
 )
 
 // reclaimer runs one compaction of the whole store at a time.
 type reclaimer struct {
-	erased  int           // bytes of the keys that were deleted singly since the node was last quiet
-	freed   atomic.Uint64 // bytes, since the last compaction began
+	erased  uint64        // about what the keys that were deleted singly have freed, since the node was last quiet
+	freed   atomic.Uint64 // by the layers that Pebble has been given since the last compaction began
 	running atomic.Bool
 	ended   sync.WaitGroup
 	open    context.Context
@@ -34,11 +34,15 @@ func (s *Store) dropsHaveWaited() bool {
 	return s.layers[0].gaps.count > 0 && time.Since(s.layerBorn) > dropsWait
 }
 
-// countErased is for a quiet node. A busy one deletes request records all the time, and its ordinary compactions keep up.
-func (r *reclaimer) countErased() {
+func (r *reclaimer) noteErased(key []byte) {
 	const withValueAndTombstone = 3
-	r.freed.Add(uint64(withValueAndTombstone * r.erased))
-	r.erased = 0
+	r.erased += uint64(withValueAndTombstone * len(key))
+}
+
+// countErased is for a quiet node. A busy one deletes request records all the time, and its ordinary compactions keep up.
+func (s *Store) countErased() {
+	s.layers[0].freed += s.reclaimer.erased
+	s.reclaimer.erased = 0
 }
 
 func (e *engine) worthCompacting() bool {
@@ -46,20 +50,20 @@ func (e *engine) worthCompacting() bool {
 	return freed >= leastFreedBytes && freed >= uint64(e.db.Metrics().Total().TablesSize)/2
 }
 
-// reclaim follows each layer that Pebble is given. The compaction is paced, and goes in parts, which give way to ordinary ones.
-func (e *engine) reclaim() {
+// reclaim follows a layer that Pebble has been given, and not sooner, or a compaction could take its count without its deletions. The compaction is paced, and goes in parts, which give way to ordinary ones.
+func (e *engine) reclaim(freed uint64) {
 	r := &e.reclaimer
-	if !e.worthCompacting() || !r.running.CompareAndSwap(false, true) {
+	r.freed.Add(freed)
+	if r.open.Err() != nil || !e.worthCompacting() || !r.running.CompareAndSwap(false, true) {
 		return
 	}
 	r.ended.Go(func() {
-		defer r.running.Store(false)
-		for r.open.Err() == nil && e.worthCompacting() {
-			r.freed.Store(0)
-			if err := e.db.Compact(r.open, []byte{0}, []byte{0xff}, true); r.open.Err() == nil {
-				e.check(err)
-			}
+		r.freed.Store(0)
+		if err := e.db.Compact(r.open, []byte{0}, []byte{0xff}, true); r.open.Err() == nil {
+			e.check(err)
 		}
+		r.running.Store(false)
+		e.reclaim(0) // for the layers that came meanwhile
 	})
 }
 

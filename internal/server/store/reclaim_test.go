@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/rand"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func TestWhatIsDeletedLeavesTheDisk(t *testing.T) {
-	for _, how := range []string{"slots", "keys", "slots beside writes"} {
+	for _, how := range []string{"slots", "keys", "slots beside writes", "slots, in two spells", "keys, in two spells"} {
 		t.Run(how, func(t *testing.T) {
 			s := newRig(t, vfs.NewMem(), "store")
 			size := func() int64 { return s.db.Metrics().Total().TablesSize }
@@ -26,24 +27,30 @@ func TestWhatIsDeletedLeavesTheDisk(t *testing.T) {
 			s.retire(true)
 			s.endRetirement(true)
 			full := size()
+			hurryUntil := func(shrunk func() bool) {
+				for deadline := time.Now().Add(time.Minute); !shrunk(); time.Sleep(time.Millisecond) {
+					if s.layerBorn, s.lookedAt = (time.Time{}), (time.Time{}); how == "slots beside writes" {
+						s.written = quietBytes
+					}
+					if s.sync(); time.Now().After(deadline) {
+						t.Fatalf("what is left of %d bytes takes %d", full, size())
+					}
+				}
+			}
 			for slot, key := range keys {
+				if slot == 7_600 && strings.HasSuffix(how, "two spells") { // the store is rewritten in between, as on a slow machine
+					hurryUntil(func() bool { return size() < full/2 })
+				}
 				switch {
 				case slot%10 == 0:
 					s.sync()
-				case how == "keys":
+				case strings.HasPrefix(how, "keys"):
 					s.Delete(key)
 				default:
 					s.DeleteRange(keyspace.Data.Numbered(uint64(slot), ""), keyspace.Data.Numbered(uint64(slot), "v"))
 				}
 			}
-			for deadline := time.Now().Add(time.Minute); size() > full/4; time.Sleep(time.Millisecond) {
-				if s.layerBorn, s.lookedAt = (time.Time{}), (time.Time{}); how == "slots beside writes" {
-					s.written = quietBytes
-				}
-				if s.sync(); time.Now().After(deadline) {
-					t.Fatalf("a tenth of %d bytes takes %d", full, size())
-				}
-			}
+			hurryUntil(func() bool { return size() <= full/4 })
 			if left := len(read(s)); left != len(keys)/10 {
 				t.Errorf("%d keys are left", left)
 			}

@@ -119,7 +119,7 @@ func (s *Store) record(op op, key, value []byte) []byte {
 	}
 	s.unlogged = s.unlogged.add(op, key, value)
 	if s.written += len(key) + len(value); op == opDelete {
-		s.reclaimer.erased += len(key)
+		s.reclaimer.noteErased(key)
 	}
 	value = s.unlogged[len(s.unlogged)-len(value):]
 	s.inserts.add(s.layers[0].layer, op, key, value)
@@ -156,7 +156,7 @@ func (s *Store) EndTurn() {
 	}
 	s.startWrite()
 	if quiet {
-		s.reclaimer.countErased()
+		s.countErased()
 	}
 	if full {
 		s.retire(quiet && s.holdsMuch())
@@ -225,7 +225,7 @@ func (s *Store) retire(flush bool) {
 			s.next = newLayerFor(old.keys, len(old.families))
 		}
 		s.setPace()
-		s.reclaim()
+		s.reclaim(old.freed)
 		if s.log.blank {
 			s.check(file.wipe())
 		}
