@@ -81,7 +81,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The regionals' clocks are {{ $value }} s from the cluster's time. Put them right or, if they are, run tagalong time accept.
+          summary: The regionals' clocks are {{ $value }} s from the cluster's time. Run tagalong time. Unless it is catching up after a power cut, put them right or, if they are, run tagalong time accept.
       - alert: ClockIsWrong
         expr: abs(tagalong_clock_ahead_seconds) > 10
         for: 30m

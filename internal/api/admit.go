@@ -41,10 +41,11 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 	}
 	if t.Caller.Kind == call.Player {
 		now := time.Now()
-		if err := cmp.Or(players.CheckRequestID(t.ID, s.onClusterClock(now)), who.player.Spend(now)); err != nil {
+		date := s.withLag(s.onClusterClock(now))
+		if err := cmp.Or(players.CheckRequestID(t.ID, date), who.player.Spend(now)); err != nil {
 			return err
 		}
-		t.Order.Stops = players.LimitStops(t.Order.Stops, s.onClusterClock(now))
+		t.Order.Stops = players.LimitStops(t.Order.Stops, date)
 		// A held read would keep a birth for seconds, and its group nearly always exists.
 		if t.allowance = who.player; t.asksLate {
 			t.NoCreate = true

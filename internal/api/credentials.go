@@ -73,7 +73,7 @@ func (s *Server) mintToken(x *exchange) *call.Error {
 	if _, err := s.catalog(0); err != nil { // for the clock
 		return err
 	}
-	expires := s.now().Add(time.Duration(cmp.Or(body.TTLSeconds, defaultTokenSeconds)) * time.Second).Round(time.Second)
+	expires := s.tokenTime().Add(time.Duration(cmp.Or(body.TTLSeconds, defaultTokenSeconds)) * time.Second).Round(time.Second)
 	token, err := players.Mint(x.who.token, body.Player, expires)
 	if err != nil {
 		return call.Errorf(call.BadRequest, "%v", err)

@@ -1011,6 +1011,7 @@ components:
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
                 clock_ahead_ms: {type: integer, description: How far its clock is beyond the cluster's time. Absent within a second.}
+                time_lag_ms: {type: integer, description: "How far the cluster's time has yet to catch up with the regionals' clocks, after a stop of every machine."}
                 went_back_with: {$ref: "#/components/schemas/Names"}
                 stopped_by: {$ref: "#/components/schemas/Names"}
                 release: {type: object, description: The versions at which the running program can work., properties: {oldest: {type: integer}, latest: {type: integer}}}

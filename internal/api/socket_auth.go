@@ -84,7 +84,7 @@ func (k *socket) welcome(who identity) *call.Error {
 	k.setStanding(true)
 	welcome := record.Record{Type: record.Welcome, Node: s.cfg.Self.Name, Time: s.now().UnixMilli()}
 	if !who.expires.IsZero() {
-		welcome.Expires = who.expires.UnixMilli()
+		welcome.Expires = who.expires.Add(-time.Duration(s.lag.Load())).UnixMilli() // by the time that it tells
 	}
 	k.sendLocked(&welcome)
 	for _, node := range append(slices.Clip(k.observed), s.cfg.Self.Name) {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ type clock struct {
 	awaitsTime atomic.Bool  // so skew is about to change
 	sureOfTime atomic.Bool  // or else skew is a guess
 	skew       atomic.Int64 // the cluster's time less this machine's, had its date never stepped since started
+	lag        atomic.Int64 // see service.Times
 	lead       atomic.Int64 // how late it may be, less this machine's date. So a step of that counts before any turn has seen it
 	endedBy    atomic.Int64 // the latest time by which a token has been refused, in Unix nanoseconds
 	lastSure   atomic.Int64 // the cluster's time, likewise
@@ -31,19 +33,25 @@ func (s *Server) onClusterClock(t time.Time) time.Time {
 	return s.started.Round(0).Add(t.Sub(s.started) + time.Duration(s.skew.Load()))
 }
 
+// withLag gives what a time of the cluster's is by the clocks, which login services and plain HTTP callers go by.
+func (s *Server) withLag(t time.Time) time.Time { return t.Add(time.Duration(s.lag.Load())) }
+
 func (s *Server) learnTime(n service.Node) (now time.Time) {
 	cluster, latest := n.TimeByClocks()
+	lag := n.Lag()
 	if latest.IsZero() && s.cfg.TimeByUptime != nil {
-		if latest = s.cfg.TimeByUptime(); !latest.IsZero() && latest.Before(cluster) { // the uptime may have stood still
-			latest = cluster
+		if byUptime := s.cfg.TimeByUptime(); !byUptime.IsZero() {
+			latest = slices.MaxFunc([]time.Time{byUptime.Add(lag), cluster}, time.Time.Compare) // the uptime may have stood still
 		}
 	}
 	now, sure := time.Now(), n.SureOfTime()
 	if !sure {
 		s.sureOfTime.Store(false)
+		lag = 0
 	} else if cluster.UnixNano() < s.lastSure.Swap(cluster.UnixNano()) { // an operator has put the time back
 		s.endedBy.Store(0)
 	}
+	s.lag.Store(int64(lag))
 	s.skew.Store(cluster.UnixNano() - s.started.UnixNano() - int64(now.Sub(s.started)))
 	if latest.IsZero() {
 		s.lead.Store(unbounded)
@@ -55,9 +63,9 @@ func (s *Server) learnTime(n service.Node) (now time.Time) {
 	return now
 }
 
-// tokenTime is now, which may fall a little at a turn, but never takes back a refusal.
+// tokenTime is now with the lag, which may fall a little at a turn, but never takes back a refusal.
 func (s *Server) tokenTime() time.Time {
-	return time.Unix(0, max(s.now().UnixNano(), s.endedBy.Load()))
+	return time.Unix(0, max(s.withLag(s.now()).UnixNano(), s.endedBy.Load()))
 }
 
 func (s *Server) noteEnded(by time.Time) {
@@ -74,7 +82,7 @@ func (s *Server) mayHaveEnded(expires time.Time) bool {
 		return true
 	}
 	latest := now.Round(0).Add(time.Duration(lead))
-	return !latest.Before(expires) && latest.Sub(s.onClusterClock(now)) > sameTime
+	return !latest.Before(expires) && latest.Sub(s.withLag(s.onClusterClock(now))) > sameTime
 }
 
 // awaitTime blocks while the node asks its peers for the time, since its own clock might end a good token, or refuse a good request ID.

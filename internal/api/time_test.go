@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/knownbug"
@@ -119,4 +121,14 @@ func TestClocksAreAcceptedWithoutTheRootOnlyWhileTheClusterWaitsForThat(t *testi
 		}
 	})
 	request(t, n, "POST /v1/time/accept", "").want(t, 401)
+}
+
+func TestTokensAndRequestIDsGoByTheClocksWhileTheTimeLags(t *testing.T) {
+	t.Parallel()
+	c, key := apitest.Start(t, "a"), newLoginKey("k")
+	n := c.Nodes[0]
+	c.Turn(func() { c.Skew, c.Lags = -5*time.Minute, 5*time.Minute })
+	pasteKeys(t, n, key.jwk("")).want(t, 200)
+	callAs(t, n, key.sign("", claimsOf("alice", -time.Minute))).want(t, 401) // so that its client fetches another
+	callAs(t, n, key.sign("", claimsOf("alice", time.Minute)), "Idempotency-Key", uuid.Must(uuid.NewV7()).String()).want(t, 200)
 }

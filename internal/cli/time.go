@@ -18,7 +18,8 @@ func timeCommand() *cobra.Command {
 
 Keys, timers and players' tokens go by that time. It follows most regionals' clocks while they are within 10 s of it.
 If they jump further it goes on without them, until they are put right or "tagalong time accept" is run.
-After every node has been stopped for over ten minutes, the calls that need the time wait for that command.`,
+After a power cut of every machine it goes on from where it stood, and slowly catches up with them.
+If the cut took over ten minutes, the calls that need the time wait for that command.`,
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, _ []string) error {
@@ -73,6 +74,8 @@ func printClocks(cmd *cobra.Command, clocks operate.Clocks) error {
 	switch {
 	case clocks.AheadMs == nil:
 		printf(cmd, "It goes on by itself, since too few regionals answer with clocks that agree.\n")
+	case clocks.CatchingUp:
+		printf(cmd, "It lags: %s.\n", clocks.CatchUp())
 	case clocks.Jumped():
 		printf(cmd, "Most regionals' clocks are %s it. If they are right: %s\n", operate.Gap(*clocks.AheadMs), clocks.Command())
 	default:

@@ -26,6 +26,8 @@ type Config struct {
 	AcceptsJumps bool
 	// TimeByUptime, if not nil, gives the cluster's time as the machine has counted it on from an earlier run, or zero.
 	TimeByUptime func() time.Time
+	// Uptime is how long the machine has run, as the node starts.
+	Uptime time.Duration
 }
 
 // Everything that a node keeps in memory has a share of its budget.

@@ -74,7 +74,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	}
 	m.Health.Regional, m.Health.Cold, n.startedAt = config.Self.Kind == member.Regional, !m.Fresh, m.Now()
 	if config.TimeByUptime != nil {
-		m.Health.JudgeClock(config.TimeByUptime())
+		m.Health.JudgeClock(config.TimeByUptime(), config.Uptime)
 	}
 	var err error
 	if n.catalog, err = catalog.Open(m, n.send, config.Self, config.Seeds); err != nil {

@@ -25,6 +25,9 @@ func (n *Node) SureOfTime() bool { return n.mesh.Health.TimeKnown() }
 // TimeByClocks implements service.Node.
 func (n *Node) TimeByClocks() (likely, latest time.Time) { return n.mesh.Health.TimeByClocks() }
 
+// Lag implements service.Node.
+func (n *Node) Lag() time.Duration { return n.mesh.Health.Lag() }
+
 // lastingDoubt is for the node's status.
 func (n *Node) lastingDoubt() string {
 	if doubt := n.mesh.Health.TimeDoubt(); doubt == liveness.NeedsOperator || !n.AwaitsTime() {

@@ -181,7 +181,8 @@ func (l *life) isEmpty() (bool, error) {
 }
 
 func (l *life) nodeConfig(seeds []member.Profile) node.Config {
-	return node.Config{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement), AcceptsJumps: l.cfg.AcceptsJumps, TimeByUptime: l.uptime.now}
+	return node.Config{Self: l.cfg.Self, Seeds: seeds, Policy: placement.Policy(l.cfg.Placement), AcceptsJumps: l.cfg.AcceptsJumps,
+		TimeByUptime: l.uptime.now, Uptime: machineUptime()}
 }
 
 func (l *life) env() env.Env {
@@ -245,7 +246,7 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 		l.dateBoot(l.node.Time())
 	}
 	if l.node.SureOfTime() {
-		l.uptime.follow(l.node.Time)
+		l.uptime.follow(l.node.TimeByClocks)
 	}
 	l.network.EndTurn()
 	l.store.EndTurn()

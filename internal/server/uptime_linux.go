@@ -38,13 +38,19 @@ func (c *uptimeClock) open(path string) {
 	}
 }
 
-// follow saves a record only when the time has left the uptime.
-func (c *uptimeClock) follow(clusterTime func() time.Time) {
+func machineUptime() time.Duration {
+	now := time.Now()
+	return now.Sub(bootTime(now))
+}
+
+// follow saves a record only when the time has left the uptime. It leaves out a time that no token may go by.
+func (c *uptimeClock) follow(byClocks func() (likely, latest time.Time)) {
 	if time.Since(c.lookedAt) < time.Second {
 		return
 	}
 	c.lookedAt = time.Now()
-	if booted := bootTime(clusterTime()); booted.Sub(c.booted).Abs() > time.Second/2 && c.saving.TryLock() {
+	now, latest := byClocks()
+	if booted := bootTime(now); !latest.IsZero() && booted.Sub(c.booted).Abs() > time.Second/2 && c.saving.TryLock() {
 		c.booted = booted
 		go c.save(c.record(booted))
 	}

@@ -33,7 +33,7 @@ func TestTheUptimeCarriesTheTimeOnlyWithinABoot(t *testing.T) {
 		return c
 	}
 	first, then := opened(), time.Now().Add(48*time.Hour)
-	first.follow(func() time.Time { return then })
+	first.follow(func() (_, _ time.Time) { return then, then })
 	first.close()
 	if got := opened().now(); got.Sub(then).Abs() > time.Hour {
 		t.Errorf("the next run has %v, want %v", got, then)

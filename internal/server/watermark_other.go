@@ -18,9 +18,12 @@ func (l *life) dateBoot(time.Time) {}
 
 func (*life) followDate() {}
 
+// machineUptime is unknown, and taken to be long.
+func machineUptime() time.Duration { return time.Hour }
+
 type uptimeClock struct{}
 
-func (*uptimeClock) open(string)             {}
-func (*uptimeClock) close()                  {}
-func (*uptimeClock) follow(func() time.Time) {}
-func (*uptimeClock) now() time.Time          { return time.Time{} }
+func (*uptimeClock) open(string)                    {}
+func (*uptimeClock) close()                         {}
+func (*uptimeClock) follow(func() (_, _ time.Time)) {}
+func (*uptimeClock) now() time.Time                 { return time.Time{} }

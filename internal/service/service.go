@@ -146,6 +146,8 @@ type Status struct {
 
 	// ClockAheadMs is how far its wall clock is beyond the cluster's time, or zero within a second.
 	ClockAheadMs int64 `json:"clock_ahead_ms,omitempty"`
+	// LagMs is how far the cluster's time has yet to catch up with the regionals' clocks, after a stop of every machine.
+	LagMs int64 `json:"time_lag_ms,omitempty"`
 	// TimeDoubt says why it refuses the work that needs the time, if it does.
 	TimeDoubt string `json:"time_doubt,omitempty"`
 	// Unexcused are the peers beside which it can't vote until they have vouched for its restart, or been removed.

@@ -9,6 +9,9 @@ import (
 // ClockReach is how far the regionals' clocks may be from the cluster's time, and still be followed.
 const ClockReach = 10 * time.Second
 
+// A Lag stands for CatchUpAfter, and then shrinks by one part in CatchUpPace of the time that passes.
+const CatchUpAfter, CatchUpPace = 10 * time.Minute, 100
+
 // FewestClocks is how many regionals it takes to outvote a wrong clock. No group can be born before a cluster has so many.
 const FewestClocks = 3
 
@@ -22,6 +25,8 @@ type Times interface {
 	SureOfTime() bool
 	// TimeByClocks gives Time, or a guess if the node has none; and how late it may be by the clocks that count, or zero if nothing bounds that.
 	TimeByClocks() (likely, latest time.Time)
+	// Lag is how far Time has yet to catch up with the regionals' clocks, after a stop of every machine.
+	Lag() time.Duration
 	// AwaitsOperator is true at a regional that has heard most others since a stop of all, and can't believe their clocks. AcceptClocks then needs no root.
 	AwaitsOperator() bool
 	// AcceptClocks has the cluster take its time anew from the regionals' clocks, be that a jump ahead or back.

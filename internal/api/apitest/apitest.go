@@ -40,6 +40,7 @@ type Cluster struct {
 	Unsure      bool          // they have asked for it in vain, and go by Skew; likewise
 	ByUptime    time.Time     // what an earlier run says of the time; likewise
 	NoClocks    bool          // nor have they heard most regionals' clocks; likewise
+	Lags        time.Duration // see service.Times; likewise
 	ClocksAhead time.Duration // of the cluster's time, at most regionals; likewise
 	StandsAt    time.Time     // the cluster's time, unless this is zero; likewise
 
@@ -385,6 +386,7 @@ func (n inner) Members() []member.Member         { return n.members }
 func (n inner) Functions() []function.Deployment { return slices.Clone(n.functions) }
 func (n inner) Setting(name string) []byte       { return n.settings[name] }
 func (n inner) AwaitsTime() bool                 { return n.Guessing }
+func (n inner) Lag() time.Duration               { return n.Lags }
 func (n inner) AwaitsOperator() bool             { return n.Unsure }
 func (n inner) SureOfTime() bool                 { return !n.Guessing && !n.Unsure }
 
@@ -399,7 +401,7 @@ func (n inner) TimeByClocks() (likely, latest time.Time) {
 	if likely = n.Time(); n.NoClocks {
 		return likely, time.Time{}
 	}
-	return likely, likely.Add(n.ClocksAhead)
+	return likely, likely.Add(n.ClocksAhead + n.Lags)
 }
 
 func (n inner) Status() service.Status {

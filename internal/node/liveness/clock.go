@@ -9,7 +9,7 @@ import (
 )
 
 // The cluster's time runs by the monotonic clocks, and passes from node to node. What a jump ends can't be brought back, so wall clocks
-// only steer it gently (steer.go). They set it when no node has it (resume.go), or when an operator says so.
+// only steer it gently (steer.go). They set it in a new cluster (resume.go), or when an operator says so.
 
 // A date is a clock's reading as of when this node's monotonic clock read zero, since 1970. So it changes only if that clock steps or drifts.
 type date = time.Duration
@@ -30,15 +30,17 @@ type clock struct {
 	onlyPaused bool // is the cause of that doubt, and the monotonic clock has run through it
 	// generation counts the jumps that operators have accepted. Times and floors of an earlier one mean nothing.
 	generation uint64
-	floor      date // that the time had reached when the node was last sure of it, or zero
-	carried    date // through a long pause, or zero. It takes the wall clock's place until the node is sure again
-	byUptime   date // as the last run had it, if the machine hasn't booted since; or zero
-	ceiling    date // beyond which the wall clock is known to be ahead, or zero. See JudgeClock
+	floor      date  // that the time had reached when the node was last sure of it, or zero
+	carried    date  // through a long pause, or zero. It takes the wall clock's place until the node is sure again
+	byUptime   date  // as the last run had it, if the machine hasn't booted since; or zero
+	ceiling    date  // beyond which the wall clock is known to be ahead, or zero. See JudgeClock
+	resumedAt  int64 // when it last went on from a floor, in Unix milliseconds; or zero. See mayLag
+	unset      unsetClock
 
 	furthest      date // since it took the time
 	reached       highWater
 	witnesses     witnesses
-	couldChooseAt time.Duration // a new cluster's time, or zero
+	couldChooseAt time.Duration // the time, since it last lacked that; or zero
 	tickedAt      time.Duration
 	tickedWall    date
 	stored        storedFloor
@@ -125,7 +127,7 @@ func (d *Detector) wake(wall date) {
 
 func (d *Detector) loseTime(floor, carried date) {
 	d.sure, d.doubt, d.doubtedAt = false, Unchecked, d.turns.Now()
-	d.onlyPaused = false
+	d.onlyPaused, d.couldChooseAt = false, 0
 	d.date, d.floor, d.carried, d.polls = cmp.Or(carried, floor, d.date), floor, carried, polls{}
 }
 
@@ -147,7 +149,7 @@ func (d *Detector) Generation() uint64 { return d.generation }
 // BeginGeneration has the time taken anew from the regionals' clocks, unless that has been done for this generation or a later one.
 func (d *Detector) BeginGeneration(generation uint64) {
 	if generation > d.generation {
-		d.generation = generation
+		d.generation, d.resumedAt, d.unset = generation, 0, unsetClock{}
 		d.loseTime(0, 0)
 	}
 }
@@ -160,5 +162,5 @@ func (d *Detector) ClockAhead() time.Duration {
 
 // ClocksHaveJumped reports whether this regional has found most of the regionals' clocks beyond the reach of the cluster's time.
 func (d *Detector) ClocksHaveJumped() bool {
-	return d.Regional && d.sure && d.polls.clocks != 0 && (d.polls.clocks-d.date).Abs() > service.ClockReach
+	return d.Regional && d.sure && d.polls.clocks != 0 && (d.polls.clocks-d.date).Abs() > service.ClockReach && d.Lag() == 0
 }

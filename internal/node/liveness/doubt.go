@@ -93,6 +93,9 @@ func (d *Detector) judgeTime(heard census, disputed bool) {
 // Latest is how late it may be by the clocks that count, or zero if nothing bounds that.
 func (d *Detector) TimeByClocks() (likely, latest time.Time) {
 	now, own, clocks := d.Time(), d.ownReading().clock, d.polls.clocks
+	if lag := d.Lag(); d.sure && lag > 0 {
+		clocks = max(clocks, d.date+lag)
+	}
 	later := func(at date) time.Time {
 		if at-d.dateOf(now) > tolerance && !mutant.On("tokens go by the cluster's time alone") {
 			return d.timeAt(at)
@@ -101,15 +104,19 @@ func (d *Detector) TimeByClocks() (likely, latest time.Time) {
 	}
 	peers := mutant.Zero("a node in doubt takes tokens that its peers' time has ended", d.polls.last.latest)
 	switch doubt := d.TimeDoubt(); {
+	case d.polls.clocksUnset:
+		return now, time.Time{}
 	case d.sure && doubt == Unchecked:
 		return now, later(max(clocks, own, peers))
 	case d.sure && doubt != "":
 		return now, later(max(clocks, peers))
 	case d.sure:
 		return now, later(clocks)
-	case clocks >= d.date-spread || d.carried != 0:
+	case d.carried != 0:
 		guess := later(max(clocks, d.carried))
 		return guess, guess
+	case clocks >= d.date-spread:
+		return later(clocks), later(d.polls.last.latestClock)
 	}
 	return later(own), time.Time{}
 }

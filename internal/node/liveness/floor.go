@@ -17,19 +17,25 @@ type storedFloor struct {
 	generation uint64
 	time       int64         // Unix milliseconds
 	clockAhead time.Duration // of that time, or zero
+	resumedAt  int64
+	lag        time.Duration
 }
 
 func (f *storedFloor) Code(c *wire.Coder) {
 	wire.Uint(c, &f.generation)
-	if wire.Int(c, &f.time); wire.More(c, f.clockAhead != 0) {
+	if wire.Int(c, &f.time); wire.More(c, f.clockAhead != 0 || f.resumedAt != 0) {
 		wire.Int(c, &f.clockAhead)
+	}
+	if wire.More(c, f.resumedAt != 0) {
+		wire.Int(c, &f.resumedAt)
+		wire.Int(c, &f.lag)
 	}
 }
 
 func (d *Detector) loadFloor() {
 	if value, ok := d.turns.Disk.Get(floorKey); ok {
 		wire.MustDecode(value, &d.stored)
-		d.generation, d.floor = d.stored.generation, d.dateOf(time.UnixMilli(d.stored.time))
+		d.generation, d.floor, d.resumedAt = d.stored.generation, d.dateOf(time.UnixMilli(d.stored.time)), d.stored.resumedAt
 	}
 	d.turns.BeforeSync = append(d.turns.BeforeSync, d.storeFloor)
 }
@@ -40,7 +46,10 @@ func (d *Detector) floorIsOlder(age time.Duration) bool {
 
 func (d *Detector) storeFloor() {
 	if d.floorIsOlder(tolerance) && (d.Regional || !mutant.On("edges keep no floor")) {
-		d.stored = storedFloor{generation: d.generation, time: d.timeAt(d.date).UnixMilli()}
+		d.stored = storedFloor{generation: d.generation, time: d.timeAt(d.date).UnixMilli(), lag: d.Lag()}
+		if d.mayLag() {
+			d.stored.resumedAt = d.resumedAt
+		}
 		if ahead := d.wall() - d.date; d.Regional && ahead > spread {
 			d.stored.clockAhead = ahead
 		}

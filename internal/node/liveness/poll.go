@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -28,13 +29,23 @@ type telling struct {
 	generation uint64
 	sure       bool
 	fast       bool // its clock is known to be ahead (version 7)
+
+	// From version 8:
+	measured  bool          // it isn't sure, and a monotonic clock bears its clock out
+	unset     bool          // its clock may have missed a stop
+	resumedAt int64         // or zero, unless the time may lag
+	lag       time.Duration // with that
 }
 
 func (t *telling) Code(c *wire.Coder) {
 	wire.Int(c, &t.clock)
 	wire.Int(c, &t.time)
 	wire.Uint(c, &t.generation)
-	wire.Flags(c, &t.sure, &t.fast)
+	resumed := t.resumedAt != 0
+	if wire.Flags(c, &t.sure, &t.fast, &t.measured, &t.unset, &resumed); resumed {
+		wire.Int(c, &t.resumedAt)
+		wire.Int(c, &t.lag)
+	}
 }
 
 // reading is a telling as dates.
@@ -42,6 +53,8 @@ type reading struct {
 	node                 member.ID
 	clock, time          date
 	regional, sure, fast bool
+	measured, unset      bool
+	lag                  time.Duration
 }
 
 type polls struct {
@@ -52,12 +65,15 @@ type polls struct {
 	readings             []reading
 	last                 outcome
 	clocks               date // of most regionals, when those were last heard; or zero
+	allClocks            date // the same, as the regionals have told an edge while the time lags. It reads only its neighbours' itself
+	clocksUnset          bool
 }
 
 type outcome struct {
-	beganAt   time.Duration
-	heardHalf bool // of the regionals
-	latest    date // of the nodes that are sure
+	beganAt     time.Duration
+	heardHalf   bool // of the regionals
+	latest      date // of the nodes that are sure
+	latestClock date // of a regional
 }
 
 func (d *Detector) ownReading() reading {
@@ -70,12 +86,20 @@ func (d *Detector) ownReading() reading {
 		r.clock = d.carried
 	}
 	r.fast = d.ceiling != 0 && r.clock > d.ceiling
+	r.measured = !d.sure && (d.carried != 0 || d.byUptime != 0 && d.furthest == 0 && r.clock <= d.byUptime+spread+tolerance)
+	r.unset = d.Regional && d.clockIsUnset(r.clock)
 	return r
 }
 
 func (d *Detector) tellTime() telling {
 	r := d.ownReading()
 	t := telling{clock: d.timeAt(r.clock).UnixMilli(), generation: d.generation, sure: r.sure, fast: r.fast}
+	if d.links.Version >= version.Fourth {
+		t.measured, t.unset = r.measured, r.unset
+	}
+	if d.mayLag() {
+		t.resumedAt, t.lag = d.resumedAt, d.Lag().Round(time.Millisecond)
+	}
 	if r.time != 0 {
 		t.time = d.timeAt(r.time).UnixMilli()
 	}
@@ -89,6 +113,7 @@ func told(millis int64) time.Duration {
 
 // overhearTime takes a word that wasn't asked for. It may be old, so it counts only if it is ahead.
 func (d *Detector) overhearTime(from member.ID, t telling) {
+	d.hearOfStop(t, d.links.IsRegional(from))
 	if at := told(t.time) - d.turns.Now(); t.sure && d.sure && t.generation == d.generation && at-d.date > spread {
 		d.hearDissent(reading{time: at, regional: d.links.IsRegional(from)})
 	}
@@ -106,17 +131,19 @@ func (d *Detector) hearDissent(r reading) {
 
 func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 	dateOf := func(millis int64) date { return told(millis) - (askedAt+d.turns.Now())/2 }
-	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from), fast: t.fast}
+	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from), fast: t.fast, measured: t.measured}
 	if r.regional {
 		d.BeginGeneration(t.generation)
-		d.regionalClock = r.clock
+		d.regionalClock, r.unset, r.lag = r.clock, t.unset, t.lag
 	}
+	d.hearOfStop(t, r.regional)
 	if t.time != 0 && (t.generation == d.generation || !t.sure && mutant.On("floors outlast an accepted jump")) {
 		r.time, r.sure = dateOf(t.time), t.sure
 	}
 	own, p := d.ownReading(), &d.polls
-	if !d.sure && r.sure && r.regional && (r.time-own.clock).Abs() < tolerance && r.time >= d.floor-spread {
+	if !d.sure && r.sure && r.regional && (r.time-own.clock).Abs() < tolerance && r.time >= d.floor-spread && !r.unset && r.lag == 0 {
 		d.takeTime(r.time)
+		d.trustClock()
 	}
 	if d.sure && d.bearsOut(r) {
 		d.hearWitness(r, askedAt)
@@ -130,7 +157,7 @@ func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 	default:
 		d.hearDissent(r)
 	}
-	clocksMoved := r.regional && (r.clock-cmp.Or(p.clocks, d.date)).Abs() > tolerance
+	clocksMoved := r.regional && ((r.clock-cmp.Or(p.clocks, d.date)).Abs() > tolerance || r.unset != p.clocksUnset || r.sure && (r.lag-d.Lag()).Abs() > spread)
 	p.wanted = p.wanted || r.sure && d.differs(r.time) || clocksMoved || d.Regional && (d.differs(own.clock) || r.regional && d.differs(r.clock))
 }
 
@@ -197,7 +224,7 @@ func (d *Detector) endPoll() {
 	heard := census{readings: append(p.readings, d.ownReading()), regionals: d.votingRegionals()}
 	waited := now-d.doubtedAt >= timeAwaited
 	heard.complete = waited || len(p.readings) == len(p.asked) || mutant.On("a node resumes before its neighbours can answer")
-	if d.sure {
+	if d.hearLag(heard); d.sure {
 		d.judgeTime(heard, d.steer(heard, now-p.endedAt))
 	} else {
 		d.resume(heard)
@@ -205,7 +232,10 @@ func (d *Detector) endPoll() {
 	if heard.hasMostClocks() {
 		p.clocks = heard.mostClocks(d.date)
 	}
-	p.last = outcome{p.beganAt, 2*len(heard.clocks()) >= heard.regionals, heard.only(isSure).latest()}
+	if unset := heard.clocksAreUnset(); unset || heard.hasMostClocks() {
+		p.clocksUnset = unset
+	}
+	p.last = outcome{p.beganAt, 2*len(heard.clocks()) >= heard.regionals, heard.only(isSure).latest(), slices.Max(append(heard.clocks(), 0))}
 	p.open, p.endedAt, p.readings = false, now, nil
 	d.OnWitness()
 }

@@ -12,20 +12,22 @@ import (
 const (
 	// spread is how far apart two nodes may be that have the same time.
 	spread = 2 * tolerance
-	// shortStop is the longest stop of every node that the clocks are believed on: ten minutes, and the age of a floor.
-	// Clocks that go ahead in a boot look just like a stop, so this is the most by which they can end something early.
+	// shortStop is the longest stop of every node that the cluster goes on from by itself: ten minutes, and the age of a floor.
+	// A longer one would leave its time far behind for days.
 	shortStop = 10*time.Minute + floorEvery + spread
 )
 
 // JudgeClock follows a start. A clock that is known to be ahead can't show how long the stop took, until it has been set back.
 // ByUptime is the cluster's time as the machine has counted it on from an earlier run, or zero after a boot.
-func (d *Detector) JudgeClock(byUptime time.Time) {
+func (d *Detector) JudgeClock(byUptime time.Time, uptime time.Duration) {
 	if !byUptime.IsZero() && d.dateOf(byUptime) >= d.floor-spread {
 		d.byUptime = d.dateOf(byUptime)
 	}
+	d.judgeBoot(uptime)
 	ahead := d.stored.clockAhead
 	switch {
 	case !d.Regional:
+	case d.mayLag() && !mutant.On("clocks that the time was catching up with have no vote"):
 	case d.byUptime != 0 && !mutant.On("a clock may outrun the uptime in a restart"):
 		d.ceiling = d.byUptime + spread + tolerance
 	case ahead > spread && d.wall()-ahead >= d.floor-spread && !mutant.On("a clock that was ahead before a stop dates it"):
@@ -41,11 +43,13 @@ func (v *View) LastRunsTime() time.Time {
 	return time.Time{}
 }
 
-// resume finds the time for a node that lacks it: from the nodes that have kept it, or else from the regionals' clocks.
+// resume finds the time for a node that lacks it: from the nodes that have kept it, or else from the floors and the regionals' clocks.
 func (d *Detector) resume(heard census) {
 	floor := heard.latest()
 	if kept, ok := heard.keptTime(floor); ok {
-		d.takeTime(kept)
+		if d.takeTime(kept); len(heard.only(isSure).only(isUnset).readings) == 0 {
+			d.trustClock()
+		}
 		return
 	}
 	floor = mutant.Zero("the time has no floor", max(floor, d.floor))
@@ -62,17 +66,23 @@ func (d *Detector) resume(heard census) {
 		d.doubt = ClocksDisagree
 	} else if !ok {
 		d.doubt = NeedsOperator
-	} else if d.Regional && (floor != 0 || !d.leavesChoice(heard)) {
-		d.takeTime(max(clock, floor))
+	} else if d.Regional && floor != 0 {
+		d.goOn(heard, clock, floor)
+	} else if d.Regional && !d.leavesChoice(heard) {
+		d.takeTime(clock)
 	}
+}
+
+func (d *Detector) sinceCouldChoose() time.Duration {
+	d.couldChooseAt = cmp.Or(d.couldChooseAt, d.turns.Now())
+	return d.turns.Now() - d.couldChooseAt
 }
 
 // leavesChoice reports whether a regional with a lower ID is to choose a new cluster's time. Two that have heard different clocks would choose different times.
 // That one may be out of most clocks' reach, so the wait has an end.
 func (d *Detector) leavesChoice(heard census) bool {
-	d.couldChooseAt = cmp.Or(d.couldChooseAt, d.turns.Now())
 	lower := slices.ContainsFunc(heard.readings, func(r reading) bool { return r.regional && r.node < d.self })
-	return lower && d.stored.time == 0 && d.turns.Now()-d.couldChooseAt < timeAwaited+pollTimeout
+	return lower && d.stored.time == 0 && d.sinceCouldChoose() < timeAwaited+pollTimeout
 }
 
 // clockAfterStop gives the latest time that most regionals' clocks have reached, and whether that can be believed.

@@ -17,7 +17,7 @@ func (d *Detector) steer(heard census, sinceLast time.Duration) (disputed bool) 
 	regionals, edges := sure.only(isRegional).times(), sure.only(isEdge).times()
 	quorum := 2*len(regionals) > heard.regionals
 	target := d.target(heard, regionals, edges)
-	if len(edges) < 2 { // no single edge holds up another node
+	if len(edges) < 2 || reachedByMost(edges) <= d.passedOver() { // no single edge holds up another node, nor do those that ran through a stop
 		edges = nil
 	}
 	switch {
@@ -34,7 +34,13 @@ func (d *Detector) steer(heard census, sinceLast time.Duration) (disputed bool) 
 	clocks := heard.mostClocks(target)
 	following := d.date-clocks <= service.ClockReach+spread // or else they have been frozen, and will leap
 	d.polls.ahead = following && d.date-target > tolerance && quorum && !mutant.On("a node that is ahead slows no more than the others")
-	if d.Regional && (clocks-d.date).Abs() > nudge && (clocks-d.date).Abs() <= service.ClockReach && !mutant.On("the time ignores the clocks") {
+	switch {
+	case !d.Regional:
+	case d.lagBehind(clocks) > 0 && mutant.On("the time catches up by an eighth"):
+		target = clocks
+	case d.lagBehind(clocks) > 0:
+		d.catchUp(target, sinceLast)
+	case (clocks-d.date).Abs() > nudge && (clocks-d.date).Abs() <= service.ClockReach && !mutant.On("the time ignores the clocks"):
 		target = clocks
 	}
 	if mutant.On("the time jumps with the clocks") {
@@ -49,7 +55,7 @@ func (d *Detector) steer(heard census, sinceLast time.Duration) (disputed bool) 
 // missed reports whether only a freeze can have left this node behind a time. One that it has had itself may be that of nodes
 // which were cut off while it followed the clocks back, and a leap to theirs would end what it has set since.
 func (d *Detector) missed(time date) bool {
-	return time-max(d.date, mutant.Zero("a node leaps to a time that it has left", d.furthest)) > tolerance
+	return time-max(d.date, mutant.Zero("a node leaps to a time that it has left", d.furthest), d.passedOver()) > tolerance
 }
 
 // target is the time of most regionals, unless those have been frozen.
@@ -65,7 +71,7 @@ func (d *Detector) target(heard census, regionals, edges []date) date {
 		target = max(target, byOthers)
 	}
 	latest := heard.only(isSure).latest()
-	if byClocks := min(latest, heard.mostClocks(target)); byClocks-target > tolerance && !mutant.On("frozen regionals hold the time back") {
+	if byClocks := min(latest, heard.mostClocks(target)); byClocks-max(target, d.passedOver()) > tolerance && !mutant.On("frozen regionals hold the time back") {
 		target = byClocks
 	}
 	if mutant.On("one regional takes the time ahead") {

@@ -36,6 +36,7 @@ type opinions interface {
 	Shunned(member.ID) bool
 
 	Generation() uint64
+	Lag() time.Duration
 	TimeKnown() bool
 	TimeDoubt() Doubt
 	TimeDoubtAlone() Doubt

@@ -120,7 +120,9 @@ func (v *View) LacksWitnesses(since time.Duration) bool {
 // It is negative if the caller's lags, may lag or is zero, and so can't show a freeze.
 func (v *View) CompareClock(sent int64, arrived time.Duration) int {
 	here := v.timeWhen(arrived)
-	switch {
+	switch lag := v.Lag(); {
+	case lag > spread && (time.Duration(sent-here)*time.Millisecond-lag).Abs() <= spread: // it goes by the clocks
+		return -1
 	case sent > here+spread.Milliseconds():
 		return 1
 	case sent < here-tolerance.Milliseconds() || v.detector.witnesses.dissentAt > v.detector.polls.last.beganAt:

@@ -16,8 +16,10 @@ import (
 type Clocks struct {
 	Time time.Time `json:"time"`
 	// AheadMs is how far most regionals' clocks are beyond that time. It is nil unless most of all regionals have answered, and agree.
-	AheadMs *int64      `json:"clocks_ahead_ms"`
-	Nodes   []NodeClock `json:"nodes"` // that have answered
+	AheadMs *int64 `json:"clocks_ahead_ms"`
+	// CatchingUp says that the time is behind those clocks after a stop of every machine, and is making that up by itself.
+	CatchingUp bool        `json:"catching_up"`
+	Nodes      []NodeClock `json:"nodes"` // that have answered
 }
 
 // NodeClock is zero ahead if it is within a second.
@@ -41,6 +43,13 @@ func inReach(gapMs int64) bool { return max(gapMs, -gapMs) <= service.ClockReach
 
 // Jumped reports whether the cluster's time has stopped following the clocks.
 func (c Clocks) Jumped() bool { return c.AheadMs != nil && !inReach(*c.AheadMs) }
+
+// CatchUp says in words how the time is catching up.
+func (c Clocks) CatchUp() string {
+	lag := time.Duration(*c.AheadMs) * time.Millisecond
+	left := service.CatchUpAfter + lag*service.CatchUpPace
+	return fmt.Sprintf("every machine was stopped, so the cluster's time is %s the regionals' clocks; it catches up within %v", Gap(-*c.AheadMs), left.Round(time.Minute))
+}
 
 // InDoubt reports whether some node refuses the work that needs the time.
 func (c Clocks) InDoubt() bool {
@@ -73,6 +82,7 @@ func clocksOf(status client.ClusterStatus) Clocks {
 		}
 		if c.Nodes = append(c.Nodes, NodeClock{n.Name, n.Kind, n.Status.ClockAheadMs, n.Status.TimeDoubt}); n.Kind == member.Regional {
 			heard = append(heard, n.Status.ClockAheadMs)
+			c.CatchingUp = c.CatchingUp || n.Status.LagMs > 0
 		}
 	}
 	regionals = max(regionals-drainedAndOff, min(regionals, service.FewestClocks)) // as the nodes count
@@ -82,6 +92,7 @@ func clocksOf(status client.ClusterStatus) Clocks {
 			c.AheadMs = &heard[first]
 		}
 	}
+	c.CatchingUp = c.CatchingUp && c.AheadMs != nil && *c.AheadMs > 0
 	return c
 }
 
@@ -128,7 +139,9 @@ func (h *Health) noteTimeDoubts() {
 // noteClocks leaves the cluster Healthy: the nodes go by the cluster's time, and keep it through a rolling restart.
 func (h *Health) noteClocks() {
 	clocks := clocksOf(h.ClusterStatus)
-	if clocks.Jumped() {
+	if clocks.CatchingUp && clocks.Jumped() {
+		h.note(clocks.CatchUp(), "nothing; `tagalong time accept` would end the lag now, and keys and timers that much sooner")
+	} else if clocks.Jumped() {
 		h.note(fmt.Sprintf("most regionals' clocks are %s the cluster's time, which goes on without them", Gap(*clocks.AheadMs)),
 			"if they are wrong, put them right; if they are right: "+clocks.Command())
 	}

@@ -36,7 +36,9 @@ type uptimeClock struct {
 
 func (p *process) followTime() {
 	if p.now-p.uptime.at > time.Second && p.node.SureOfTime() {
-		p.uptime = uptimeClock{p.node.Time(), p.now}
+		if now, latest := p.node.TimeByClocks(); !latest.IsZero() {
+			p.uptime = uptimeClock{now, p.now}
+		}
 	}
 }
 
@@ -54,10 +56,14 @@ func (m *machine) timeAhead() time.Duration {
 	return ask(m.process, (*node.Node).Time).Sub(epoch.Add(m.now))
 }
 
+func (m *machine) lags() bool { return m.process != nil && ask(m.process, (*node.Node).Lag) > 0 }
+
 // returnToClocks follows the clocks' being put right. The nodes must agree on a time unaided, and bring that to the clocks if those are in its reach.
 func (w *world) returnToClocks(machines []*machine) {
 	w.awaitOneTime(machines)
-	if machines[0].timeAhead().Abs() < service.ClockReach-timesAgreeWithin {
+	if w.pass(2 * timesAgreeWithin); slices.ContainsFunc(machines, (*machine).lags) { // which would take hours to end by itself
+		w.acceptClocks(machines)
+	} else if machines[0].timeAhead().Abs() < service.ClockReach-timesAgreeWithin {
 		w.awaitClocks(machines, 8*service.ClockReach+progressWithin) // the time runs an eighth fast or slow
 	} else {
 		w.acceptClocks(machines)

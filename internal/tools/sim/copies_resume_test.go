@@ -3,7 +3,6 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
-	"testing"
 	"time"
 
 	"tagalong/internal/member"
@@ -94,7 +93,7 @@ var _ = copiesStories.tell(
 			s.cutPower(s.machines, s.upTo(time.Minute))
 			s.pass(3 * time.Second)
 		})
-		s.demandTime(s.machines, 0)
+		s.demandNoLead(s.machines)
 	}, []string{"the time has no floor"}},
 
 	story{"half of the regionals restart with slow clocks, beside one that is unheard", strict, func(s *stage) {
@@ -116,7 +115,7 @@ var _ = copiesStories.tell(
 		s.cutPower(s.machines, time.Second)
 		s.after(s.upTo(4*time.Second), s.drop(right[0], anyone, wire.Pong))
 		s.pass(10 * time.Second)
-		s.demandTime(s.machines, 0)
+		s.demandNoLead(s.machines)
 	}, nil},
 
 	story{"the power is cut, and the first regional to boot has its clock ahead", strict, func(s *stage) {
@@ -187,7 +186,7 @@ var _ = copiesStories.tell(
 		setClocks(slices.DeleteFunc(slices.Clone(far.machines), func(m *machine) bool { return m.Metro != metro }), pick(s.rand, -time.Minute, time.Hour))
 		far.cutPower(far.machines, 10*time.Minute)
 		far.pass(3 * time.Second)
-		far.demandTime(far.machines, 0)
+		far.demandLag(far.machines)
 	}, []string{"a regional reads only its neighbours' clocks"}},
 
 	story{"four regionals found a cluster together, each with another clock", strict, func(s *stage) {
@@ -238,17 +237,3 @@ var _ = copiesStories.tell(
 		(&stage{world: w}).demandTime(w.machines, 0)
 	}, []string{"the founder's clock sets the time"}},
 )
-
-// Clocks that go a little ahead as their machines boot look just like a short power cut.
-func TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreMinutesAhead(t *testing.T) {
-	showsAt(t, strict, "wrong-clocks-end-keys", func(s *stage) error {
-		a := newAuction(s)
-		a.call(s.owner, "start", argument{Lat: (5 * time.Minute).Milliseconds()})
-		setClocks(s.machines, 9*time.Minute)
-		s.keepsMemory = false
-		s.cutPower(s.machines, time.Second)
-		s.pass(10 * time.Second)
-		s.jump(0)
-		return a.endedEarly()
-	})
-}

@@ -327,10 +327,10 @@ var _ = timeStories.tell(
 				m.start()
 			}
 			s.pass(5 * time.Second)
-			s.demandNoWrongTime(s.machines)
+			s.demandTokensByTrueTime(s.machines, true)
 		}
 		a.startsForGood(s.owner, time.Time{})
-		s.demandTime(s.machines, 0)
+		s.demandLag(s.machines)
 	}, []string{"a node that hears too few regionals goes on from its floor"}},
 
 	story{"a frozen copy is read by a caller whose clock lags", bounded, func(s *stage) {

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,27 +52,6 @@ func TestAFrozenCopyInReachKeepsItsBoundForACallerThatLagsByTheFreeze(t *testing
 		read.Sent = s.callerAhead(s.c.skew)
 		if seen := s.callAt(s.c, read); seen.Err == nil && !strings.Contains(string(seen.Result), `"x"`) {
 			return errors.New("a read has missed a write of fifteen seconds ago")
-		}
-		return nil
-	})
-}
-
-// The stop seems to have taken no time, and one edge's word against that isn't enough.
-func TestNoTokenOutlivesItsEndAfterAStopThatTheClocksMissed(t *testing.T) {
-	t.Parallel()
-	showsAt(t, strict, "frozen-node-takes-ended-tokens", func(s *stage) error {
-		const stop = 30 * time.Second
-		off := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == s.c })
-		s.keepsMemory = false
-		for _, m := range off {
-			m.crashKeeping(0)
-		}
-		s.pass(stop)
-		setClocks(off, -stop)
-		defer setClocks(off, 0)
-		s.heal()
-		if s.pass(10 * time.Second); !s.b.timeOfTokens().IsZero() && s.b.tokensAreLate() > timesAgreeWithin {
-			return fmt.Errorf("a token would outlive its end by %v", s.b.tokensAreLate())
 		}
 		return nil
 	})

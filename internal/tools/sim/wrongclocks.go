@@ -96,18 +96,20 @@ func (c *clockmaker) step(machines []*machine) {
 func (c *clockmaker) boot(machines []*machine) {
 	c.pass(3 * time.Second) // in which the dates of a freeze are set
 	regional := c.allOf(member.Regional)[0]
-	ahead, outage, fast := regional.timeAhead(), c.upTo(30*time.Second), 3*time.Hour
+	ahead, outage, fast := regional.timeAhead(), c.upTo(30*time.Second), pick(c.rand, between(c.rand, time.Minute, 9*time.Minute), 3*time.Hour)
 	if !ask(regional.process, (*node.Node).SureOfTime) {
 		return
 	}
-	if c.keepsMemory { // or else a few minutes would pass for the stop
-		fast = between(c.rand, time.Minute, fast)
-	}
+	alike := c.chance(0.3) // as under one time service
+	wrongBy := func() time.Duration { return pick(c.rand, 0, 0, 0, -outage, -10*365*24*time.Hour, fast) }
+	allWrongBy := pick(c.rand, -outage, fast)
 	c.traceFault("boots", machines, outage)
 	for _, m := range machines {
 		m.crashKeeping(0)
 		c.stopped[m] = true
-		m.skew = ahead + pick(c.rand, 0, 0, 0, -outage, -10*365*24*time.Hour, fast)
+		if m.skew = ahead + wrongBy(); alike {
+			m.skew = ahead + allWrongBy
+		}
 		c.after(outage+c.upTo(5*time.Second), m.start)
 	}
 	c.pass(outage + 5*time.Second)

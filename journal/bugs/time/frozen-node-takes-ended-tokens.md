@@ -1,6 +1,6 @@
 # A node whose date was frozen too takes ended tokens as it wakes
 
-**Narrowed, with no fix for the other freezes.** Found by an independent tester (a model), by reading. The simulator shows the node's time; no real process was tried.
+**Fixed after a boot. For a freeze it is an assumption.** Found by an independent tester (a model), by reading. The simulator shows the node's time; no real process was tried.
 
 **How it shows.** A node misses some time on all its clocks, and takes tokens that ended during the freeze.
 
@@ -18,6 +18,8 @@ The seeds with wrong clocks showed one more case. If most regionals and most edg
 
 A stricter check then showed the like after a boot, in one seed of 1,186. All nodes but one edge were off, and most regionals' clocks had missed the stop. With no node left running, that looks just like a short stop. One edge's word could make it 503, but one wrong edge could then refuse every player after a power cut.
 
-We tried that in the simulator, with one take of each story: a starting node judged tokens by one running edge's time. The test no longer showed the bug. But that edge is itself 9.8 s late, and a node that restarts afterwards is 30 s late again. So it wasn't kept, and this case is open.
+We tried that in the simulator, with one take of each story: a starting node judged tokens by one running edge's time. The test no longer showed the bug. But that edge is itself 9.8 s late, and a node that restarts afterwards is 30 s late again. So it wasn't kept.
 
-**Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass, and `TestNoTokenOutlivesItsEndAfterAStopThatTheClocksMissed`.
+**The fix for a boot.** A clock that missed a stop says that its machine booted just as it went down. [Tokens now wait](../../decisions/time/going-on-after-a-power-cut.md#clocks-with-no-battery) until such clocks are set, for up to five minutes (version 8). The story "the clocks miss a power cut, and are set later" holds that.
+
+**Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass.

@@ -1,6 +1,6 @@
 # Wrong clocks on most regionals removed keys for good
 
-**Fixed, unless the clocks go ahead, by under ten minutes, just as every machine boots** ([the fourth fix](#the-fourth-fix)). Found by the project's own earlier work, which [stated it](../../decisions/bounded-and-causal/wrong-clocks.md).
+**Fixed** ([the fifth fix](#the-fifth-fix)). Found by the project's own earlier work, which [stated it](../../decisions/bounded-and-causal/wrong-clocks.md).
 
 **How it showed.** Two of three regionals go three hours ahead. Every node follows their median. It removes the keys that would end in those hours, lets writes find them absent, and rings timers.
 
@@ -52,7 +52,7 @@ Clocks that were under ten minutes ahead were still believed. But a regional oft
 Such a clock has no vote until it is set back, and the regional tells the others so (version 7). If too few are left, the cluster waits for right clocks or an operator.
 The stories "every process restarts into clocks that are minutes ahead" and "the power is cut while the clocks are minutes ahead" hold that, each with a mutant. On real processes, a restart of all into clocks 400 s ahead used to end a key of 280 s. It now gives 503, and the key is there once the clocks are right.
 
-**What is still open.** Every machine boots, and most regionals' clocks, which were right 5 s before the stop, come back nine minutes ahead. Or the power is out for nine minutes. Disks, clocks and uptimes are the same in both runs.
+**What was still open.** Every machine boots, and most regionals' clocks, which were right 5 s before the stop, come back nine minutes ahead. Or the power is out for nine minutes. Disks, clocks and uptimes are the same in both runs.
 To end a key of five minutes loses it in the first, and to show it is a wrong answer in the second. So only a refusal is safe, and it would follow every power cut of all nodes.
 We tried that, with 3 s in place of the ten minutes. After a cut of 30 s, with every clock right, calls that needed the time were refused until an operator came.
 
@@ -62,4 +62,9 @@ Other clocks can't decide. Edges' right clocks in the first run read just as clo
 We also tried believing a stop of only about 10 s, in the simulator, with one take of each story. That ends the bug in its test, but three stories of power cuts fail, at least one by waiting for an operator.
 These are failed attempts, and no proof that a fix can't exist: a refusal is safe, and a power cut of every node is far more than a few edges out.
 
-`TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreMinutesAhead` is expected to fail.
+`TestAKeyOutlivesARestartOfEveryNodeIntoClocksThatAreMinutesAhead` was left failing.
+
+## The fifth fix
+
+It is no wrong answer to show that key: a key may end late. So the cluster [goes on from its stored time](../../decisions/time/going-on-after-a-power-cut.md), and catches up slowly (version 8).
+The story "every machine boots into clocks that are minutes ahead" has taken that test's place. It also demands that the key lasts until its last two seconds.

@@ -26,7 +26,7 @@ A client's write that awaits witnesses [gives up its group's turn](../../bugs/ti
 
 | option | against it |
 | --- | --- |
-| Go on from the floor after a long stop | The later jump would end all that was set meanwhile |
+| Go on from the floor after a long stop | The later jump would end all that was set meanwhile. After a short stop it [now does, with no jump](going-on-after-a-power-cut.md) |
 | Two times, one for ends and one for beginnings | Guests store `Now` plus a length in their own values |
 | Witnesses for timers | Nobody sends a timer, so a freeze just before its run is like one just after |
 | Witnesses for reads with no time | Such a read stores no end. At worst it is late, for a moment after a freeze |
@@ -48,7 +48,7 @@ In the simulator's near city, a strict write takes 6.5 ms if it needs no witness
 
 ## What stays an assumption
 
-[Clocks that agree on a short stop](../../bugs/time/wrong-clocks-end-keys.md), [a witness that missed the same time as the node](../../bugs/time/lagging-caller-hides-a-freeze.md), and [the clock of a cut-off site](../../bugs/time/cut-off-site-falls-behind.md).
+[A witness that missed the same time as the node](../../bugs/time/lagging-caller-hides-a-freeze.md), and [the clock of a cut-off site](../../bugs/time/cut-off-site-falls-behind.md).
 
 ## Tests
 

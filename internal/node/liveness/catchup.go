@@ -1,0 +1,158 @@
+package liveness
+
+import (
+	"time"
+
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/service"
+	"tagalong/internal/version"
+)
+
+// After every machine has booted, only the wall clocks say how long the stop took, and clocks that went ahead look just like a long one.
+// So the time goes on from where it stood, and *lags*. Once wrong clocks have had a while to be set, it catches up with them, too gently to matter to a key or a timer.
+//
+// While it lags, the time never leaps towards the clocks, not even on the word of nodes that ran through the stop and were heard too late.
+// That would end what has been set since. Tokens go by the clocks meanwhile, since those are safer early than late.
+
+const (
+	// catchUpLasts is enough for the longest lag. Later, clocks that are ahead have jumped.
+	catchUpLasts = 24 * time.Hour
+	// edgesAwaited is how long the regionals wait for edges that may have run through the stop, before they take on a lag.
+	edgesAwaited = 30 * time.Second
+	// clockSetWithin is how soon after a boot a time service has set a clock that missed the stop.
+	clockSetWithin = 5 * time.Minute
+)
+
+// mayLag is true for a day after a stop that no monotonic clock has measured.
+func (d *Detector) mayLag() bool {
+	return d.resumedAt != 0 && d.sinceResumed() < catchUpLasts
+}
+
+func (d *Detector) sinceResumed() time.Duration {
+	return d.date - d.dateOf(time.UnixMilli(d.resumedAt))
+}
+
+// catchUp follows a regional's poll. Others is the time of most regionals, which it must not leave behind.
+func (d *Detector) catchUp(others date, sinceLast time.Duration) {
+	if d.sinceResumed() >= service.CatchUpAfter && d.date-others <= nudge && !mutant.On("the time never catches up") {
+		d.date += min(sinceLast, pollEvery) / service.CatchUpPace
+	}
+}
+
+// Lag is how far the cluster's time has yet to catch up with the regionals' clocks, after a stop of every machine.
+func (d *Detector) Lag() time.Duration {
+	if d.polls.clocks == 0 && d.mayLag() {
+		return d.stored.lag
+	}
+	return max(d.lagBehind(d.polls.clocks), d.lagBehind(d.polls.allClocks))
+}
+
+func (d *Detector) lagBehind(clocks date) time.Duration {
+	if lag := clocks - d.date; d.mayLag() && lag > nudge && lag <= shortStop+spread {
+		return lag
+	}
+	return 0
+}
+
+// hearLag is for an edge's poll.
+func (d *Detector) hearLag(heard census) {
+	regionals := heard.only(isSure).only(isRegional)
+	if d.Regional || len(regionals.readings) == 0 {
+		return
+	}
+	d.polls.allClocks = reachedByMost(regionals.only(func(r reading) bool { return r.lag > 0 }).sorted(func(r reading) date { return r.time + r.lag }))
+}
+
+// hearOfStop has a node that ran through one check its time, which is now ahead of the cluster's.
+// It takes an edge's word only along with the time, and that can do no more than have the time catch up for a day.
+func (d *Detector) hearOfStop(t telling, regional bool) {
+	switch at := min(t.resumedAt, t.time); {
+	case t.generation != d.generation || at <= d.resumedAt:
+	case !d.sure:
+		d.resumedAt = at
+	case !regional:
+		d.polls.urgent = true
+	default:
+		if d.resumedAt = at; !mutant.On("a node that ran through a stop stays sure of its time") {
+			d.checkTime()
+		}
+	}
+}
+
+// passedOver is the latest date that a node may have which ran through the stop.
+func (d *Detector) passedOver() date {
+	switch {
+	case !d.mayLag() || mutant.On("a time that lags leaps to that of edges which return"):
+	case d.polls.clocksUnset:
+		return d.date + shortStop
+	case d.polls.allClocks != 0:
+		return d.polls.allClocks + spread
+	case d.Lag() > 0:
+		return d.date + d.Lag() + spread
+	}
+	return 0
+}
+
+// goOn takes the time after a stop of all. Clock is what most regionals' show.
+func (d *Detector) goOn(heard census, clock, floor date) {
+	measured := heard.only(func(r reading) bool { return r.measured }).clocks()
+	reached := floor
+	if len(measured) > 0 && !mutant.On("a restart of every process leaves a lag") {
+		reached = max(floor, measured[len(measured)-1])
+	}
+	switch {
+	case d.AcceptsJumps || d.links.Version < version.Fourth || mutant.On("the clocks date a short stop"):
+		d.takeTime(max(clock, floor))
+	case clock-reached > service.ClockReach && d.awaitsEdges(heard):
+	default:
+		if d.takeTime(max(min(clock, reached+spread), floor)); len(measured) == 0 || clock-d.date > spread {
+			d.resumedAt = d.timeAt(d.date).UnixMilli()
+		}
+	}
+}
+
+// awaitsEdges is true for a while if most are silent. They may have kept the time, behind switches that are slower to boot.
+func (d *Detector) awaitsEdges(heard census) bool {
+	asked := 0
+	for _, id := range d.polls.asked {
+		if !d.links.IsRegional(id) {
+			asked++
+		}
+	}
+	silent := 2*len(heard.only(isEdge).readings) < asked
+	return silent && d.sinceCouldChoose() < edgesAwaited && !mutant.On("the regionals go on without the edges' word")
+}
+
+// judgeBoot notes a clock by which the machine was never off. It has no battery, and has gone on from a date that it had saved.
+func (d *Detector) judgeBoot(uptime time.Duration) {
+	off := d.wall() - d.stored.clockAhead - uptime - d.floor
+	if d.floor != 0 && d.byUptime == 0 && off <= floorEvery+spread {
+		d.unset = unsetClock{below: d.wall() - off + floorEvery + spread, until: d.turns.Now() + clockSetWithin - uptime}
+	}
+}
+
+// An unsetClock may have missed a stop, until it steps ahead or a time service must have seen to it. So it can't show that a token is still good.
+type unsetClock struct {
+	below date
+	until time.Duration
+}
+
+func (d *Detector) clockIsUnset(clock date) bool {
+	return clock <= d.unset.below && d.turns.Now() < d.unset.until && !d.AcceptsJumps && d.links.Version >= version.Fourth &&
+		!mutant.On("tokens go by clocks that missed the stop")
+}
+
+// trustClock is for a node that has been given a time which covers its own stop.
+func (d *Detector) trustClock() {
+	if !mutant.On("a quick boot of some regionals stops the tokens") {
+		d.unset = unsetClock{}
+	}
+}
+
+func isUnset(r reading) bool { return r.unset }
+
+// clocksAreUnset reports whether it would take such a clock to make up most of them.
+func (c census) clocksAreUnset() bool {
+	unset := len(c.only(isUnset).clocks())
+	return unset > 0 && 2*(len(c.clocks())-unset) <= c.regionals
+}
