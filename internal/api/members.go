@@ -23,7 +23,7 @@ func (s *Server) healthz(x *exchange) *call.Error {
 	defer cancel()
 	status, err := Look(ctx, s, service.Node.Status)
 	if err != nil || !status.Ready {
-		return call.Errorf(call.NoQuorum, "%s", cmp.Or(status.Barred, "the node is not ready: it is joining its cluster, loading functions or stalled"))
+		return call.Errorf(call.NoQuorum, "%s", cmp.Or(status.Barred, status.Held, "the node is not ready: it is joining its cluster, loading functions or stalled"))
 	}
 	return x.sendBytes("text/plain; charset=utf-8", []byte("ok\n"))
 }

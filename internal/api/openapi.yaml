@@ -450,6 +450,7 @@ paths:
       operationId: setStanding
       tags: [admin]
       summary: Drain, remove or reinstate a node.
+      description: Any removal is a 409 if some groups would lose their majority for good, unless it has `dead` and `lose_groups`.
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewStanding"}}}}
@@ -1017,6 +1018,7 @@ components:
                 release: {type: object, description: The versions at which the running program can work., properties: {oldest: {type: integer}, latest: {type: integer}}}
                 unchecked: {type: boolean, description: It has yet to read all the replicas that it started with.}
                 time_doubt: {type: string, description: Why it refuses the work that needs the time. Absent if it does not.}
+                held: {type: string, description: "Why the node, whose store is empty, may not take the place of its last disk. Absent unless it waits."}
                 drain_awaits: {type: string}
                 stranded: {$ref: "#/components/schemas/Count"}
                 some_stranded: {type: array, items: {type: string}}

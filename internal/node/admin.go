@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -183,7 +184,11 @@ func (n *Node) SetStanding(node string, standing member.Standing, done func(*cal
 		done(call.Errorf(call.BadRequest, "a node's standing is active, draining or removed, not %q", standing))
 		return
 	}
-	n.catalog.SetStanding(node, standing, done)
+	if standing == member.Removed || standing == member.RemovedDrained {
+		n.remove(node, standing, terms{mayAnswer: true, loseGroups: mutant.On("a plain removal skips the gate")}, done)
+	} else {
+		n.catalog.SetStanding(node, standing, done)
+	}
 }
 
 // SetSetting implements service.Node.

@@ -38,6 +38,7 @@ type Node struct {
 	queries queries
 	lapses  lapses
 	vacancy vacancy
+	gate    gate
 
 	homes          homes
 	changedMembers []member.Member // since the last tick
@@ -81,6 +82,7 @@ func New(config Config, e env.Env) (*Node, error) {
 		return nil, err
 	}
 	n.catalog.OnMember, n.catalog.OnBirthplace, n.catalog.OnBarred = n.onMember, n.acquaint, n.sendClientsAway
+	n.catalog.Claim, n.gate.claims = n.claim, map[member.ID]*claim{}
 	n.planner.SetMembers(n.catalog.Members())
 	n.locator = locate.New(m, n.planner, config.locatorBytes())
 	n.openLanes(e)

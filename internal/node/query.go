@@ -1,11 +1,15 @@
 package node
 
 import (
+	"bytes"
+	"encoding/json"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
@@ -60,15 +64,19 @@ func (n *Node) startQueries() {
 	frames.Handle(n.mesh.Links.Inbox, func(from frames.Sender, q *query) {
 		answer := func(body []byte) { n.mesh.Links.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
 		var asked relianceQuestion
+		var join catalog.Join
 		switch {
 		case q.RollCall:
 			n.onRollCall(q.Body, answer)
 		case q.Vacancy:
 			answer(n.answerVacancy(q.Body))
+		case q.Holding && n.mesh.Guard.Incarnation == 0 && !mutant.On("an empty disk answers for the last"): // the question is for the disk that it would replace
 		case q.Holding:
 			answer(n.answerHolding(state.Group(q.Body)))
-		case unmark(q.Body, &asked):
-			answer(marked(n.answerReliance(from.ID, asked)))
+		case unmark(relianceMark, q.Body, &asked):
+			answer(marked(relianceMark, n.answerReliance(from.ID, asked)))
+		case unmark(claimMark, q.Body, &join):
+			answer(marked(claimMark, n.answerClaim(from.ID, join)))
 		default:
 			answer(n.mesh.Host.Answer(n.mesh.Links.Name(from.ID), q.Body))
 		}
@@ -116,4 +124,15 @@ func (n *Node) tickQueries(now time.Duration) {
 		}
 		return n.queries.open[q.number] == q
 	})
+}
+
+// marked is a question or its answer in JSON, behind a mark of its kind. A release that doesn't know the mark takes the question for its host's.
+func marked(mark string, value any) []byte {
+	text, _ := json.Marshal(value) // has nothing that could fail
+	return append([]byte(mark), text...)
+}
+
+func unmark(mark string, body []byte, value any) bool {
+	text, found := bytes.CutPrefix(body, []byte(mark))
+	return found && json.Unmarshal(text, value) == nil
 }

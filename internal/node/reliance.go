@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
@@ -9,13 +10,20 @@ import (
 	"tagalong/internal/node/state"
 )
 
-const reliancesKept = 64
+const (
+	relianceMark     = "reliance:"
+	reliancesKept    = 64
+	askRelianceEvery = 100 * time.Millisecond
+	relianceSilences = 2 // after which a node is taken to be out
+)
 
 // relianceQuestion is repeated until its answer is Done, since the count may outlast a query.
 type relianceQuestion struct {
 	Number  uint64
 	Node    member.ID
 	Catalog uint64 // the version whose retired disks the count must allow for
+
+	OnlyCount bool `json:",omitempty"` // nobody need find out whether the node answers
 }
 
 // reliance is what one node would lose with another's disk.
@@ -23,8 +31,40 @@ type reliance struct {
 	question relianceQuestion
 
 	Done, Hears bool
-	Stranded    int // groups that could never have a quorum again
+	Behind      bool `json:",omitempty"` // it has yet to get that version
+	Stranded    int  // groups that could never have a quorum again
 	Some        []state.Group
+}
+
+// askReliance gives the last answer of each node that gave one.
+func (n *Node) askReliance(nodes []member.Member, q relianceQuestion, done func(map[string]reliance)) {
+	q.Number, q.Catalog = n.mesh.Rand.Uint64(), n.CatalogVersion()
+	question, answers, began := marked(relianceMark, q), map[string]reliance{}, n.mesh.Now()
+	each := all(len(nodes), func(*call.Error) { done(answers) })
+	var ask func(m member.Member, silences int)
+	ask = func(m member.Member, silences int) {
+		n.mesh.Health.Probe(m.ID)
+		n.Query(m.Name, question, func(answer []byte, err *call.Error) {
+			var r reliance
+			if err != nil {
+				silences++
+			} else {
+				// One whose release is barred, or that can't get the news, is as good as out.
+				if !unmark(relianceMark, answer, &r) || r.Behind && n.mesh.Now() > began+queryTimeout {
+					r = reliance{Done: true}
+				}
+				answers[m.Name] = r
+			}
+			if out := silences == relianceSilences || err != nil && !n.mesh.Health.Up(m.ID); r.Done || out || n.mesh.Now() > began+adminTimeout {
+				each(nil)
+			} else {
+				n.queries.after(n.mesh.Now()+askRelianceEvery, func() { ask(m, silences) })
+			}
+		})
+	}
+	for _, m := range nodes {
+		ask(m, 0)
+	}
 }
 
 func (n *Node) answerReliance(from member.ID, q relianceQuestion) reliance {
@@ -34,9 +74,11 @@ func (n *Node) answerReliance(from member.ID, q relianceQuestion) reliance {
 	}
 	on, asker := n.catalog.Member(q.Node), n.catalog.Member(from)
 	switch {
-	case n.catalog.Barred() != "": // it hears no news
+	case n.catalog.Barred() != "", n.mesh.Guard.Incarnation == 0: // it hears no news, or holds nothing
 		return reliance{Done: true}
-	case n.CatalogVersion() < q.Catalog || on == nil || asker == nil || asker.Kind != member.Regional:
+	case n.CatalogVersion() < q.Catalog:
+		return reliance{Behind: true}
+	case on == nil || asker == nil || asker.Kind != member.Regional:
 		return reliance{}
 	}
 	r := &reliance{question: q}
@@ -50,7 +92,7 @@ func (n *Node) answerReliance(from member.ID, q relianceQuestion) reliance {
 			})
 		})
 	}
-	if n.config.Self.Kind == member.Edge && !n.mesh.Guard.SharesWith(on.ID) {
+	if q.OnlyCount || n.config.Self.Kind == member.Edge && !n.mesh.Guard.SharesWith(on.ID) {
 		each(nil)
 		return *r
 	}

@@ -37,7 +37,7 @@ func (n *Node) Status() service.Status {
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && m.Links.Started() && m.Guard.Introduced() && !m.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && len(n.changedMembers) == 0,
 		Isolated: m.Health.Isolated(), Down: slices.DeleteFunc(m.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		DrainAwaits: n.drainAwaits(), Unexcused: m.Guard.Unexcused(), WentBackWith: m.Guard.WentBackWith(), Voters: census.Voters, Owned: census.Owned,
-		Release: n.config.Self.Versions, Version: n.catalog.Version(), Barred: n.catalog.Barred(), Catalog: n.CatalogVersion(), TimeDoubt: n.lastingDoubt(),
+		Release: n.config.Self.Versions, Version: n.catalog.Version(), Barred: n.catalog.Barred(), Held: n.catalog.Held(), Catalog: n.CatalogVersion(), TimeDoubt: n.lastingDoubt(),
 		DiskHung: m.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: m.Health.ClockAhead().Milliseconds(), LagMs: n.Lag().Milliseconds(),
 		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
 		VerdictsByCause: maps.Clone(m.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(m.Health.ByCause.False),

@@ -189,5 +189,9 @@ func (l *life) Revoke(ctx context.Context, node, adminToken string) *call.Error 
 	if _, failure := l.changeTrust(ctx, trustChange{AdminToken: adminToken, Revoke: node}); failure != nil {
 		return failure
 	}
-	return unknownIf(true, l.api.Order(ctx, func(n service.Node, done func(*call.Error)) { n.SetStanding(node, member.Removed, done) }))
+	failure = l.api.Order(ctx, func(n service.Node, done func(*call.Error)) { n.SetStanding(node, member.Removed, done) })
+	if failure != nil {
+		failure.Detail = "the name is revoked, but the node is not removed: " + failure.Detail
+	}
+	return unknownIf(true, failure)
 }

@@ -55,8 +55,9 @@ type Node interface {
 	// PrepareBound answers once no node goes by more than a bound for a function, or says with RetryAfter how long that will take.
 	PrepareBound(function string, bound time.Duration, done func(*call.Error))
 	// SetStanding drains, removes or reinstates a node, unless it has changed from what Members now says of it.
+	// A removal is a Conflict if some groups would then never have a quorum again.
 	SetStanding(node string, standing member.Standing, done func(*call.Error))
-	// RemoveDead removes a node that no other hears. It is a Conflict if some groups would then never have a quorum again, unless they are to be lost.
+	// RemoveDead removes a node that no other hears, and may give those groups up.
 	RemoveDead(node string, loseGroups bool, done func(*call.Error))
 	// SetSetting stores a small value that every node learns; an empty value deletes it.
 	SetSetting(name string, value []byte, done func(*call.Error))
@@ -158,6 +159,8 @@ type Status struct {
 	WentBackWith []string `json:"went_back_with,omitempty"`
 	// Release is the versions at which the running program can work. Those that lack version 7 don't say.
 	Release version.Range `json:"release,omitzero"`
+	// Held says why the node, whose store is empty, may not take the place of its last disk.
+	Held string `json:"held,omitempty"`
 	// Unchecked is true until it has read all the replicas that it started with.
 	Unchecked bool `json:"unchecked,omitempty"`
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no voter.

@@ -68,6 +68,9 @@ type Catalog struct {
 	// OnBirthplace is told of each set of first voters that this node will mint for.
 	OnBirthplace func(function string, voters []state.VoterID)
 
+	// Claim asks a regional to Replace this node's disk, and gives the last objection that it has found, if any.
+	Claim func(regional string, join Join, done func(objection string, unable bool))
+
 	// OnBarred is told if the cluster has a version that this release lacks.
 	OnBarred func()
 

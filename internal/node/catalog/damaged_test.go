@@ -24,7 +24,7 @@ func (garbage) Scan(prefix, _ string, visit func(key, value []byte) bool) {
 func TestADamagedEntryOfTheRootIsNotTakenAsAbsent(t *testing.T) {
 	for method, argument := range map[string]any{
 		sinceMethod:  0,
-		joinMethod:   joinRequest{Profile: member.Profile{Name: "e1"}},
+		joinMethod:   Join{Profile: member.Profile{Name: "e1"}},
 		deployMethod: struct{}{},
 	} {
 		outcome := emptyCopy().RootFunction(nil, nil)(&function.Invocation{Method: method, Argument: toJSON(argument), State: garbage{}})

@@ -32,7 +32,7 @@ func EdgeMayAsk(edge member.ID, method string, argument []byte) bool {
 		return true
 	case joinMethod:
 		var join joinRequest
-		return fromJSON(argument, &join) && (member.IDOf(join.Profile.Name) == edge || mutant.On("an edge joins as another node")) &&
+		return fromJSON(argument, &join) && join.judgement == judgement{} && (member.IDOf(join.Profile.Name) == edge || mutant.On("an edge joins as another node")) &&
 			(join.Profile.Kind == member.Edge || mutant.On("an edge joins as a regional"))
 	case settingMethod:
 		var setting settingRequest

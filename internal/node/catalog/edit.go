@@ -15,6 +15,17 @@ import (
 
 // edit changes the root, and answers once the nodes in reach know of it.
 func (k *Catalog) edit(method string, argument any, done func(result []byte, err *call.Error)) {
+	k.write(method, argument, func(result []byte, err *call.Error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			k.spread("", func() { done(result, nil) })
+		}
+	})
+}
+
+// write is edit, but answers once this node knows.
+func (k *Catalog) write(method string, argument any, done func(result []byte, err *call.Error)) {
 	c := &route.Call{Group: directory.Root, Method: method, Argument: toJSON(argument), ID: state.NewRequestID(k.Health.Time().UnixMilli(), k.Rand)}
 	k.send(c, route.Options{Writes: true}, func(a *route.Answer) {
 		if a.Err != nil {
@@ -26,7 +37,7 @@ func (k *Catalog) edit(method string, argument any, done func(result []byte, err
 				done(nil, &call.Error{Code: err.Code, Detail: err.Detail, MaybeApplied: true})
 				return
 			}
-			k.spread("", func() { done(a.Result, nil) })
+			done(a.Result, nil)
 		})
 	})
 }
@@ -66,7 +77,7 @@ func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call
 	})
 }
 
-// SetStanding drains, removes or reinstates a node, unless it has changed from what this copy now says of it.
+// SetStanding drains or reinstates a node, unless it has changed from what this copy now says of it.
 //
 // It reads the root first. An owner that has lost its quorum may still take a write, which commits when the quorum is back:
 // if that is when an empty machine takes the node's place, the change would fall on the newcomer.
@@ -75,7 +86,7 @@ func (k *Catalog) SetStanding(node string, standing member.Standing, done func(*
 	seen := k.Member(id)
 	k.readRoot(done, func() {
 		m := cmp.Or(seen, k.Member(id), &member.Member{})
-		k.edit(standingMethod, standingRequest{node, standing, m.Incarnation, m.Revision, 0}, func(_ []byte, err *call.Error) { done(err) })
+		k.edit(standingMethod, standingRequest{node, standing, m.Incarnation, m.Revision, judgement{}}, func(_ []byte, err *call.Error) { done(err) })
 	})
 }
 
@@ -86,25 +97,6 @@ func (k *Catalog) readRoot(failed func(*call.Error), then func()) {
 		} else {
 			then()
 		}
-	})
-}
-
-// Retire removes a node as SetStanding does, if judge has no objection. It is overtaken, and does nothing, if any member has changed meanwhile.
-func (k *Catalog) Retire(seen member.Member, judge func(judged func(*call.Error)), done func(err *call.Error, overtaken bool)) {
-	end := func(err *call.Error) { done(err, err != nil && err.Detail == overtakenRemoval) }
-	k.readRoot(end, func() {
-		if k.Member(seen.ID).Standing == member.Removed {
-			end(nil)
-			return
-		}
-		request := standingRequest{seen.Name, member.Removed, seen.Incarnation, seen.Revision, k.Links.CatalogVersion}
-		judge(func(objection *call.Error) {
-			if objection != nil {
-				end(objection)
-			} else {
-				k.readRoot(end, func() { k.edit(standingMethod, request, func(_ []byte, err *call.Error) { end(err) }) })
-			}
-		})
 	})
 }
 

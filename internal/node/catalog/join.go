@@ -36,7 +36,8 @@ type membership struct {
 	identity     identity
 	rootVersion  version.Cluster // as the copy has it
 	barred       string
-	restartKnown bool // the root has recorded this run
+	objection    string // see Held
+	restartKnown bool   // the root has recorded this run
 	telling      bool
 	tellAt       time.Duration
 	rumours      rumours
@@ -134,16 +135,52 @@ func (k *Catalog) tickMembership() {
 }
 
 func (k *Catalog) join() {
-	holder, request := cmp.Or(k.members[k.Self], &member.Member{}), joinRequest{Profile: k.self, DiskID: k.identity.diskID}
+	holder, join := cmp.Or(k.members[k.Self], &member.Member{}), Join{Profile: k.self, DiskID: k.identity.diskID}
 	if k.Guard.Incarnation == 0 {
-		request.Replaces = holder.Incarnation
+		join.Replaces = holder.Incarnation
 	}
-	tell := func() { k.tellRoot(joinMethod, request, "can't join the cluster yet") }
+	tell := func() { k.tellRoot(joinMethod, joinRequest{Join: join}, "can't join the cluster yet") }
+	if join.Replaces != 0 && holder.DiskID != 0 && !mutant.On("a new disk takes its name unasked") {
+		unjudged := tell
+		tell = func() { k.askToReplace(join, unjudged) }
+	}
 	if k.telling = true; k.Title == nil {
 		tell()
 		return
 	}
 	k.Title.Claim(*holder, k.identity.diskID, tell)
+}
+
+// askToReplace has the root's owner retire the node's last disk. One regional does that for all, so that they don't overtake each other.
+// If it runs the fifth release it can't, and the node joins as it would under that.
+func (k *Catalog) askToReplace(join Join, unjudged func()) {
+	answered := func(objection string) {
+		if objection != "" && k.objection == "" {
+			k.Log.Error("this node's store is empty, and it waits: " + objection)
+		}
+		k.objection, k.telling, k.tellAt = objection, false, k.Now()+time.Second/2
+	}
+	k.Refresh(func(err *call.Error) {
+		if err != nil || k.Joined() {
+			answered("")
+			return
+		}
+		k.Claim(k.Links.Name(k.readFrom), join, func(objection string, unable bool) {
+			if unable && k.Version() < version.Fourth {
+				unjudged()
+			} else {
+				answered(objection)
+			}
+		})
+	})
+}
+
+// Held says why the node may not take the place of its last disk, if that has been refused.
+func (k *Catalog) Held() string {
+	if k.Guard.Incarnation > 0 {
+		return ""
+	}
+	return k.objection
 }
 
 // tellRoot makes a change that is harmless to repeat. The copy then shows whether it must be made again.

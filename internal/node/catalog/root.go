@@ -37,10 +37,16 @@ const (
 	settingNames  = "s"
 )
 
-type joinRequest struct {
+// Join is a node's wish to be recorded as it is now.
+type Join struct {
 	Profile  member.Profile
 	DiskID   uint64
 	Replaces uint32 // so that a delayed request can't retire a later disk
+}
+
+type joinRequest struct {
+	Join
+	judgement
 }
 
 type standingRequest struct {
@@ -48,8 +54,7 @@ type standingRequest struct {
 	Standing member.Standing
 	// The node as the request found it, so that a delayed one can't undo what has happened since.
 	Incarnation, Revision uint32
-	// Judged is the version by which the cluster was found able to do without the node's disk, if it was.
-	Judged uint64 `json:",omitempty"`
+	judgement
 }
 
 type deployRequest struct {
@@ -190,7 +195,9 @@ func (r root) join(req joinRequest) function.Outcome {
 		return function.Outcome{}
 	}
 	if m.DiskID != req.DiskID {
-		m.Incarnation++
+		if refusal, retired := r.retire(&m, req.judgement); !retired {
+			return refusal
+		}
 	}
 	m.Profile, m.DiskID = req.Profile, req.DiskID
 	return r.put(memberName(m.Name), toJSON(m))
@@ -216,11 +223,11 @@ func (r root) setStanding(req standingRequest) function.Outcome {
 		return refuse(call.Conflict, "node %q is removed, and has nothing to hand over", req.Node)
 	case req.Standing == member.Draining && m.Kind == member.Regional && r.activeRegionals() <= minRegionals:
 		return refuse(call.Conflict, "the cluster needs three active regionals: add another before draining %s", req.Node)
-	case req.Judged != 0 && r.membersChangedSince(req.Judged) && !mutant.On("two removals are judged apart"):
-		return refuse(call.Conflict, overtakenRemoval)
 	case req.Standing == member.Removed:
 		r.noteVacated(&m)
-		m.Incarnation, m.DiskID = m.Incarnation+1, 0
+		if refusal, retired := r.retire(&m, req.judgement); !retired {
+			return refusal
+		}
 	}
 	m.Standing, m.Revision = req.Standing, m.Revision+1
 	return r.put(memberName(m.Name), toJSON(m))
@@ -248,16 +255,6 @@ func (r root) activeRegionals() (n int) {
 		return true
 	})
 	return n
-}
-
-const overtakenRemoval = "other nodes have changed since the groups that need this one were counted, so nothing was changed"
-
-func (r root) membersChangedSince(version uint64) (changed bool) {
-	r.Scan(entryKeys+memberNames, "", func(_, stored []byte) bool {
-		changed = decodeEntry(stored).Version > version
-		return !changed
-	})
-	return changed
 }
 
 func (r root) stands(name string, notice []byte) bool {

@@ -30,6 +30,8 @@ type health struct {
 	pulse
 	diversion
 	notices
+	// PlaysDead has the node answer no probe, so that its peers find it to be down.
+	PlaysDead bool
 	// Cold keeps a node that has just started down at the peers that have found it so, until it could serve a call at once.
 	Cold        bool
 	lastHeard   time.Duration
@@ -106,7 +108,7 @@ func (d *Detector) startHealth() {
 	d.lastHeard, d.announced = d.turns.Now(), true
 	d.backAt = d.turns.Now() - settling
 	frames.Handle(d.links.Inbox, func(from frames.Sender, p *ping) {
-		if d.overhearTime(from.ID, p.telling); d.DiskStall() == 0 {
+		if d.overhearTime(from.ID, p.telling); d.DiskStall() == 0 && !d.PlaysDead {
 			d.links.Send(from.ID, &pong{p.sent, d.Cold, d.tellTime()})
 		}
 	})

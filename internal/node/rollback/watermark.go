@@ -19,6 +19,10 @@ func (g *Guard) openWatermark(f *shutdownRecord) (whole uint64, synced bool) {
 	}
 	g.openPromises()
 	g.turns.AfterSync = func() {
+		// A store that has yet to join has said nothing, and the node's own may still come back.
+		if g.Incarnation == 0 && !mutant.On("an empty store moves the watermark") {
+			return
+		}
 		g.watermark.Run, g.watermark.Synced = g.turns.Run, uint64(mutant.Zero("watermark stands still", g.turns.Synced()))
 		g.notePromises()
 	}

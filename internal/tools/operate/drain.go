@@ -66,6 +66,8 @@ func (c *Cluster) drain(ctx context.Context, node string, progress func(voters i
 		return n.Member, c.setStanding(ctx, n.Member, member.Removed)
 	case n.Status == nil:
 		return n.Member, errSilent(node)
+	case n.Status.Held != "":
+		return n.Member, fmt.Errorf("%s has nothing to hand over: its store is empty, and %s", node, n.Status.Held)
 	}
 	if err := c.checkSpare(ctx, n.Member); err != nil {
 		return n.Member, err
@@ -155,16 +157,10 @@ func (c *Cluster) RemoveDead(ctx context.Context, node string, loseGroups bool) 
 	if err != nil {
 		return err
 	}
-	if n.Status != nil && n.Standing != member.Removed {
+	if n.Status != nil && n.Status.Held == "" && n.Standing != member.Removed {
 		return fmt.Errorf("%s is alive: leave out --dead, and it hands its replicas over first", node)
 	}
 	err = c.Change(ctx, func(a *client.Admin) error { return a.RemoveDead(ctx, n.Member, loseGroups) })
-	if client.CodeOf(err) == client.BadRequest { // an entry of an earlier release can't ask the others
-		if !loseGroups {
-			return fmt.Errorf("the entry's release can't count the groups that need %s: use a regional that is upgraded, or take the risk with --lose-groups (%w)", node, err)
-		}
-		err = c.setStanding(ctx, n.Member, member.Removed)
-	}
 	if transient(err) && n.Kind == member.Regional {
 		return fmt.Errorf("%w; if the other regionals are awaiting %s, start it on any machine with an empty folder instead", err, node)
 	}

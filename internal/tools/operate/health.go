@@ -162,6 +162,9 @@ func (h *Health) noteSilent(node string, remedy Remedy) {
 
 func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.NodeStatus) {
 	switch {
+	case n.Status.Held != "":
+		h.note("waiting with an empty store, since "+n.Status.Held,
+			"if its volume is only missing, stop the node, mount that, and start it again; once its groups are given up, let it in with `tagalong drain --undo "+n.Name+"`", n.Name)
 	case n.Status.DiskHung:
 		h.note("hung disk: a sync has not ended, so its peers count it as down", "check the disk; its groups are served by their other replicas", n.Name)
 	case n.Status.Isolated:
@@ -169,8 +172,10 @@ func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.No
 	case !n.Status.Ready:
 		h.note("not ready for calls", "wait; if it lasts, check that it reaches a majority of the regionals, and read its log", n.Name)
 	default:
-		// A peer that answers nobody, or whose disk hangs, has a Problem of its own.
-		lost := slices.DeleteFunc(slices.Clone(n.Status.Down), func(peer string) bool { return standing[peer].Status == nil || standing[peer].Status.DiskHung })
+		// A peer that answers nobody, or whose disk hangs or is missing, has a Problem of its own.
+		lost := slices.DeleteFunc(slices.Clone(n.Status.Down), func(peer string) bool {
+			return standing[peer].Status == nil || standing[peer].Status.DiskHung || standing[peer].Status.Held != ""
+		})
 		if len(lost) > 0 {
 			h.note("can't reach "+strings.Join(lost, ", ")+", which others can", "check the network between them, both ways", n.Name)
 		}

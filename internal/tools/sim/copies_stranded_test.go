@@ -187,10 +187,8 @@ var _ = copiesStories.tell(story{"a group leaves two disks that are then lost, b
 	s.drop(anyone, anyone, wire.Consultation)
 	s.voter(s.g, s.c, s.d, s.byName["r2"])
 	s.pass(2 * time.Second)
-	for _, m := range []*machine{s.owner, s.a} {
-		m.replaceDisk(newDisk())
-		m.start()
-	}
+	s.drop(s.c, anyone, wire.Call) // by which it would tell the directory in the end
+	s.loseForGood(s.owner, s.a)
 	s.await(repairWithin, func() string {
 		if !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.status().Stranded > 0 }) {
 			return "no node takes the group for lost"

@@ -16,7 +16,7 @@ import (
 func (s *stage) removeDead(entry *machine, dead ...*machine) (refusals []*call.Error) {
 	left := len(dead)
 	for _, m := range dead {
-		entry.operate(func(at *node.Node, done func(*call.Error)) { at.RemoveDead(m.Name, false, done) }, func(err *call.Error) {
+		entry.operate(removal(m, false), func(err *call.Error) {
 			if left--; err != nil {
 				refusals = append(refusals, err)
 			}
@@ -70,7 +70,15 @@ var _ = disksStories.tell(
 	story{"two voters of three are cut off, and are given up at once", strict, func(s *stage) {
 		s.isolate(s.owner, s.a)
 		s.pass(time.Second)
-		s.mustRefuseOne("lost for good", s.removeDead(s.b, s.owner, s.a))
+		var refusals []*call.Error
+		s.byName["r1"].operate(removal(s.owner, false), func(err *call.Error) {
+			if err != nil {
+				refusals = append(refusals, err)
+			}
+		})
+		others := s.removeDead(s.b, s.a)
+		s.pass(3 * time.Second)
+		s.mustRefuseOne("lose their majority", append(refusals, others...))
 		s.owner.oldDisk, s.a.oldDisk = true, true
 		s.setStanding(member.Active, s.owner, s.a)
 	}, []string{"a removal strands groups", "two removals are judged apart"}},
@@ -78,7 +86,7 @@ var _ = disksStories.tell(
 	story{"all of a group's voters are cut off, and two are given up", strict, func(s *stage) {
 		s.isolate(s.owner, s.a, s.b)
 		s.pass(2 * time.Second)
-		s.mustRefuseOne("lost for good", s.removeDead(s.byName["r1"], s.owner, s.a))
+		s.mustRefuseOne("lose their majority", s.removeDead(s.byName["r1"], s.owner, s.a))
 		s.owner.oldDisk, s.a.oldDisk = true, true
 		s.setStanding(member.Active, s.owner, s.a)
 	}, []string{"a removal overlooks the directory"}},

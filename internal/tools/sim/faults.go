@@ -45,6 +45,7 @@ type nemesis struct {
 	copies  map[*machine][]*disk
 	damaged *machine // its disk was lost, and the repair isn't known to be complete
 	drained *machine
+	removed []*machine // see removeSeveral
 	release int
 }
 

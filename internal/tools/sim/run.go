@@ -51,6 +51,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	switch {
 	case seed >= ClocksFrom:
 		p = planWrongClocks(rng)
+	case seed >= SlipsFrom:
+		p = p.withSlips()
 	case seed >= LevelsFrom:
 		p = p.withOtherLevels(rng)
 	case seed >= TradeFrom:
@@ -97,12 +99,14 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		}
 		checkTime := w.watchTime()
 		w.nemesis.begin(w)
+		w.nemesis.allowSlips()
 		for range w.players {
 			w.newClient(pick(rng, w.machines...)).play()
 		}
 		w.within(time.Hour, func() bool { return w.now >= w.nemesis.until })
 		checkTime()
 		w.nemesis.heal()
+		w.nemesis.takeBack()
 		if w.answerDoubts(); w.trades {
 			traders.mend()
 		}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"slices"
+	"strings"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// To retire a disk can't be undone, so every way to it passes one gate, at a regional: a removal, and a join with a new disk (claim.go).
+// One node's view may be wrong, so every node in reach is asked whether it can do without that disk (reliance.go).
+// A silent one holds nothing up: it still counts as a voter, and others can speak for its groups.
+
+const (
+	judgementTries = 4
+	strandedShown  = 5
+)
+
+// gate judges one disk at a time, since each retirement makes all other judgements lapse.
+type gate struct {
+	queue  []func() // the first is under way
+	claims map[member.ID]*claim
+}
+
+// terms are what an operator allows a retirement.
+type terms struct{ mayAnswer, loseGroups bool }
+
+// RemoveDead implements service.Node.
+func (n *Node) RemoveDead(node string, loseGroups bool, done func(*call.Error)) {
+	n.remove(node, member.Removed, terms{loseGroups: loseGroups}, done)
+}
+
+func (n *Node) remove(node string, standing member.Standing, allowed terms, done func(*call.Error)) {
+	id := member.IDOf(node)
+	remove := func(unread *call.Error) {
+		switch seen := n.catalog.Member(id); {
+		case seen == nil && unread != nil:
+			done(unread)
+		case seen == nil || seen.Name != node:
+			done(call.Errorf(call.NotFound, "there is no node %q", node))
+		default:
+			n.passGate(func(passed func(*call.Error)) { n.catalog.Remove(*seen, standing, n.judge(*seen, allowed), passed) }, done)
+		}
+	}
+	switch {
+	case n.config.Self.Kind != member.Regional:
+		done(call.Errorf(call.Forbidden, "%s", call.RegionalsOnly))
+	case n.catalog.Member(id) == nil:
+		n.catalog.Refresh(remove)
+	default:
+		remove(nil)
+	}
+}
+
+// passGate gives a retirement its turn, and repeats it if one at another regional has overtaken it.
+func (n *Node) passGate(retire func(passed func(*call.Error)), done func(*call.Error)) {
+	g, tries := &n.gate, 0
+	var try func()
+	try = func() {
+		retire(func(err *call.Error) {
+			if tries++; catalog.Overtaken(err) && tries < judgementTries {
+				try()
+				return
+			}
+			if g.queue = g.queue[1:]; len(g.queue) > 0 {
+				n.queries.after(n.mesh.Now(), g.queue[0])
+			}
+			done(err)
+		})
+	}
+	if g.queue = append(g.queue, try); len(g.queue) == 1 {
+		try()
+	}
+}
+
+func (n *Node) judge(on member.Member, allowed terms) catalog.Judge {
+	return func(judged func(*call.Error)) {
+		others := slices.DeleteFunc(n.roll(), func(m member.Member) bool { return m.ID == on.ID && m.ID != n.mesh.Self })
+		n.askReliance(others, relianceQuestion{Node: on.ID, OnlyCount: allowed.mayAnswer}, func(all map[string]reliance) { judged(objection(on.Name, all, allowed)) })
+	}
+}
+
+// objection says why a node's disk may not be given up, or gives nil.
+func objection(node string, all map[string]reliance, allowed terms) *call.Error {
+	var hearers, counting []string
+	var stranded []state.Group
+	most := 0
+	for name, r := range all {
+		if r.Hears && !allowed.mayAnswer && !mutant.On("a node that others hear is given up") {
+			hearers = append(hearers, name)
+		} else if !r.Done {
+			counting = append(counting, name)
+		}
+		stranded, most = append(stranded, r.Some...), max(most, r.Stranded)
+	}
+	stranded = slices.Compact(slices.Sorted(slices.Values(stranded)))
+	switch {
+	case len(hearers) > 0:
+		return call.Errorf(call.Conflict, "%s is alive, and answers %s: mend the network, or leave out --dead, and it hands its replicas over first", node, someOf(hearers))
+	case allowed.loseGroups || mutant.On("a removal strands groups"):
+	case most > 0:
+		return call.Errorf(call.Conflict, "without %s's disk, at least %d groups would lose their majority for good, such as %s: bring that disk back, or give them up with `tagalong remove --dead --lose-groups %[1]s`",
+			node, max(most, len(stranded)), someOf(stranded))
+	case len(counting) > 0:
+		return call.Errorf(call.Timeout, "nothing was changed, since the groups that need %s are still being counted at %s", node, someOf(counting))
+	}
+	return nil
+}
+
+func someOf[S ~string](names []S) string {
+	var some []string
+	for _, name := range slices.Sorted(slices.Values(names))[:min(len(names), strandedShown)] {
+		some = append(some, string(name))
+	}
+	return strings.Join(some, ", ")
+}
