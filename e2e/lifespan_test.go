@@ -19,7 +19,8 @@ func TestGroupsEndAfterTheirLifeSpan(t *testing.T) {
 				leave: write("any", (call) => call.cancelTimer("stay")),
 			} });`))
 	}
-	wantFailure(t, c.Run("deploy", script("-5"), "--name", "match"), "its life span must be from a second")
+	wantFailure(t, c.Run("deploy", script("5"), "--name", "match"), "its life span must be from a second")
+	wantFailure(t, c.Run("deploy", script("0"), "--name", "match"), "must be a number above 0")
 	wantFailure(t, c.Run("deploy", script(`"1h"`), "--name", "match"), "must be a number")
 	c.Must("deploy", script("1000"), "--name", "match")
 

@@ -89,22 +89,30 @@ func find(name string) *Function {
 	return nil
 }
 
+// aboveZero refuses a setting that the manifest would take for none.
+func (f *Function) aboveZero(setting string, d time.Duration) time.Duration {
+	if d <= 0 {
+		panic("guest: the " + setting + " of function " + f.name + " must be above 0: leave it out for the default")
+	}
+	return d
+}
+
 // Bound sets how far the reads of a bounded group may lag. The default is two seconds.
 func (f *Function) Bound(lag time.Duration) *Function {
-	f.bound = lag
+	f.bound = f.aboveZero("Bound", lag)
 	return f
 }
 
 // Deadline says how soon a player should have an answer. The default is 30 ms. It guides where groups are kept, and fails no call.
 func (f *Function) Deadline(within time.Duration) *Function {
-	f.deadline = within
+	f.deadline = f.aboveZero("Deadline", within)
 	return f
 }
 
 // Lifespan has each group deleted for good, so long after its first write. A group stays for as long as it has
 // a message or a request to send, a failure that is kept, or a timer that rings once.
 func (f *Function) Lifespan(span time.Duration) *Function {
-	f.lifespan = span
+	f.lifespan = f.aboveZero("Lifespan", span)
 	return f
 }
 

@@ -38,9 +38,13 @@ func (s *Server) patchGroup(x *exchange, group call.Group) *call.Error {
 	} else if ifVersion == nil {
 		return call.Errorf(call.BadRequest, "the parameter if_version must give the version that the group is at")
 	}
-	var contents service.Contents
-	if err := x.decodeWithin(maxPatchBytes, &contents); err != nil {
-		return err
+	text, failure := x.body("body", maxPatchBytes)
+	if failure != nil {
+		return failure
+	}
+	contents, err := archives.ParseContents(text)
+	if err != nil {
+		return call.Errorf(call.BadRequest, "bad JSON body: %v", err)
 	}
 	patch, err := archives.EncodePatch(&contents, *ifVersion)
 	if err != nil {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"encoding/json"
 
 	"tagalong/internal/call"
@@ -16,15 +15,13 @@ func (s *Server) conditions(x *exchange) *call.Error {
 // setConditions changes those that the body names.
 func (s *Server) setConditions(x *exchange) *call.Error {
 	var change json.RawMessage
-	if err := x.decode(&change); err != nil {
+	if err := x.decode(new(call.Conditions), &change); err != nil {
 		return err
 	}
 	var changed call.Conditions
 	failure := s.changeSetting(x, service.ConditionsSetting, func(stored []byte) ([]byte, *call.Error) {
-		decoder := json.NewDecoder(bytes.NewReader(change))
-		decoder.DisallowUnknownFields()
 		changed = service.ReadConditions(stored)
-		if err := decoder.Decode(&changed); err != nil {
+		if err := json.Unmarshal(change, &changed); err != nil {
 			return nil, call.Errorf(call.BadRequest, `the body must give "radio_ms" or "outage_share", as numbers: %v`, err)
 		}
 		if err := changed.Check(); err != nil {

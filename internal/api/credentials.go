@@ -30,7 +30,7 @@ func (s *Server) playerSettings(x *exchange) *call.Error {
 func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 	var update players.Update
 	var replace bool
-	if err := cmp.Or(x.query("replace", &replace), x.decode(&update)); err != nil {
+	if err := cmp.Or(x.query("replace", &replace), x.decode(new(schema.Players), &update)); err != nil {
 		return err
 	}
 	for {
@@ -46,6 +46,9 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 			old = s.decodeSettings(stored)
 		}
 		settings, err := update.Merge(old)
+		if err == nil && x.barrier() == 0 && update["origins"] != nil { // those that are stored or backed up keep their meaning
+			settings.Origins, err = players.CleanOrigins(settings.Origins)
+		}
 		if err == nil && x.barrier() == 0 { // a backup's keys were checked when they were set, and the login service may be down
 			err = players.CheckKeys(x.Context(), settings, old)
 		}
@@ -63,17 +66,17 @@ func (s *Server) setPlayerSettings(x *exchange) *call.Error {
 }
 
 func (s *Server) mintToken(x *exchange) *call.Error {
-	var body schema.TokenOrder
+	body := schema.TokenOrder{TTLSeconds: defaultTokenSeconds}
 	if err := x.decode(&body); err != nil {
 		return err
 	}
-	if body.TTLSeconds < 0 || body.TTLSeconds > maxTokenSeconds {
+	if body.TTLSeconds < 1 || body.TTLSeconds > maxTokenSeconds {
 		return call.Errorf(call.BadRequest, `"ttl_s" must be between 1 and %d`, maxTokenSeconds)
 	}
 	if _, err := s.catalog(0); err != nil { // for the clock
 		return err
 	}
-	expires := s.tokenTime().Add(time.Duration(cmp.Or(body.TTLSeconds, defaultTokenSeconds)) * time.Second).Round(time.Second)
+	expires := s.tokenTime().Add(time.Duration(body.TTLSeconds) * time.Second).Round(time.Second)
 	token, err := players.Mint(x.who.token, body.Player, expires)
 	if err != nil {
 		return call.Errorf(call.BadRequest, "%v", err)

@@ -13,6 +13,7 @@ import (
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/strictjson"
 )
 
 const (
@@ -163,38 +164,15 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 }
 
 // decode reads a JSON body. An empty one counts as {}.
-func (x *exchange) decode(into any) *call.Error { return x.decodeWithin(maxJSONBytes, into) }
-
-func (x *exchange) decodeWithin(limit int, into any) *call.Error {
-	data, err := x.body("body", limit)
-	if data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\uFEFF"))); err != nil || len(data) == 0 {
+func (x *exchange) decode(into ...any) *call.Error {
+	data, err := x.body("body", maxJSONBytes)
+	if err != nil || len(bytes.TrimSpace(data)) == 0 {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return call.Errorf(call.BadRequest, "bad JSON body: %v", err)
-	}
-	if decoder.InputOffset() < int64(len(data)) {
-		return call.Errorf(call.BadRequest, "bad JSON body: more follows the first value")
-	}
-	if !schema.IsUnicode(data) {
-		return call.Errorf(call.BadRequest, "bad JSON body: it is not UTF-8, or has a lone surrogate")
-	}
-	return checkNames(data)
-}
-
-// checkNames refuses an object with two names that encoding/json would take for the same.
-func checkNames(data []byte) *call.Error {
-	var members map[string]json.RawMessage
-	_ = json.Unmarshal(data, &members) // anything else has no names
-	seen := map[string]string{}
-	for name := range members {
-		folded := strings.ToLower(strings.ToUpper(name))
-		if other, twice := seen[folded]; twice {
-			return call.Errorf(call.BadRequest, "bad JSON body: it has both %.40q and %.40q", min(name, other), max(name, other))
+	for _, value := range into {
+		if err := strictjson.Decode(data, value); err != nil {
+			return call.Errorf(call.BadRequest, "bad JSON body: %v", err)
 		}
-		seen[folded] = name
 	}
 	return nil
 }

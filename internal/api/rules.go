@@ -60,7 +60,7 @@ func (s *Server) newPlayerRules(old *playerRules, stored, devKey []byte) *player
 		if r.keys != nil {
 			r.keys.Close()
 		}
-		r.keys = players.NewKeys(s.alive, r.settings, s.cfg.LoginKeys, s.cfg.Log, func() { s.generation.Add(1) })
+		r.keys = players.NewKeys(s.alive, r.settings, s.cfg.LoginKeys, s.cfg.Log, s.tokenTime, func() { s.generation.Add(1) })
 	}
 	r.login = players.NewLogin(r.settings, devKey, r.keys)
 	if r.limits = old.limits; r.limits == nil || !r.limits.Follow(r.settings) {

@@ -37,6 +37,7 @@ ARGUMENT is {} if left out, and standard input if "-". A call that meets a fault
 	id := flags.String("id", "", "the request `ID`; a repeat returns the first result (default: a new one)")
 	session := flags.String("session", "", "the session `token` of an earlier reply")
 	timeout := flags.Duration("timeout", call.DefaultTimeout, "how long each attempt may take")
+	aboveZero(cmd, "timeout")
 	cmd.MarkFlagsMutuallyExclusive("entry", "url")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("entry", t.completeNodes))
 	cmd.PreRunE = func(*cobra.Command, []string) error { return t.enterAt(*entry) }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tagalong/client"
-	"tagalong/internal/api/schema"
+	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/tools/operate"
 )
@@ -32,6 +31,7 @@ A line with "gap" and no group says that the feed no longer has some changes.`,
 	cmd.Flags().StringVar(&q.Cursor, "from", "", "begin after this `cursor`, and not at the oldest change that is kept")
 	cmd.Flags().IntVar(&q.Readers, "readers", 1, "share the groups among this `number` of readers")
 	cmd.Flags().IntVar(&q.Reader, "reader", 1, "be the one with this `number` among them")
+	aboveZero(cmd, "readers", "reader")
 	follow := cmd.Flags().BoolP("follow", "f", false, "wait for more")
 	jsonFlag(cmd) // as on every command that reports
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
@@ -92,7 +92,7 @@ The same goes for timers, unless the file has no "timers" at all. It runs no cod
 		if err != nil {
 			return err
 		}
-		contents, err := parseContents(text)
+		contents, err := archives.ParseContents(text)
 		if err != nil {
 			return fmt.Errorf("that is not what dump prints: %w", err)
 		}
@@ -109,18 +109,4 @@ The same goes for timers, unless the file has no "timers" at all. It runs no cod
 		return nil
 	})
 	return cmd
-}
-
-func parseContents(text []byte) (contents client.Contents, _ error) {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	switch err := decoder.Decode(&contents); {
-	case err != nil:
-		return contents, err
-	case decoder.More():
-		return contents, errors.New("more follows the first value")
-	case !schema.IsUnicode(text):
-		return contents, errors.New("it is not UTF-8, or has a lone surrogate")
-	}
-	return contents, nil
 }

@@ -31,6 +31,7 @@ func cityCommand() *cobra.Command {
 	around := flags.Float64Slice("around", nil, "put all nodes in one metro, at `LAT,LON,RADIUS_KM`")
 	link := flags.Float64("link-mbit", 0, "cap each node's link at this many `Mbit/s`")
 	network := flags.Duration("network", 0, "take a real network's own round `trip` off the delays, and add no jitter")
+	aboveZero(cmd, "link-mbit")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		load := func() (*city.City, error) { return city.Load(args[0]) }
 		if flags.NFlag() > 0 {

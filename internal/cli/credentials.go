@@ -12,6 +12,7 @@ import (
 	"tagalong/client"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/server"
+	"tagalong/internal/strictjson"
 	"tagalong/internal/tools/operate"
 )
 
@@ -29,6 +30,7 @@ func tokenCommand() *cobra.Command {
 	}
 	asJSON := jsonFlag(cmd)
 	ttl := cmd.Flags().Duration("ttl", time.Hour, "how long the token lasts")
+	aboveZero(cmd, "ttl")
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		token, err := operate.Get(cmd.Context(), cluster, func(a *client.Admin) (client.Token, error) { return a.MintToken(cmd.Context(), args[0], *ttl) })
 		if err != nil {
@@ -55,7 +57,7 @@ func playersCommand() *cobra.Command {
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		ctx := cmd.Context()
 		if len(args) == 1 {
-			update, err := readJSON(cmd, args[0])
+			update, err := readPlayers(cmd, args[0])
 			if err != nil {
 				return err
 			}
@@ -70,15 +72,16 @@ func playersCommand() *cobra.Command {
 	return cmd
 }
 
-func readJSON(cmd *cobra.Command, path string) (value json.RawMessage, err error) {
+// readPlayers checks the file here, where its lines are known.
+func readPlayers(cmd *cobra.Command, path string) (json.RawMessage, error) {
 	text, err := readText(cmd, path)
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(text, &value); err != nil {
+	if err := strictjson.Decode(text, new(client.Players)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return value, nil
+	return text, nil
 }
 
 func credentialsCommand() *cobra.Command {

@@ -30,6 +30,7 @@ func nodeFlags(cmd *cobra.Command) (*server.Config, func() error) {
 	flags.Float64Var(&self.Lon, "lon", 0, "its longitude, in `degrees` (required)")
 	flags.IntVar(&self.Cores, "cores", 0, "its CPU budget (default 4 for an edge, 16 for a regional, or its cgroup's quota if that is less)")
 	flags.IntVar(&self.MemoryMiB, "memory-mib", 0, "its memory budget (default 2048 for an edge, 16384 for a regional, or its cgroup's limit if that is less)")
+	aboveZero(cmd, "cores", "memory-mib")
 	flags.StringVar(&cfg.DataDir, "data", "", "the `folder` for its data and credentials (required)")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", server.DefaultPeerListen, "the `HOST:PORT` to listen on for other nodes")
 	flags.StringVar(&self.Address, "peer-address", "", "the `HOST:PORT` at which other nodes reach it (default: --peer-listen)")
@@ -37,6 +38,7 @@ func nodeFlags(cmd *cobra.Command) (*server.Config, func() error) {
 	flags.StringVar(&self.URL, "client-url", "", "the `URL` at which clients reach it (default: from --client-listen)")
 	flags.StringVar(&cfg.ClientCertFile, "tls-cert", "", "serve clients HTTPS with the certificate in this PEM `file`")
 	flags.StringVar(&cfg.ClientKeyFile, "tls-key", "", "the PEM `file` of that certificate's key")
+	flags.BoolVar(&cfg.PlainHTTP, "plain-http", false, "serve clients beyond this machine with no TLS, as behind a proxy that has it: their tokens travel in the clear")
 	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "promise that its folder never goes back to a snapshot or an old copy, and keeps all that it has synced: it then votes after a power cut, though a peer is out")
 	flags.StringVar(&cfg.Placement, "placement", "follow", placementHelp)
 	seeds := flags.StringSlice("seed", nil, "the peer `HOST:PORT` of a regional; give several")
@@ -48,6 +50,7 @@ func nodeFlags(cmd *cobra.Command) (*server.Config, func() error) {
 		cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 	}
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	cmd.MarkFlagsMutuallyExclusive("tls-cert", "plain-http")
 	return cfg, func() error {
 		for _, name := range []string{"name", "metro", "lat", "lon", "data"} {
 			if !flags.Changed(name) {
@@ -75,7 +78,8 @@ With an empty folder it joins through a --seed, with the join token for its kind
 A cluster's very first regional gets its folder from "tagalong found" instead.`,
 		Example: `  ` + joinTokenVariable + `=... tagalong node --name n-e01 --metro north --domain n-hub1 --lat 52.52 --lon 13.40 \
       --data /var/lib/tagalong --seed r1.example.net:7400 --seed r2.example.net:7400 \
-      --peer-listen :7400 --peer-address e01.example.net:7400 --client-listen :7480 --client-url http://e01.example.net:7480`,
+      --peer-listen :7400 --peer-address e01.example.net:7400 --client-listen :7480 --client-url https://e01.example.net:7480 \
+      --tls-cert e01.crt --tls-key e01.key`,
 		Args: operands(0, 0),
 	}
 	cfg, check := nodeFlags(cmd)

@@ -68,6 +68,7 @@ func replayCommand() *cobra.Command {
 	flags.BoolVar(&cfg.ByMachine, "by-machine", false, "with --part: part I plays those who start at the I-th machine that runs edges")
 	flags.BoolVar(&cfg.OutsideFaults, "outside-faults", false, "something else puts nodes or machines out, perhaps for good")
 	flags.DurationVar(&cfg.RepairWait, "repair-wait", 0, "the longest `time` to wait for full strength after the run (default 40s)")
+	aboveZero(cmd, "group-bytes", "moves-per-minute", "radio", "radio-p99", "outage-share", "outage-min", "outage-max", "capacity", "min-answered", "sample", "repair-wait")
 	const giveUp = "give-up-below"
 	flags.Float64Var(&cfg.GiveUpBelow, giveUp, 0, "end the run once less than this `share` has been on time for 20 s (default: 0.5 with --part, or else 0)")
 	part := flags.String("part", "", "play share `I/N` of the players, from 1/N to N/N; the first injects the faults")
@@ -261,6 +262,7 @@ func addWorldFlags(cmd *cobra.Command, f *replay.Config) {
 	flags.Float64Var(&f.Rate, "rate", 0, "`calls` a second, by all players")
 	flags.DurationVar(&f.Duration, "duration", 0, "the `time` for which the clock runs, such as 90s")
 	flags.Float64Var(&f.Speedup, "speedup", 0, "travel at this `multiple` of real speeds")
+	aboveZero(cmd, "players", "rate", "duration", "speedup")
 }
 
 // reportFlags say where a report goes.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tagalong/internal/member"
+	"tagalong/internal/strictjson"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/local"
 )
@@ -65,7 +65,7 @@ func (f *cityFlags) options() (opts local.Options, err error) {
 		if err != nil {
 			return opts, err
 		}
-		if err := json.Unmarshal(text, &opts.Share.Loads); err != nil {
+		if err := strictjson.Decode(text, &opts.Share.Loads); err != nil {
 			return opts, fmt.Errorf("%s is not a file of `tagalong replay loads`: %w", f.loads, err)
 		}
 	}
@@ -83,7 +83,7 @@ work, and stay in the foreground until SIGINT or SIGTERM. Run again on the same 
 data and city. A new DIR gets the city ` + local.DefaultCity + ` unless --city names another.
 
 With --machines it starts only this machine's share. Run it on each machine with the same --city, --machines and
---secrets, and the first time with --found.`,
+--secrets, and the first time with --found. It is for tests: clients' tokens cross the network in the clear.`,
 		Example: `  tagalong up
   tagalong up --city far-town --dir town
   tagalong up --city far-400 --machines a,b,c --machine 0 --secrets secrets.json --found`,

@@ -41,6 +41,9 @@ type Config struct {
 	// ClientCertFile and ClientKeyFile, in PEM, make the client port serve HTTPS.
 	ClientCertFile, ClientKeyFile string
 	https                         *httpsCertificate // once they are loaded
+	// PlainHTTP lets the client port go without them beyond loopback. It gains nothing but a place behind a proxy that ends TLS,
+	// or on a network that is the operator's own. It is off because tokens then travel in the clear. See journal/decisions/clients/typed-settings.md.
+	PlainHTTP bool
 
 	// Seeds are regionals: each has an Address, and a Name unless it is to be asked for it.
 	Seeds []member.Profile
@@ -62,7 +65,7 @@ type Config struct {
 	governor *governor        // of the whole process
 	date     func() time.Time // the machine's, by which its boot is dated
 
-	// AcceptsJumps is for a local cluster: see node.Config.
+	// AcceptsJumps is for a cluster on one machine: see node.Config.
 	AcceptsJumps bool
 	// Conditions are the delays and partitions of a local or test cluster.
 	Conditions transport.Conditions
@@ -107,6 +110,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("%d MiB of memory is too little: a node needs at least %d", c.Self.MemoryMiB, MinMemoryMiB)
 	case (c.ClientCertFile == "") != (c.ClientKeyFile == ""):
 		return errors.New("HTTPS needs both a certificate file and a key file")
+	case c.ClientCertFile == "" && !c.PlainHTTP && beyondLoopback(c.ClientListen):
+		return fmt.Errorf("clients that reach %s would send their tokens in the clear: give --tls-cert and --tls-key, or --plain-http if a proxy has the TLS or the network is your own", c.ClientListen)
 	}
 	for _, seed := range c.Seeds {
 		if _, _, err := net.SplitHostPort(seed.Address); err != nil {
@@ -115,4 +120,10 @@ func (c *Config) complete() error {
 	}
 	_, err := placement.ParsePolicy(c.Placement)
 	return err
+}
+
+// beyondLoopback is false of an address that can't be listened on, which has its own error.
+func beyondLoopback(address string) bool {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	return err == nil && !resolved.IP.IsLoopback()
 }

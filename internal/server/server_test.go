@@ -97,6 +97,9 @@ func TestBadSettingsAreRefusedWithTheCause(t *testing.T) {
 	}
 	taken := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer func() { _ = taken.Close() }()
+	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
+		try("or --plain-http", func(cfg *Config) { cfg.ClientListen = address })
+	}
 	try(taken.Addr().String()+" is already in use", func(cfg *Config) { cfg.ClientListen = taken.Addr().String() })
 	try(`belongs to the regional "r1"`, func(cfg *Config) { cfg.Self.Name = "r2" })
 	try("too little", func(cfg *Config) { cfg.Self.MemoryMiB = 8 })

@@ -78,7 +78,7 @@ func TestBadTokensCostTheLoginServiceLittle(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			useTransport(t, c.login)
 			synctest.Test(t, func(t *testing.T) {
-				keys := NewKeys(t.Context(), schema.Players{JWKSURL: "https://login.example/keys"}, nil, slog.New(slog.DiscardHandler), func() {})
+				keys := NewKeys(t.Context(), schema.Players{JWKSURL: "https://login.example/keys"}, nil, slog.New(slog.DiscardHandler), time.Now, func() {})
 				for end := time.Now().Add(10 * time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 					synctest.Wait()
 					_ = keys.Refresh(t.Context(), time.Now().Add(2*time.Second))

@@ -35,14 +35,15 @@ type Keys struct {
 	file    File
 	log     *slog.Logger
 	changed func()
+	now     func() time.Time // the time that tokens go by, which dates the file
 
 	fetchedAt, savedAt time.Time // the fetch that is running owns these
 }
 
 // NewKeys doesn't block. Changed is called after each change of the keys. The file may be nil.
-func NewKeys(ctx context.Context, settings schema.Players, file File, log *slog.Logger, changed func()) *Keys {
+func NewKeys(ctx context.Context, settings schema.Players, file File, log *slog.Logger, now func() time.Time, changed func()) *Keys {
 	ctx, stop := context.WithCancel(ctx)
-	k := &Keys{Close: stop, Refresh: func(context.Context, time.Time) error { return nil }, file: file, log: log, changed: changed}
+	k := &Keys{Close: stop, Refresh: func(context.Context, time.Time) error { return nil }, file: file, log: log, now: now, changed: changed}
 	if settings.JWKSURL != "" {
 		k.Refresh = paced(func() error { return k.fetch(ctx, settings.JWKSURL) }).Refresh
 		go k.follow(ctx)
@@ -77,7 +78,7 @@ func (k *Keys) fetch(ctx context.Context, url string) (err error) {
 		k.log.Warn("can't read the login keys", "url", url, "error", err)
 		k.fallBack(url)
 	case news || f.At.Sub(k.savedAt) > saveEvery:
-		k.savedAt = f.At
+		k.savedAt, f.At = f.At, k.now()
 		if err := f.save(k.file); err != nil {
 			k.log.Warn("can't save the login keys", "error", err)
 			k.savedAt = time.Time{}
@@ -89,9 +90,11 @@ func (k *Keys) fetch(ctx context.Context, url string) (err error) {
 // fallBack goes by the last keys, while those last. The saved ones come only after a fetch has failed, since one may have been withdrawn.
 func (k *Keys) fallBack(url string) {
 	if k.fetchedAt.IsZero() {
-		if f, ok := lastFetched(k.file, url); ok && time.Since(f.At) < keysLast {
-			f.At = time.Now().Add(-max(time.Since(f.At), 0)) // by the monotonic clock from here on
-			_, _ = k.use(f)                                  // a damaged file is as good as none
+		f, ok := lastFetched(k.file, url)
+		// A file from the future shows that the time is behind, by any amount.
+		if age := k.now().Sub(f.At); ok && age > -time.Minute && age < keysLast {
+			f.At = time.Now().Add(-max(age, 0)) // by the monotonic clock from here on
+			_, _ = k.use(f)                     // a damaged file is as good as none
 		}
 	} else if time.Since(k.fetchedAt) > keysLast && k.current.Swap(nil) != nil {
 		k.changed()

@@ -23,7 +23,7 @@ func TestFetchedKeysLastForADayAcrossRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var all []*Keys
 		start := func(url string) *Keys {
-			all = append(all, NewKeys(t.Context(), schema.Players{JWKSURL: url}, file, slog.New(slog.DiscardHandler), func() {}))
+			all = append(all, NewKeys(t.Context(), schema.Players{JWKSURL: url}, file, slog.New(slog.DiscardHandler), time.Now, func() {}))
 			synctest.Wait()
 			return all[len(all)-1]
 		}
@@ -51,6 +51,24 @@ func TestFetchedKeysLastForADayAcrossRestarts(t *testing.T) {
 			k.Close()
 		}
 		time.Sleep(2 * fetchEvery) // for the last runs to end
+	})
+}
+
+func TestSavedKeysAreNotTakenForFreshWhenTheTimeIsBehind(t *testing.T) {
+	const url = "https://login.example/keys"
+	login, file := &mockLogin{status: 200}, new(memoryFile)
+	useTransport(t, login)
+	synctest.Test(t, func(t *testing.T) {
+		for _, behind := range []time.Duration{0, 30 * keysLast} {
+			now := func() time.Time { return time.Now().Add(-behind) }
+			k := NewKeys(t.Context(), schema.Players{JWKSURL: url}, file, slog.New(slog.DiscardHandler), now, func() {})
+			if synctest.Wait(); (k.current.Load() != nil) != (behind == 0) {
+				t.Errorf("%v behind, it has the keys %v", behind, k.current.Load())
+			}
+			k.Close()
+			login.status = 503
+			time.Sleep(7 * keysLast)
+		}
 	})
 }
 

@@ -50,8 +50,8 @@ func (u Update) Merge(old schema.Players) (schema.Players, error) {
 func fieldsOf(s *schema.Players) map[string]func(json.RawMessage) error {
 	return map[string]func(json.RawMessage) error{
 		"jwks_url": setter(&s.JWKSURL), "jwks": setter(&s.JWKS), "issuer": setter(&s.Issuer), "audience": setter(&s.Audience),
-		"origins": setter(&s.Origins), "calls_per_s": setter(&s.CallsPerSecond), "call_burst": setter(&s.CallBurst),
-		"groups_per_hour": setter(&s.GroupsPerHour), "group_burst": setter(&s.GroupBurst),
+		"origins": setter(&s.Origins), "calls_per_s": limitSetter(&s.CallsPerSecond), "call_burst": limitSetter(&s.CallBurst),
+		"groups_per_hour": limitSetter(&s.GroupsPerHour), "group_burst": limitSetter(&s.GroupBurst),
 	}
 }
 
@@ -66,6 +66,16 @@ func setter[T any](field *T) func(json.RawMessage) error {
 	}
 }
 
+// limitSetter refuses zero, which is how the default is stored.
+func limitSetter[T int | float64](field *T) func(json.RawMessage) error {
+	return func(text json.RawMessage) error {
+		if err := setter(field)(text); err != nil || *field > 0 || string(text) == "null" {
+			return err
+		}
+		return errors.New("it must be above 0, or null for the default")
+	}
+}
+
 // SameKeys reports whether two settings get their keys from the same place.
 func SameKeys(a, b schema.Players) bool { return a.JWKSURL == b.JWKSURL && bytes.Equal(a.JWKS, b.JWKS) }
 
@@ -73,8 +83,6 @@ func hasKeys(s schema.Players) bool { return s.JWKSURL != "" || len(s.JWKS) > 0 
 
 func check(s schema.Players) error {
 	switch {
-	case s.CallsPerSecond < 0 || s.CallBurst < 0 || s.GroupsPerHour < 0 || s.GroupBurst < 0:
-		return errors.New("a limit is negative")
 	case s.JWKSURL != "" && len(s.JWKS) > 0:
 		return errors.New(`give "jwks_url" or "jwks", not both`)
 	case hasKeys(s) && (s.Issuer == "" || s.Audience == ""):

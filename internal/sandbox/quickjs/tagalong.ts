@@ -121,7 +121,10 @@ export function define(name: string, definition: Definition): void {
   if (stray) throw new Error(`function ${name} has the unknown setting ${stray}: use ${settings.join(", ")}`);
   if (definition.localKeys !== undefined && (typeof definition.localKeys !== "string" || !definition.localKeys))
     throw new Error(`${name}'s localKeys must be the prefix of some keys`);
-  if (definition.lifespanMs !== undefined && !Number.isFinite(definition.lifespanMs)) throw new Error(`${name}'s lifespanMs must be a number`);
+  for (const setting of ["boundMs", "deadlineMs", "lifespanMs"] as const) {
+    const ms = definition[setting] ?? 1; // the manifest has nanoseconds, and 0 for none
+    if (!Number.isFinite(ms) || ms < 1e-6) throw new Error(`${name}'s ${setting} must be a number above 0: leave it out for the default`);
+  }
   if ("migrate" in definition && typeof definition.migrate !== "function") throw new Error(`${name}'s migrate must be a function`);
   const methods = new Map(Object.entries(definition.methods));
   if (definition.migrate) methods.set("$migrate", write("none", definition.migrate));

@@ -32,6 +32,7 @@ type Launch struct {
 	DeploySamples            bool
 	SyncTime                 time.Duration
 	HTTPSFile                string // holds a certificate and its key
+	Spread                   bool   // the city has several machines, and so several clocks
 
 	// The rest is for the transport alone: the node above it learns round trips by measuring.
 	RoundTrips  map[string]time.Duration
@@ -43,8 +44,8 @@ type Launch struct {
 func (l Launch) config() server.Config {
 	return server.Config{
 		Self: l.Self, Seeds: l.Seeds, DataDir: l.DataDir, PeerListen: l.PeerListen, ClientListen: l.ClientListen,
-		Placement: l.Placement, DeploySamples: l.DeploySamples, CacheDir: l.CacheDir, SyncTime: l.SyncTime, AcceptsJumps: true,
-		ClientCertFile: l.HTTPSFile, ClientKeyFile: l.HTTPSFile,
+		Placement: l.Placement, DeploySamples: l.DeploySamples, CacheDir: l.CacheDir, SyncTime: l.SyncTime, AcceptsJumps: !l.Spread,
+		ClientCertFile: l.HTTPSFile, ClientKeyFile: l.HTTPSFile, PlainHTTP: l.Spread,
 		Conditions: transport.Conditions{
 			RoundTrip: func(peer string) time.Duration { return l.RoundTrips[peer] },
 			Jitter:    l.Jitter, LinkMbit: l.LinkMbit, Switchboard: l.Switchboard,

@@ -43,6 +43,7 @@ func (n *node) launch() Launch {
 		ClientListen: s.listen.address(self.offset), PeerListen: s.listen.address(self.offset + 1),
 		RoundTrips: map[string]time.Duration{}, Jitter: c.Jitter(), LinkMbit: c.LinkMbit, Switchboard: s.switchboardPath(), SyncTime: c.SyncTime(),
 	}
+	l.Spread = s.opts.Share != nil
 	if s.opts.TLS {
 		l.HTTPSFile = s.dir.path(privateDir, httpsFile)
 	}
