@@ -102,6 +102,7 @@ type logReader struct {
 	group   call.Group
 	cursors map[string]logCursor
 	lines   []schema.LogLine // heard, not yet written
+	missed  map[string]int   // rounds in a row, by node
 }
 
 func (s *Server) streamLogs(x *exchange) *call.Error {
@@ -109,7 +110,7 @@ func (s *Server) streamLogs(x *exchange) *call.Error {
 	if err := x.query("follow", &follow); err != nil {
 		return err
 	}
-	r := &logReader{x: x, group: call.Group{Function: x.names[0], Name: x.URL.Query().Get("group")}, cursors: map[string]logCursor{}}
+	r := &logReader{x: x, group: call.Group{Function: x.names[0], Name: x.URL.Query().Get("group")}, cursors: map[string]logCursor{}, missed: map[string]int{}}
 	err := s.unlessNews(x.Context(), func() *call.Error {
 		c, err := s.catalog(0)
 		if err != nil {
@@ -129,13 +130,14 @@ func (s *Server) streamLogs(x *exchange) *call.Error {
 		// A round of a large cluster is spread out, to about a thousand questions a second.
 		round := max(minLogPoll, time.Duration(len(nodes))*time.Millisecond)
 		next := time.After(round)
-		wait := statusWait
+		wait, patience := statusWait, 1
 		if follow {
-			wait = max(round, glanceWait) // a node that misses one round is asked for the same lines in the next
+			wait, patience = max(round, glanceWait), 3 // a node that misses one round is asked for the same lines in the next
 		}
 		for _, a := range s.gather(x.Context(), nodes, r.questionFor, wait) {
 			r.hear(a, s.now())
 		}
+		r.noteSilent(nodes, patience, s.now())
 		if !r.write() || !follow {
 			break
 		}
@@ -155,8 +157,10 @@ func (r *logReader) questionFor(node string) question {
 func (r *logReader) hear(a answer, now time.Time) {
 	var page logPage
 	if a.decode(&page) != nil {
+		r.missed[a.node]++
 		return
 	}
+	delete(r.missed, a.node)
 	if page.Missed > 0 {
 		if len(page.Lines) > 0 {
 			now = page.Lines[0].Time
@@ -164,6 +168,15 @@ func (r *logReader) hear(a answer, now time.Time) {
 		r.lines = append(r.lines, schema.LogLine{Time: now, Node: a.node, Group: r.group, Text: fmt.Sprintf("(%d lines came too fast to keep)", page.Missed)})
 	}
 	r.lines, r.cursors[a.node] = append(r.lines, page.Lines...), page.Cursor
+}
+
+// noteSilent names a node once in each silence, when that has lasted for some rounds.
+func (r *logReader) noteSilent(nodes []string, rounds int, now time.Time) {
+	silent := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return r.missed[node] != rounds })
+	if len(silent) > 0 {
+		text := fmt.Sprintf("(no answer from %s: any lines that were logged there are missing)", strings.Join(silent, ", "))
+		r.lines = append(r.lines, schema.LogLine{Time: now, Group: r.group, Text: text, Silent: silent})
+	}
 }
 
 // write sends the lines heard, in order of time, and reports whether the client is still there.

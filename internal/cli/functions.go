@@ -82,9 +82,12 @@ func logsCommand() *cobra.Command {
 		defer stop()
 		var unprinted error
 		err := cluster.Logs(ctx, g.Function, client.LogQuery{Group: g.Name, Follow: *follow}, func(line client.LogLine) {
-			if *asJSON {
+			switch {
+			case len(line.Silent) > 0:
+				cmd.PrintErr(formatLogLine(line))
+			case *asJSON:
 				unprinted = json.NewEncoder(cmd.OutOrStdout()).Encode(line)
-			} else {
+			default:
 				_, unprinted = io.WriteString(cmd.OutOrStdout(), formatLogLine(line))
 			}
 			if unprinted != nil {
@@ -97,6 +100,9 @@ func logsCommand() *cobra.Command {
 }
 
 func formatLogLine(line client.LogLine) string {
+	if len(line.Silent) > 0 {
+		return fmt.Sprintf("Warning: %s did not answer, so any lines that were logged there are missing\n", printable(strings.Join(line.Silent, ", ")))
+	}
 	var lines []byte
 	for text := range strings.SplitSeq(strings.TrimSuffix(line.Text, "\n"), "\n") {
 		lines = fmt.Appendf(lines, "%s %s %s %s: %s\n", line.Time.Local().Format("15:04:05.000"), printable(line.Node),

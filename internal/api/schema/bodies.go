@@ -155,6 +155,8 @@ type LogLine struct {
 	call.Group
 	Method string `json:"method"`
 	Text   string `json:"text"`
+	// Silent makes this no function's line, but a note of the nodes that gave no answer. Their lines are missing.
+	Silent []string `json:"silent,omitempty"`
 }
 
 // TokenOrder asks for a player's token for development.
