@@ -143,10 +143,19 @@ func (a *Admin) Import(ctx context.Context, function, group string, archive []by
 	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/archive", archive)
 }
 
-// ImportUnlessOvertaken is Import, but a Conflict if the group has had another since a version that Inspect gave, or zero if it found no group.
-// So one that was given up can't undo a later one. A cluster below version 7 doesn't check that.
-func (a *Admin) ImportUnlessOvertaken(ctx context.Context, function, group string, seen uint64, archive []byte) error {
-	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/archive?seen_version="+strconv.FormatUint(seen, 10), archive)
+// ImportOptions are the conditions of an import.
+type ImportOptions struct {
+	// Seen is a version that Inspect gave, or zero if it found no group. The import is a Conflict if the group has had another since,
+	// so one that was given up can't undo a later one.
+	Seen uint64
+	// DespiteMessages lets it undo one side of the messages that the group has sent or taken since the archive. Otherwise those make it a Conflict.
+	DespiteMessages bool
+}
+
+// ImportWith is Import on conditions.
+func (a *Admin) ImportWith(ctx context.Context, function, group string, archive []byte, o ImportOptions) error {
+	query := url.Values{"seen_version": {strconv.FormatUint(o.Seen, 10)}, "despite_messages": {strconv.FormatBool(o.DespiteMessages)}}
+	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/archive?"+query.Encode(), archive)
 }
 
 // HoldMessages keeps a group's messages from leaving or arriving for a time, in place of any earlier hold. Its calls go on.

@@ -7,22 +7,24 @@ import (
 	"tagalong/internal/api/schema"
 )
 
+// RestoreStep asks for a step of a restore.
+type RestoreStep = schema.RestoreStep
+
 // RaiseBarrier begins a step, counted from 1, of a restore with a random name. Requests under the context that it gives belong to that step,
 // and are refused once it is over. A group that they hold or import takes no change that was in flight before the step.
-func (a *Admin) RaiseBarrier(ctx context.Context, restore string, step int) (context.Context, error) {
+func (a *Admin) RaiseBarrier(ctx context.Context, step RestoreStep) (context.Context, error) {
 	const maxTries = 8 // to overtake a running restore, which raises barriers of its own
 	free, url := schema.WithBarrier(ctx, 0), a.url+"/v1/barrier"
 	for try := 1; ; try++ {
-		request := schema.RestoreStep{Restore: restore, Step: step}
-		if step == 1 { // if this request is delayed, it must not stop a restore that has begun since
+		if step.Step == 1 { // if this request is delayed, it must not stop a restore that has begun since
 			latest, err := exchange[schema.Raised](free, a.web, http.MethodGet, url, nil)
 			if err != nil {
 				return ctx, err
 			}
-			request.After = &latest.Barrier
+			step.After = &latest.Barrier
 		}
-		raised, err := exchange[schema.Raised](free, a.web, http.MethodPost, url, request)
-		if step > 1 || CodeOf(err) != Conflict || try == maxTries {
+		raised, err := exchange[schema.Raised](free, a.web, http.MethodPost, url, step)
+		if step.Step > 1 || CodeOf(err) != Conflict || try == maxTries {
 			return schema.WithBarrier(ctx, raised.Barrier), err
 		}
 	}

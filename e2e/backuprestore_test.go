@@ -74,11 +74,13 @@ func TestABackupIsPartialUntilARestoresFailuresAreMended(t *testing.T) {
 	})
 	wantFailure(t, localtest.Run(t, "restore", file, "--overwrite", "--url", broken, "--token", c.Token), "kv/ann: ")
 	wantFailure(t, c.Run("backup", file), "kv/*: a restore")
-	if out := c.Run("status").Stdout; !strings.Contains(out, "undoes every write since") {
+	if out := c.Run("status").Stdout; !strings.Contains(out, "the functions stay closed to callers") {
 		t.Errorf("status says: %s", out)
 	}
+	wantClosed(t, c.Call("e1", "kv/bob", "add", addOne))
 
 	// No further run would mend what a backup lacks.
+	c.Must("restore", "--abandon")
 	c.MustCall("e1", "kv/bob", "add", addOne)
 	wantFailure(t, c.Run("restore", file+".partial", "--overwrite"), "kv/bob: ")
 	c.Must("backup", file)

@@ -47,8 +47,8 @@ func TestARestoreFollowsLinksThroughDeletedGroupsAndAfterAFailure(t *testing.T) 
 		}
 		return bad
 	})
-	wantFailure(t, localtest.Run(t, "restore", file, "--overwrite", "--url", broken, "--token", c.Token), "wallet/cellar: ")
-	if out := c.Must("restore", file, "--overwrite"); !strings.Contains(out, "Emptied 2 newer groups, and kept 1") {
+	wantFailure(t, localtest.Run(t, "restore", file, "--overwrite", "--linked", "empty", "--url", broken, "--token", c.Token), "wallet/cellar: ")
+	if out := c.Must("restore", file, "--overwrite", "--linked", "empty"); !strings.Contains(out, "Emptied 2 newer groups, and kept 1") {
 		t.Error(out)
 	}
 	for group, want := range map[string]string{"saved/ann": "100", "wallet/vault": "0", "wallet/cellar": "0", "wallet/apart": "3"} {

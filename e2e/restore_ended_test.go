@@ -68,13 +68,13 @@ func TestARestoreInPlaceBringsBackAGroupThatHasEnded(t *testing.T) {
 			}
 			return nil
 		})
-		refused := c.Run("restore", file, "--json")
+		refused := c.Run("restore", file, "--overwrite", "--json")
 		wantFailure(t, refused, "--skip-ended")
-		wantFailure(t, refused, "--overwrite")
+		wantFailure(t, refused, "--revive")
 		if out := refused.Stdout; !strings.Contains(out, `"ended_groups"`) || !strings.Contains(out, "closed") || strings.Contains(out, `"ended"`) {
 			t.Errorf(`the groups belong in "ended_groups", since "ended" is a time in the report of a restore: %s`, out)
 		}
-		out := c.Must("restore", file, "--overwrite")
+		out := c.Must("restore", file, "--overwrite", "--revive")
 		for _, trade := range trades {
 			if got := strings.TrimSpace(c.Must("call", trade, "poke")); got != "2" || !strings.Contains(out, trade) {
 				t.Fatalf("%s holds %s after a restore that said: %s", trade, got, out)
@@ -83,8 +83,8 @@ func TestARestoreInPlaceBringsBackAGroupThatHasEnded(t *testing.T) {
 	}
 }
 
-// A cluster at version 6 can't revive a group, whichever release its nodes run.
-func TestNoEndedGroupIsRestoredUntilAnEarlierReleaseIsUpgraded(t *testing.T) {
+// A cluster at version 7 can't close its functions, whichever release its nodes run.
+func TestNothingIsRestoredUntilAnEarlierReleaseIsUpgraded(t *testing.T) {
 	if *upgradeFrom == "" {
 		t.Skip("needs -upgrade-from")
 	}
@@ -101,8 +101,8 @@ func TestNoEndedGroupIsRestoredUntilAnEarlierReleaseIsUpgraded(t *testing.T) {
 	}
 	wantRefused := func() {
 		t.Helper()
-		refused := c.Run("restore", file, "--overwrite")
-		for _, words := range []string{"trade/closed", "nothing was changed", "whose upgrade is finished"} {
+		refused := c.Run("restore", file, "--overwrite", "--revive")
+		for _, words := range []string{"nothing was changed", "upgrade finish"} {
 			wantFailure(t, refused, words)
 		}
 		awaitEnd(t, c, "trade/closed")
@@ -123,7 +123,7 @@ func TestNoEndedGroupIsRestoredUntilAnEarlierReleaseIsUpgraded(t *testing.T) {
 	stake("trade/open", "4")
 
 	c.Must("upgrade", "finish")
-	c.Must("restore", file, "--overwrite")
+	c.Must("restore", file, "--overwrite", "--revive")
 	stake("trade/open", "2")
 	stake("trade/closed", "2")
 }

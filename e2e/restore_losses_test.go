@@ -42,7 +42,9 @@ func TestARestoreUndoesNoDeletedSendersMessageUnasked(t *testing.T) {
 	c.Must("delete", "wallet/escrow")
 	c.Must("restore", file, "--overwrite", "--skip-ended")
 	wantWallet(t, c, "wallet/bob", "0")
-	if revived := decode[struct{ Revived []any }](t, c.Must("restore", file, "--overwrite", "--json")).Revived; len(revived) != 2 {
+	wantFailure(t, c.Run("restore", file, "--overwrite"), `"wallet/escrow"`)
+	wantFailure(t, c.Run("inspect", "wallet/escrow"), "deleted")
+	if revived := decode[struct{ Revived []any }](t, c.Must("restore", file, "--overwrite", "--revive", "--json")).Revived; len(revived) != 2 {
 		t.Errorf("it has revived %v", revived)
 	}
 	awaitWallet(t, c, "wallet/bob", "10")
@@ -123,8 +125,9 @@ func TestARestoreGivesEachVersionItsNumber(t *testing.T) {
 
 func TestNoGroupEndsAmidARestoreIntoANewCluster(t *testing.T) {
 	c, file := up(t), filepath.Join(t.TempDir(), "backup")
-	c.Must("deploy", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, write } from "tagalong";
-		define("duel", { consistency: "strict", lifespanMs: 1000, methods: { poke: write("any", (call) => call.add("n", 1)) } });`)), "--name", "duel")
+	duel := filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, write } from "tagalong";
+		define("duel", { consistency: "strict", lifespanMs: 1000, methods: { poke: write("any", (call) => call.add("n", 1)) } });`))
+	c.Must("deploy", duel, "--name", "duel")
 	c.Create("e1", "duel/park", "strict")
 	wantStatus(t, c.Do("r1", http.MethodPut, "/v1/groups/duel/park/hold", `{"for_ms":600000}`), http.StatusOK) // which puts off its end, and isn't saved
 	c.MustCall("e1", "duel/park", "poke", "")
@@ -142,11 +145,12 @@ func TestNoGroupEndsAmidARestoreIntoANewCluster(t *testing.T) {
 		return false
 	})
 	wantFailure(t, localtest.Run(t, "restore", file, "--url", broken, "--token", fresh.Token), "unfinished")
-	for _, later := range []string{"duel/later", "duel/latest"} {
+	fresh.Must("deploy", duel, "--name", "clock", "--export", "duel") // which the restore has not closed
+	for _, later := range []string{"clock/later", "clock/latest"} {
 		fresh.MustCall("e1", later, "poke", "")
 		awaitEnd(t, fresh, later)
 	}
-	fresh.Must("restore", file, "--overwrite")
+	fresh.Must("restore", file, "--overwrite") // which would ask about a group that had ended
 	awaitEnd(t, fresh, "duel/park")
 }
 

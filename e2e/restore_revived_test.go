@@ -29,14 +29,14 @@ func TestARestoreEndsARevivedGroupThatItsBackupLacks(t *testing.T) {
 	c.Must("call", "trade/closed", "close")
 	awaitNoGroups(t, c, "trade")
 	c.Must("backup", latest)
-	c.Must("restore", old, "--overwrite")
+	c.Must("restore", old, "--overwrite", "--revive")
 
 	out := c.Must("restore", latest, "--overwrite")
 	wantFailure(t, c.Run("call", "trade/closed", "poke"), "deleted")
 	if !strings.Contains(out, "trade/closed") {
 		t.Errorf("the group isn't named: %s", out)
 	}
-	c.Must("restore", old, "--overwrite")
+	c.Must("restore", old, "--overwrite", "--revive")
 	if got := strings.TrimSpace(c.Must("call", "trade/closed", "poke")); got != "2" {
 		t.Errorf("it holds %s after the old backup's second restore", got)
 	}
@@ -46,7 +46,7 @@ func TestEachRunOfARestoreNamesTheGroupsRevivedSinceItsBackup(t *testing.T) {
 	c, file := backUpAPayment(t)
 	wantRevived := func(want ...call.Group) {
 		t.Helper()
-		if got := decode[struct{ Revived []call.Group }](t, c.Must("restore", file, "--overwrite", "--json")).Revived; !slices.Equal(got, want) {
+		if got := decode[struct{ Revived []call.Group }](t, c.Must("restore", file, "--overwrite", "--revive", "--json")).Revived; !slices.Equal(got, want) {
 			t.Errorf("it names %v as revived, not %v", got, want)
 		}
 	}

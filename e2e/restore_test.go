@@ -128,7 +128,7 @@ func TestOverwritingTurnsTheClusterBack(t *testing.T) {
 	awaitWallet(t, c, "wallet/bob", "135")
 	awaitWallet(t, c, "wallet/cat", "10")
 
-	if out := c.Must("restore", file, "--overwrite"); !strings.Contains(out, "  wallet/gone\n") || !strings.Contains(out, "Emptied 3 newer groups, and kept 1") {
+	if out := c.Must("restore", file, "--overwrite", "--linked", "empty"); !strings.Contains(out, "  wallet/gone\n") || !strings.Contains(out, "Emptied 3 newer groups, and kept 1") {
 		t.Error(out)
 	}
 	wantRefusal(t, c.Insist("e1", "wallet/gone", "show", ""), http.StatusNotFound, "not_found")
@@ -243,6 +243,7 @@ func failuresAreNamed(t *testing.T, c *localtest.Cluster) {
 		wantFailure(t, r, "kv/g7: ")
 		wantFailure(t, r, "kv/g8: ")
 	}
+	c.Must("restore", "--abandon")
 	for i := range groups {
 		want := map[bool]int64{false: 1, true: 2}[i == 7 || i == 8]
 		if got := c.MustCall("e1", fmt.Sprint("kv/g", i), "count", countIt).Int("count"); got != want {

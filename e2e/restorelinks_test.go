@@ -76,7 +76,6 @@ func TestFinishingARestoreEmptiesNoGroupThatItHadKept(t *testing.T) {
 				}
 				return nil
 			})
-			awaitWallet(t, live, "wallet/ann", "110")
 			kill()
 			if out := live.Run("status").Stdout; !strings.Contains(out, "is unfinished") {
 				t.Errorf("status says: %s", out)
@@ -120,7 +119,7 @@ func TestASecondRestoreAsksBeforeItEmptiesAFunctionThatTheFirstKept(t *testing.T
 	wantWallet(t, live, "shop/main", "0")
 }
 
-func TestASecondRestoreAsksAboutAFunctionThatTheFirstKeptInPart(t *testing.T) {
+func TestARestoreAsksEachTimeBeforeItEmptiesALinkedGroup(t *testing.T) {
 	c, source, file := up(t), walletSource(t), filepath.Join(t.TempDir(), "backup")
 	c.Must("deploy", source, "--export", "first")
 	c.MustCall("e1", "wallet/ann", "credit", "100")
@@ -129,7 +128,18 @@ func TestASecondRestoreAsksAboutAFunctionThatTheFirstKeptInPart(t *testing.T) {
 	c.MustCall("e1", "shop/early", "pay", "ann")
 	awaitWallet(t, c, "wallet/ann", "110")
 	c.MustCall("e1", "shop/main", "credit", "500")
-	c.Must("restore", file, "--overwrite")
+	first := c.Run("restore", file, "--overwrite", "--json")
+	wantFailure(t, first, `"shop/early"`)
+	if err := sameJSON(first.Stdout, `{"linked_groups":[{"function":"shop","group":"early"}]}`); err != nil {
+		t.Error(err)
+	}
+	wantWallet(t, c, "shop/early", "-10")
+	wantWallet(t, c, "wallet/ann", "110")
+	restore, goOn := restoreUntil(t, c, "/v1/bulk/import", file, "--overwrite", "--linked", "empty")
+	wantClosed(t, c.Call("e1", "shop/early", "credit", "1"))
+	if goOn(); restore.Wait().Code != 0 {
+		t.Fatal(restore.Output())
+	}
 	wantWallet(t, c, "shop/early", "0")
 
 	c.MustCall("e1", "shop/main", "pay", "ann")
@@ -165,11 +175,11 @@ func TestARestoreOfAnotherBackupDoesNotHideAnUnfinishedOne(t *testing.T) {
 	}
 	kill := sync.OnceFunc(func() { _, _ = first.Process.Kill(), first.Wait() })
 	defer kill()
-	awaitWallet(t, c, "wallet/ann", "100")
+	awaitClosedWallet(t, c, "wallet/ann", "100")
 	kill()
 
 	second := c.Run("restore", older, "--overwrite")
-	wantWallet(t, c, "wallet/bob", "110")
+	awaitClosedWallet(t, c, "wallet/bob", "110")
 	if out := c.Run("status").Stdout; !strings.Contains(out, "is unfinished") {
 		t.Errorf("status says: %s", out)
 	}

@@ -13,7 +13,8 @@ import (
 // An archive may be larger than the node's memory, so several parts wait in a file.
 func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 	var seen *uint64
-	if err := x.query("seen_version", &seen); err != nil {
+	var despiteMessages bool
+	if err := x.query("seen_version", &seen, "despite_messages", &despiteMessages); err != nil {
 		return err
 	}
 	room := call.MaxArchiveBytes
@@ -32,7 +33,13 @@ func (s *Server) importGroup(x *exchange, group call.Group) *call.Error {
 		if seen != nil {
 			part = archives.Fence(part, *seen)
 		}
-		return s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Under(barrier).Import(group, part, done) })
+		return s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
+			if barrier == 0 && !despiteMessages {
+				n.ImportIfSameMail(group, part, done)
+			} else {
+				n.Under(barrier).Import(group, part, done)
+			}
+		})
 	}
 	waiting := spool{dir: s.cfg.SpoolDir}
 	defer waiting.close()

@@ -165,6 +165,7 @@ paths:
       summary: Replace a group's state with an archive's, creating the group if need be.
       parameters:
         - {name: seen_version, in: query, schema: {$ref: "#/components/schemas/Count"}, description: Give 409 if the group has had another import since this version.}
+        - {name: despite_messages, in: query, schema: {type: boolean}, description: "Without it, give 409 if the group has sent or taken messages since the archive."}
       requestBody: {required: true, content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -337,6 +338,8 @@ paths:
                 restore: {type: string}
                 step: {type: integer, minimum: 1}
                 after: {type: integer, minimum: 0, description: A first step gets 409 unless this is still the latest barrier.}
+                close: {$ref: "#/components/schemas/Names"}
+                reopen: {type: boolean, description: "Opens every function that `close` has closed to callers, in any step of any restore."}
       responses:
         "200":
           description: The step's barrier.
@@ -412,7 +415,7 @@ paths:
         - {name: group, in: query, allowEmptyValue: true, schema: {type: string}}
         - {name: follow, in: query, schema: {type: boolean}, description: "Keep the answer open, and add lines as they come."}
       responses:
-        "200": {description: "One JSON object a line, with time, node, function, group, method and text.", content: {application/jsonl: {}}}
+        "200": {description: "One JSON object a line, with time, node, function, group, method and text. One with silent names the nodes that gave no answer.", content: {application/jsonl: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/functions/{function}/changes:
     get:
@@ -929,15 +932,14 @@ components:
         restore: {$ref: "#/components/schemas/RestoreProgress"}
     RestoreProgress:
       type: object
-      description: All but `spared` and `barrier` lapses after a day, as a restore's holds do.
+      description: Unless functions are `closed`, all but `barrier` lapses after a day, as a restore's holds do.
       properties:
         backup: {$ref: "#/components/schemas/Time"}
-        stage: {type: string, enum: [importing, releasing, ended]}
+        stage: {type: string, enum: [closing, importing, releasing, ended]}
         failed: {$ref: "#/components/schemas/Count"}
         barrier: {type: integer, description: That of the step which noted this. The node sets it.}
         mendable: {type: boolean, description: Another run may restore some of the groups that failed.}
-        spared: {$ref: "#/components/schemas/Names"}
-        unemptied: {$ref: "#/components/schemas/Names"}
+        closed: {$ref: "#/components/schemas/Names"}
     FunctionUsage:
       type: object
       description: What a function has cost a node since that started.
@@ -1072,10 +1074,10 @@ components:
         issuer: {nullable: true, type: string}
         audience: {nullable: true, type: string}
         origins: {nullable: true, type: array, items: {type: string}}
-        calls_per_s: {nullable: true, type: number, default: 50}
-        call_burst: {nullable: true, type: integer, default: 200}
-        groups_per_hour: {nullable: true, type: number, default: 600}
-        group_burst: {nullable: true, type: integer, default: 50}
+        calls_per_s: {nullable: true, type: number, minimum: 0, exclusiveMinimum: true, default: 50}
+        call_burst: {nullable: true, type: integer, minimum: 0, exclusiveMinimum: true, default: 200}
+        groups_per_hour: {nullable: true, type: number, minimum: 0, exclusiveMinimum: true, default: 600}
+        group_burst: {nullable: true, type: integer, minimum: 0, exclusiveMinimum: true, default: 50}
     NewCredential: {type: object, required: [name], properties: {name: {type: string, pattern: "^(server|metrics)(_[a-z0-9-]{1,40})?$"}}}
     Credentials:
       type: object

@@ -20,8 +20,12 @@ func (s *Server) raiseBarrier(x *exchange) *call.Error {
 	if body.Restore == "" || len(body.Restore) > call.MaxNameBytes || body.Step < 1 {
 		return call.Errorf(call.BadRequest, `the body must give "restore", a name that no other has had, and "step", from 1`)
 	}
+	if body.Reopen && len(body.Close) > 0 {
+		return call.Errorf(call.BadRequest, `the body may give "close" or "reopen", but not both`)
+	}
 	barrier, err := Ask(x.Context(), s, func(n service.Node, done func(uint64, *call.Error)) {
-		n.RaiseBarrier(body.Restore, body.Step, *cmp.Or(body.After, new(n.Barrier())), done)
+		after := cmp.Or(body.After, new(n.Barrier()))
+		n.RaiseBarrier(service.RestoreStep{Restore: body.Restore, Step: body.Step, After: *after, Close: body.Close, Reopen: body.Reopen}, done)
 	})
 	return x.send(schema.Raised{Barrier: barrier}, err)
 }
@@ -66,9 +70,13 @@ func decodeProgress(stored []byte) (p storedProgress) {
 
 func (s *Server) restoreProgress(x *exchange) (schema.RestoreProgress, *call.Error) {
 	stored, err := s.setting(x, progressSetting)
+	if err != nil {
+		return schema.RestoreProgress{}, err
+	}
 	p := decodeProgress(stored)
-	if s.now().After(p.Lapses) {
-		return schema.RestoreProgress{Barrier: p.Barrier, Spared: p.Spared}, err
+	p.Closed, err = Look(x.Context(), s, service.Node.ClosedFunctions)
+	if s.now().After(p.Lapses) && len(p.Closed) == 0 {
+		return schema.RestoreProgress{Barrier: p.Barrier}, err
 	}
 	return p.RestoreProgress, err
 }
@@ -80,7 +88,7 @@ func (s *Server) noteProgress(x *exchange) *call.Error {
 	if err := x.decode(&next.RestoreProgress); err != nil {
 		return err
 	}
-	stages := []schema.RestoreStage{schema.Importing, schema.Releasing, schema.Restored}
+	stages := []schema.RestoreStage{schema.Closing, schema.Importing, schema.Releasing, schema.Restored}
 	if next.Barrier = x.barrier(); next.Barrier == 0 || !slices.Contains(stages, next.Stage) {
 		return call.Errorf(call.BadRequest, `the request must have a %s, and give "stage": one of %v`, schema.Barrier, stages)
 	}
@@ -92,7 +100,7 @@ func (s *Server) noteProgress(x *exchange) *call.Error {
 		if last := decodeProgress(stored); last.Barrier == next.Barrier && slices.Index(stages, last.Stage) >= slices.Index(stages, next.Stage) {
 			return x.send(last.RestoreProgress, nil) // a repeat, perhaps a late one
 		}
-		next.Lapses = s.now().Add(call.MaxHold)
+		next.Lapses, next.Closed = s.now().Add(call.MaxHold), nil
 		value := mustJSON(next)
 		err = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
 			n.Under(next.Barrier).SwapSetting(progressSetting, stored, value, done)

@@ -55,6 +55,7 @@ func importCommand() *cobra.Command {
 		}
 		return nil
 	}
+	despiteMessages := cmd.Flags().Bool("despite-messages", false, "go on though the group has sent or taken messages since, and double or lose what those have moved")
 	from := cmd.Flags().String("from", "", "take the state of this other `function`, whose keys the group's own understands")
 	unsure := unsureFlag(cmd)
 	cmd.RunE = targetFlags(cmd).onGroup(func(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, rest []string) error {
@@ -79,7 +80,7 @@ func importCommand() *cobra.Command {
 		}
 		// Once only: a second import would undo the writes that followed the first.
 		return cluster.ChangeOnce(cmd.Context(), func(a *client.Admin) error {
-			return a.ImportUnlessOvertaken(cmd.Context(), g.Function, g.Name, seen.Version, state)
+			return a.ImportWith(cmd.Context(), g.Function, g.Name, state, client.ImportOptions{Seen: seen.Version, DespiteMessages: *despiteMessages})
 		})
 	})
 	return cmd

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 	"tagalong/internal/tools/operate"
 )
@@ -85,26 +87,27 @@ func holdsBackup(path string, is func(io.Reader) bool) bool {
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "restore FILE",
+		Use:     "restore FILE|--abandon",
 		GroupID: groupOperate,
 		Short:   "Put a backup into a cluster of any shape",
-		Long: `Put a backup into a cluster of any shape that has no groups of its functions. Keep players away until it ends.
+		Long: `Put a backup into a cluster of any shape that has no groups of its functions. Those are closed to callers until it ends.
 
 With --overwrite it turns a cluster back to the backup. Groups that are newer are emptied, and their names stay usable.
-Groups of functions that the backup lacks are kept, unless messages link them to its own. Then they are emptied too,
-but if an earlier restore has kept their function, it stops and asks for --linked.
+It first stops and names the groups that need your word:
+  - those of other functions that messages link to the backup's need --linked keep or --linked empty;
+  - those that have been deleted since, and have a life span or owe messages, need --revive or --skip-ended.
+Other deleted groups stay deleted.
 
---overwrite also finishes a restore that was interrupted. A group that has been deleted since the backup stays deleted,
-unless its function has a life span, or its messages would be lost. --overwrite brings such groups back, and names them; --skip-ended leaves them out.
+If it is interrupted, its functions stay closed. Run it again with --overwrite, or reopen them as they stand with --abandon.
+If some groups can't be restored, it restores the rest, names them, and exits 1. The functions stay closed if another run could help.
 
-Only a new cluster that has no login service gets the backup's.
-
-If some groups can't be restored, it restores the rest, names them, and exits 1.`,
-		Args: operands(1, 1),
+Only a new cluster that has no login service gets the backup's.`,
+		Args: operands(0, 1),
 	}
 	asJSON := jsonFlag(cmd)
 	var options operate.RestoreOptions
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace the groups that the cluster has, and empty the newer ones")
+	cmd.Flags().BoolVar(&options.Revive, "revive", false, "with --overwrite, bring back the groups that have ended since the backup, erased players' too")
 	cmd.Flags().BoolVar(&options.SkipEnded, "skip-ended", false, "go on without the groups that have ended since the backup, and lose what they held")
 	cmd.Flags().Func("linked", "with --overwrite, `keep|empty` other functions' groups that messages link to the backup's", func(text string) error {
 		if options.Linked = operate.Linked(text); options.Linked != operate.KeepLinked && options.Linked != operate.EmptyLinked {
@@ -113,7 +116,20 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 		return nil
 	})
 	unsure := unsureFlag(cmd)
+	abandon := cmd.Flags().Bool("abandon", false, "give up the unfinished restore, and reopen its functions as they stand")
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		switch {
+		case *abandon == (len(args) == 1):
+			return usageError(cmd, errors.New("restore needs either a FILE or --abandon"))
+		case options.Revive && (options.SkipEnded || !options.Overwrite):
+			return usageError(cmd, errors.New("--revive needs --overwrite, and rules out --skip-ended"))
+		}
+		return nil
+	}
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		if *abandon {
+			return abandonRestore(cmd, cluster, *asJSON)
+		}
 		file, err := os.Open(args[0])
 		if err != nil {
 			return err
@@ -124,7 +140,7 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 		if question, ok := errors.AsType[*operate.UnsureError](err); ok && *asJSON {
 			return errors.Join(err, printJSON(cmd, question))
 		}
-		if question, ok := errors.AsType[*operate.EndedError](err); ok && *asJSON {
+		if question, ok := errors.AsType[*operate.Question](err); ok && *asJSON {
 			return errors.Join(err, printJSON(cmd, question))
 		}
 		if err != nil {
@@ -146,6 +162,26 @@ If some groups can't be restored, it restores the rest, names them, and exits 1.
 			len(result.Failed), operate.AdviceAfterFailures(result.Mendable), listFailures(result.Failed))
 	})
 	return cmd
+}
+
+func abandonRestore(cmd *cobra.Command, cluster *operate.Cluster, asJSON bool) error {
+	was, stillHeld, err := cluster.Abandon(cmd.Context())
+	if err != nil {
+		return err
+	}
+	if asJSON {
+		err = printJSON(cmd, was)
+	} else {
+		printf(cmd, "Reopened %s.\n", strings.Join(was.Closed, ", "))
+		if was.Stage == schema.Importing || was.Failed > 0 {
+			printf(cmd, "Some groups may be turned back and others not, so an item in trade may be doubled or lost.\n")
+		}
+		_, _ = listEndpoints(cmd, cluster) // for its warning
+	}
+	if err != nil || len(stillHeld) == 0 {
+		return err
+	}
+	return fmt.Errorf("the messages of %d groups may be held for a day; end each hold with PUT /v1/groups/FUNCTION/GROUP/hold%s", len(stillHeld), listFailures(stillHeld))
 }
 
 func printRestored(cmd *cobra.Command, result operate.Restored) {

@@ -98,7 +98,7 @@ func (n *Node) Delete(group call.Group, done func(*call.Error)) { n.Under(0).Del
 
 // Delete implements service.Importer.
 func (n importer) Delete(group call.Group, done func(*call.Error)) {
-	n.manage(group, &route.Call{Op: route.Delete, Began: n.barrier}, route.Options{Writes: true}, func(a *route.Answer) {
+	n.manage(group, &route.Call{Op: route.Delete, Began: n.barrier, Restores: n.barrier != 0}, route.Options{Writes: true}, func(a *route.Answer) {
 		if a.Deleted {
 			a.Err = nil
 		}

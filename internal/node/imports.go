@@ -19,23 +19,36 @@ const installTimeout = 5 * time.Minute // for an import of any size
 // importer imports and deletes groups, and holds their messages, for a step of a restore unless its barrier is zero.
 type importer struct {
 	*Node
-	barrier uint64
+	barrier  uint64
+	sameMail bool // as in route.Call
 }
 
 // RaiseBarrier implements service.Restores.
-func (n *Node) RaiseBarrier(restore string, step int, after uint64, done func(uint64, *call.Error)) {
-	n.catalog.RaiseBarrier(restore, step, after, done)
+func (n *Node) RaiseBarrier(step service.RestoreStep, done func(uint64, *call.Error)) {
+	if err := n.needs(version.Fourth, "closing functions for a restore"); err != nil && len(step.Close) > 0 {
+		done(0, err)
+		return
+	}
+	n.catalog.RaiseBarrier(step, done)
 }
+
+// ClosedFunctions implements service.Restores.
+func (n *Node) ClosedFunctions() []string { return n.catalog.ClosedFunctions() }
 
 // Barrier implements service.Restores.
 func (n *Node) Barrier() uint64 { return n.catalog.Barrier() }
 
 // Under implements service.Restores.
-func (n *Node) Under(barrier uint64) service.Importer { return importer{n, barrier} }
+func (n *Node) Under(barrier uint64) service.Importer { return importer{Node: n, barrier: barrier} }
 
 // Import implements service.Node.
 func (n *Node) Import(group call.Group, part []byte, done func(*call.Error)) {
 	n.Under(0).Import(group, part, done)
+}
+
+// ImportIfSameMail implements service.Restores.
+func (n *Node) ImportIfSameMail(group call.Group, part []byte, done func(*call.Error)) {
+	importer{Node: n, sameMail: n.catalog.Version() >= version.Fourth}.Import(group, part, done)
 }
 
 // HoldMessages implements service.Node.
@@ -99,7 +112,7 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			return
 		}
 		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
-		c.Began, c.Restores = n.barrier, n.barrier != 0
+		c.Began, c.Restores, c.SameMail = n.barrier, n.barrier != 0, n.sameMail
 		n.manage(group, c, options, func(a *route.Answer) {
 			if a.Absent && options.Create == 0 {
 				a.Err = call.Errorf(call.Conflict, "the archive is of a %s group, and %q is %s: `tagalong create` the group first if you mean it", part.Level, d.Name, d.Manifest.Level)

@@ -9,13 +9,26 @@ import (
 // Restores is what a node offers a restore, which goes in steps. Each has a barrier, higher than the last.
 // A group that a step has reached takes no change that began before that step did.
 type Restores interface {
-	// RaiseBarrier begins a step, counted from 1, of a restore with a name of its own choosing. It is safe to repeat.
-	// It is a Conflict if another restore has begun since this one did, or if this one has yet to begin and the latest barrier is not after.
-	RaiseBarrier(restore string, step int, after uint64, done func(barrier uint64, err *call.Error))
+	// RaiseBarrier begins a step. It is safe to repeat.
+	// It is a Conflict if another restore has begun since this one did, or if this one has yet to begin and the latest barrier is not After.
+	RaiseBarrier(step RestoreStep, done func(barrier uint64, err *call.Error))
+	// ClosedFunctions are those that take nothing from callers, as far as this node knows.
+	ClosedFunctions() []string
 	// Barrier is the latest that this node knows, or zero.
 	Barrier() uint64
+	// ImportIfSameMail is Import for one group among peers that go on. It is a Conflict if that would undo one side of a message.
+	ImportIfSameMail(group call.Group, part []byte, done func(*call.Error))
 	// Under gives the operations of a step, which imports a group only once. Under zero they belong to no restore.
 	Under(barrier uint64) Importer
+}
+
+// RestoreStep asks for a step of a restore.
+type RestoreStep struct {
+	Restore string // a name of its own choosing
+	Step    int    // from 1
+	After   uint64
+	Close   []string // functions, beside those that are closed already
+	Reopen  bool     // all of them
 }
 
 // Importer is the operations by which a restore changes groups and settings. The first four are as Node's.

@@ -7,8 +7,13 @@ import (
 
 const barrier = 7
 
-func (n inner) RaiseBarrier(_ string, _ int, _ uint64, done func(uint64, *call.Error)) {
+func (n inner) RaiseBarrier(_ service.RestoreStep, done func(uint64, *call.Error)) {
 	done(barrier, nil)
 }
 func (n inner) Barrier() uint64               { return barrier }
 func (n inner) Under(uint64) service.Importer { return n }
+func (n inner) ClosedFunctions() []string     { return nil }
+
+func (n inner) ImportIfSameMail(group call.Group, archive []byte, done func(*call.Error)) {
+	n.Import(group, archive, done)
+}

@@ -14,6 +14,9 @@ type RestoreStep struct {
 	Step    int    `json:"step"`
 	// After is the barrier that a first step has read, and may follow. Without it, that is the latest when the request arrives.
 	After *uint64 `json:"after,omitempty"`
+	// Close names functions that take nothing from callers until a step says Reopen, which opens all.
+	Close  []string `json:"close,omitempty"`
+	Reopen bool     `json:"reopen,omitempty"`
 }
 
 // Raised is the barrier of a step.
@@ -26,13 +29,14 @@ type RestoreStage string
 
 // The stages, in order.
 const (
+	Closing   RestoreStage = "closing" // it is telling each group, and has turned nothing back
 	Importing RestoreStage = "importing"
 	Releasing RestoreStage = "releasing" // only its holds are left to end
 	Restored  RestoreStage = "ended"
 )
 
 // RestoreProgress is what the latest restore has told the cluster, for the next one and for the operator.
-// It lapses with that restore's holds, all but Barrier and Spared.
+// Unless functions are closed, all but Barrier lapses with that restore's holds.
 type RestoreProgress struct {
 	Backup time.Time    `json:"backup,omitzero"` // when that began
 	Stage  RestoreStage `json:"stage,omitempty"`
@@ -41,10 +45,8 @@ type RestoreProgress struct {
 	Mendable bool `json:"mendable,omitempty"`
 	// Barrier is that of the step which noted this. The node sets it.
 	Barrier uint64 `json:"barrier,omitempty"`
-	// Spared are the functions that a restore has left beside its backup's, so they are not just newer than a backup.
-	Spared []string `json:"spared,omitempty"`
-	// Unemptied are linked groups that it failed to empty, or the first of them. Another run may, though their function is spared.
-	Unemptied []string `json:"unemptied,omitempty"`
+	// Closed are the functions that take nothing from callers. The node sets it.
+	Closed []string `json:"closed,omitempty"`
 }
 
 type barrierKey struct{}

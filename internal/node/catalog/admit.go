@@ -31,6 +31,9 @@ func (k *Catalog) Admit(birth *directory.Request) bool {
 	if !birth.Group.System() && (state.BornBefore(first.Born, k.Barrier()) || k.MayLackBarrier(state.BornAfter(first.Born))) && !mutant.On("birth passes a barrier") {
 		return false
 	}
+	if birth.AtDefault && k.ClosureOf(birth.Group.Public().Function) != nil && !mutant.On("a call gives birth in a closed function") {
+		return false
+	}
 	if byDefault {
 		first.Level = d.Manifest.Level
 	}

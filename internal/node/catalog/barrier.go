@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"slices"
+
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/service"
 )
 
 // Each step of a restore begins by changing a setting, and is known by that setting's version: its barrier.
@@ -11,6 +14,23 @@ const barrierSetting = "restore"
 type restoreStep struct {
 	Restore string
 	Step    int
+	Closed  []string `json:",omitempty"` // functions, sorted
+}
+
+// then gives the step that follows. What one restore has closed stays so under the next.
+func (last restoreStep) then(asked service.RestoreStep) restoreStep {
+	next := restoreStep{Restore: asked.Restore, Step: asked.Step}
+	if !asked.Reopen {
+		next.Closed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(last.Closed, asked.Close))))
+	}
+	return next
+}
+
+func (k *Catalog) addRestoreStep(e entry) {
+	if e.Name == settingNames+barrierSetting {
+		k.restoreStep = restoreStep{}
+		fromJSON(e.Value, &k.restoreStep)
+	}
 }
 
 // Barrier is that of the latest step which this copy knows, or zero.
@@ -32,24 +52,22 @@ func (k *Catalog) MayLackBarrier(above uint64) bool {
 // RaiseBarrier begins a step of a restore, unless that or a later one has begun. Only a first step may follow another restore's,
 // and only the barrier that it names: so a late request stops no restore that has begun since, and two can't take turns for ever.
 // It ends once every node in reach has heard of it, since groups that the restore never sees have only their nodes' word for it.
-func (k *Catalog) RaiseBarrier(restore string, step int, after uint64, done func(uint64, *call.Error)) {
+func (k *Catalog) RaiseBarrier(asked service.RestoreStep, done func(uint64, *call.Error)) {
 	k.Refresh(func(unread *call.Error) {
-		var last restoreStep
-		stored := k.settings[barrierSetting]
-		switch fromJSON(stored, &last); {
+		switch last := k.restoreStep; {
 		case unread != nil:
 			done(0, unread)
-		case last.Restore == restore && last.Step >= step:
+		case last.Restore == asked.Restore && last.Step >= asked.Step:
 			barrier := k.Barrier()
 			k.spread("", func() { done(barrier, nil) })
-		case last.Restore != restore && (step > 1 || k.Barrier() != after):
+		case last.Restore != asked.Restore && (asked.Step > 1 || k.Barrier() != asked.After):
 			done(0, call.Errorf(call.Conflict, "another restore has begun"))
 		default:
-			k.SwapSetting(barrierSetting, stored, toJSON(restoreStep{restore, step}), func(err *call.Error) {
+			k.SwapSetting(barrierSetting, k.settings[barrierSetting], toJSON(last.then(asked)), func(err *call.Error) {
 				if err != nil && err.Code != call.Conflict {
 					done(0, err)
 				} else {
-					k.RaiseBarrier(restore, step, after, done)
+					k.RaiseBarrier(asked, done)
 				}
 			})
 		}

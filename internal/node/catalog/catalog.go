@@ -105,6 +105,7 @@ type Catalog struct {
 	endpoints       outbound.Table
 	countsKeptUntil time.Duration
 	era             era
+	restoreStep     restoreStep
 	mintings        []*minting
 	withdrawing     map[string]bool // notices
 	lease           lease
@@ -172,6 +173,7 @@ func (k *Catalog) add(news []entry) {
 			k.addRestart(e)
 			k.addEra(e)
 			k.addKeepCounts(e)
+			k.addRestoreStep(e)
 			k.addEndpoints(e)
 			if e.Name[1:] == service.ConditionsSetting {
 				k.conditions = service.ReadConditions(e.Value)

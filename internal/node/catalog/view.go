@@ -35,6 +35,7 @@ type contents interface {
 
 	Barrier() uint64
 	MayLackBarrier(above uint64) bool
+	ClosureOf(function string) *call.Error
 	KeepsCounts() bool
 	MayBearUnlisted(state.Group) bool
 	MintedBeforeThisRun(state.Group) bool

@@ -87,7 +87,7 @@ func (s *Server) holdMessages(g *group, c *route.Call, hold *route.Holding) {
 		d.SetLife(life)
 	}
 	if c.Restores {
-		d.Raise(state.Barrier{Version: c.Began})
+		s.raiseBarrier(d, state.Barrier{Version: c.Began})
 	}
 	// Recorded, or a late copy of this call could undo the release that followed it.
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})

@@ -6,10 +6,19 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
-// answerIfBarred answers a change that a restore has overtaken, and reports whether it did.
+func (s *Server) raiseBarrier(d *state.Draft, b state.Barrier) {
+	d.Raise(b)
+	d.Header.HasBarrier = s.Catalog.Version() >= version.Fourth
+}
+
+// answerIfBarred answers or keeps a call that a restore shuts out or has overtaken, and reports whether it did.
 func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
+	if s.answerIfClosed(g, c) {
+		return true
+	}
 	b := s.barrierFor(g, c)
 	switch {
 	case c.Began < b.Version && !mutant.On("a restore leaves no barrier"):
@@ -51,6 +60,10 @@ func (s *Server) barrierFor(g *group, c *route.Call) (b state.Barrier) {
 	}
 	// The restore may never have seen the group: the late call itself may have created it. A message loses nothing by being sent again.
 	if (g.Header.Version == 0 || c.Op == route.Deliver) && !mutant.On("a late call begins a group") {
+		b.Version = max(b.Version, s.Catalog.Barrier())
+	}
+	// A player may have created the group since that restore was abandoned.
+	if c.Restores && !mutant.On("an abandoned restore's import replaces a new group") {
 		b.Version = max(b.Version, s.Catalog.Barrier())
 	}
 	return b

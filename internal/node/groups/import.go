@@ -1,10 +1,13 @@
 package groups
 
 import (
+	"strconv"
+
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/parts"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -31,6 +34,8 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case part.Overtaken(g.Keys()):
 		s.replyAfterRead(g, c, core.Committed, route.Refusal(call.Conflict, "%q has had another import since version %d", g.Group, part.Seen))
 		return
+	case c.SameMail && s.answerIfMailHasMoved(g, c, part):
+		return
 	}
 	d := g.Draft()
 	if part.Next == "" {
@@ -42,7 +47,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		return
 	}
 	if c.Restores {
-		d.Raise(state.Barrier{Version: c.Began, Imported: part.Next == ""})
+		s.raiseBarrier(d, state.Barrier{Version: c.Began, Imported: part.Next == ""})
 	}
 	if part.Next == "" {
 		oweHooks(d, part, s.Catalog.Versions(g.Group.Public().Function))
@@ -68,6 +73,20 @@ func oweHooks(d *state.Draft, part *state.Archive, versions []function.Deploymen
 	} else if !d.OweOnly(missed, uint64(len(versions)), func(m *function.Deployment) bool { return gets.Has(m.Version) }) {
 		d.EndMigration()
 	}
+}
+
+func (s *Server) answerIfMailHasMoved(g *group, c *route.Call, part *state.Archive) bool {
+	peer, moved := part.MailHasMoved(&g.Header, g.Keys())
+	if !moved || mutant.On("an import undoes one side of a trade") {
+		return false
+	}
+	with := "groups that it has forgotten"
+	if peer != "" {
+		with = strconv.Quote(string(peer))
+	}
+	s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%q and the archive differ in their messages with %s, so the import could double or lose what those have moved. "+
+		"Patch the group instead, or give --despite-messages (over HTTP, despite_messages=true)", g.Group, with))
+	return true
 }
 
 // awaitImport keeps a call until the group's import is installed, which this node may have inherited.

@@ -65,6 +65,10 @@ func (l *Lane) resolve(req *call.Request, done func(*call.Error)) {
 }
 
 func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Duration, done func(call.Reply)) {
+	if closure := l.catalog.ClosureOf(req.Group.Function); closure != nil && !mutant.On("an entry takes a closed function's calls") {
+		done(call.Reply{Err: closure})
+		return
+	}
 	d := l.catalog.Current(req.Group.Function)
 	readOnly := req.Watch || req.ReadOnly
 	writes := d.Manifest.Methods[req.Method].Write || req.Order.GivenUp && !readOnly
@@ -92,6 +96,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	c.Latest = c.UsedID || !writes && (lags || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock"))
 	if req.Watch {
 		c.Watch, c.After, c.Shown = min(call.WatchWindow, req.Timeout*3/4), req.After, req.Shown
+		c.Began = l.Links.CatalogVersion() // it may be sent later
 	}
 	p := passage{
 		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby,

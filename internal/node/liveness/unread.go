@@ -25,9 +25,12 @@ func (d *Detector) tickUnread() {
 	}
 }
 
+// MayHaveUnread reports whether a call that this node reads now may have come during a pause.
+func (d *Detector) MayHaveUnread() bool { return d.paused() || d.turns.Now() < d.unread.until }
+
 // CatalogAtArrival is a version of the catalog that this node had before a call that it reads now came.
 func (d *Detector) CatalogAtArrival() uint64 {
-	if (d.paused() || d.turns.Now() < d.unread.until) && d.unread.catalog != 0 && !mutant.On("a call that lay unread counts as new") {
+	if d.MayHaveUnread() && d.unread.catalog != 0 && !mutant.On("a call that lay unread counts as new") {
 		return d.unread.catalog
 	}
 	return d.links.CatalogVersion

@@ -22,6 +22,7 @@ type opinions interface {
 	Resting() bool
 	Unneeded() bool
 	CatalogAtArrival() uint64
+	MayHaveUnread() bool
 
 	RoundTrip(member.ID) time.Duration
 	Timeout(member.ID) time.Duration

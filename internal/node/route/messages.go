@@ -33,7 +33,8 @@ type Call struct {
 	Lazy            bool                   // no player waits for it
 	Began           uint64                 // the entry's version of the catalog when the call began, by which a restore's barrier knows it
 	Onlooker        bool                   // a read in bulk, which says nothing of where the group's players are
-	Restores        bool                   // of a hold or an import: it is a restore's, and Began is that restore's barrier
+	Restores        bool                   // of a hold, an import or a delete: it is a restore's, and Began is that restore's barrier
+	SameMail        bool                   // of an import: it is refused if the group's message counts are not the archive's. False before version.Fourth
 	MayWrite        bool                   // the entry allows for a write, whatever its version of the function says
 	Follows         state.StreamPosition   // the last write that is pending at an entry of the fifth release, which must commit first
 	Copied          uint64                 // the Seq of the base that the entry's site held
@@ -104,7 +105,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID, &m.Timed)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID, &m.Timed, &m.SameMail)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 	causal := m.Copied != 0 || len(m.Receipts) > 0

@@ -200,8 +200,6 @@ func (d *Draft) recountMail(now int64) {
 type Counts struct {
 	Sent, Delivered, Received uint64
 	Untaken                   bool // the group knows of no message between the two that has run
-	Unproven                  bool // or all that says otherwise is a bounced or vague receipt, or an earlier release's channel, whose messages may all have failed
-	RanHere                   bool // the last message that it received is known to have run
 }
 
 // Mail has a group's Counts for each peer.
@@ -226,7 +224,7 @@ func (a *Archive) Info() ArchiveInfo {
 			info.Mail = Mail{}
 		}
 		counts, known := info.Mail[peer.Public()]
-		counts.Untaken, counts.Unproven = counts.Untaken || !known, counts.Unproven || !known
+		counts.Untaken = counts.Untaken || !known
 		change(&counts)
 		info.Mail[peer.Public()] = counts
 	}
@@ -237,8 +235,7 @@ func (a *Archive) Info() ArchiveInfo {
 			var r receipt
 			wire.MustDecode(ch.Value, &r)
 			count(peer, func(c *Counts) {
-				c.RanHere = !r.Bounced && !r.Vague
-				c.Received, c.Untaken, c.Unproven = r.Number, c.Untaken && r.Untaken, c.Unproven && !c.RanHere
+				c.Received, c.Untaken = r.Number, c.Untaken && r.Untaken
 			})
 		case sentKeys:
 			var sent channel
@@ -247,7 +244,6 @@ func (a *Archive) Info() ArchiveInfo {
 			}
 			count(peer, func(c *Counts) {
 				c.Sent, c.Delivered, c.Untaken = cmp.Or(sent.Used, sent.Sent), sent.Used, c.Untaken && sent.Untaken
-				c.Unproven = c.Unproven && !sent.Taken
 			})
 		case outboxKeys:
 			var l OutboxMessage

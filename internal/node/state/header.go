@@ -35,6 +35,8 @@ type Header struct {
 	Revocable bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
 	TimeEra   uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
 
+	HasBarrier bool // a restore has reached it, so the keys hold a Barrier. False before version.Fourth
+
 	Epoch, Version  uint64
 	TakenAt         int64 // Unix milliseconds, like all wall times here
 	FunctionVersion uint64
@@ -68,7 +70,7 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
 	fed, skipped, dated := h.Backlog != Backlog{}, h.SkippedTo != 0, h.TimeEra != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone)
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier)
 	if dated {
 		wire.Uint(c, &h.TimeEra)
 	} else {

@@ -198,7 +198,7 @@ func TestAnEarlierReleasesMessageThatMayHaveRunIsSentOnlyByItsID(t *testing.T) {
 	}
 }
 
-func TestTheFirstReleasesReceiptProvesNoLinkUntilAMessageRuns(t *testing.T) {
+func TestTheFirstReleasesReceiptCountsAsALink(t *testing.T) {
 	const from, now = Group("f/sender"), year2030
 	old, imported := newReplica(), newReplica()
 	old.header.Level = call.Strict
@@ -209,11 +209,11 @@ func TestTheFirstReleasesReceiptProvesNoLinkUntilAMessageRuns(t *testing.T) {
 			archive := NewArchive(&receiver.header)
 			return archive.Part(receiver.keys, "").Info().Mail[from.Public()]
 		}
-		if c := counts(); c.Received != 5 || c.Untaken || !c.Unproven {
+		if c := counts(); c.Received != 5 || c.Untaken {
 			t.Errorf("the %s receipt gives %+v", name, c)
 		}
 		receiver.change(0, func(d *Draft) { d.FixOutcome(from, 6, false, now) })
-		if c := counts(); c.Untaken || c.Unproven {
+		if c := counts(); c.Untaken {
 			t.Errorf("after a message, the %s group gives %+v", name, c)
 		}
 	}

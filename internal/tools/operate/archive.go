@@ -15,7 +15,6 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/call"
-	"tagalong/internal/version"
 )
 
 // A backup is a tar file under zstd, whose checksum covers it. In order, it holds the manifest,
@@ -86,7 +85,6 @@ type contents struct {
 	// A restore's check fills these in.
 	receivers map[call.Group]bool // that messages wait for
 	postponed map[string]bool     // functions of which some group has yet to get a migration
-	needs     version.Cluster     // to store the groups
 }
 
 // readArchive visits every group entry of a backup, and fails unless the backup is whole.

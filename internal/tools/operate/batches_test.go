@@ -22,6 +22,8 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // warehouse stands for a cluster of 40 regionals that answers at once. Its groups are named by their numbers.
@@ -81,6 +83,8 @@ func (w *warehouse) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		return
 	case path == "/v1/members":
 		answer = schema.Members{Members: slices.Repeat([]client.Member{{Profile: member.Profile{Kind: member.Regional}, Standing: member.Active}}, 40)}
+	case path == "/v1/status":
+		answer = statusOf(service.Status{})
 	case path == "/v1/functions":
 		answer = schema.Functions{Functions: []client.Deployment{deployment}}
 	case path == "/v1/groups/f" && r.URL.Query().Get("deleted") == "":
@@ -95,6 +99,13 @@ func (w *warehouse) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		answer = page
 	}
 	_ = json.NewEncoder(out).Encode(answer)
+}
+
+// statusOf gives the status of an upgraded cluster of one node.
+func statusOf(status service.Status) client.ClusterStatus {
+	var node client.NodeStatus
+	status.Version, node.Status = version.Fourth, &status
+	return client.ClusterStatus{Nodes: []client.NodeStatus{node}}
 }
 
 func refuse(out http.ResponseWriter, code call.Code) {

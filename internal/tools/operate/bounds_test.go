@@ -71,7 +71,7 @@ func TestARestoreThatHasWaitedUndoesNoLaterOne(t *testing.T) {
 		if r.URL.Path == "/v1/barrier" {
 			t.Error("the restore goes on")
 		}
-		return fmt.Sprintf(`{"for_ms":600000,"barrier":%d}`, waits)
+		return fmt.Sprintf(`{"for_ms":600000,"barrier":%d,"nodes":[{"status":{"cluster_version":8}}]}`, waits)
 	})
 	if _, err := c.Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true}); !errors.Is(err, errOvertaken) {
 		t.Errorf("it gives %v", err)

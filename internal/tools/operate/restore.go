@@ -36,7 +36,7 @@ type Restored struct {
 	MayHaveRun int `json:"may_have_run,omitempty"`
 	// KeptLogin says that the cluster's login service or origins differ from the backup's, and have stayed.
 	KeptLogin bool `json:"kept_login,omitempty"`
-	// Mendable says that another run may put in place some of the groups that failed.
+	// Mendable says that another run may put in place some of the groups that failed. The functions then stay closed.
 	Mendable bool `json:"mendable,omitempty"`
 	// OnlyReleased says that an interrupted restore had put every group in place, so this one only ended its holds.
 	OnlyReleased bool `json:"only_released,omitempty"`
@@ -47,9 +47,10 @@ type Restored struct {
 // RestoreOptions are the operator's answers.
 type RestoreOptions struct {
 	Overwrite bool // or else a cluster that has groups of the backup's functions is refused
-	SkipEnded bool // or else the backup's groups that have ended are revived, or the restore is refused if they can't be
-	Unsure    Unsure
-	Linked    Linked
+	// With neither of these, a restore is refused if groups of the backup have ended that it would need to bring back.
+	Revive, SkipEnded bool
+	Unsure            Unsure
+	Linked            Linked
 }
 
 // Restore puts a backup into the cluster, whatever its nodes. It checks the whole file before it changes anything.
@@ -66,7 +67,7 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 		failures: failures{cluster: c},
 		Cluster:  c, RestoreOptions: options, name: rand.Text(), file: file, backup: backup,
 		held: map[call.Group]bool{}, emptied: map[call.Group]bool{}, undeployed: map[string]error{}, mortal: map[string]bool{},
-		revived: map[call.Group]bool{}, result: Restored{Summary: backup.summary},
+		revived: map[call.Group]bool{}, unclosed: map[call.Group]bool{}, result: Restored{Summary: backup.summary},
 	}
 	if options.Unsure == Migrate {
 		r.result.MayMigrateAgain = inDoubt
@@ -74,10 +75,8 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	if err := r.plan(ctx, true); err != nil {
 		return Restored{}, err
 	}
-	if err := r.run(ctx); client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) {
-		return Restored{}, fmt.Errorf("%w; this restore has stopped, and the later one takes its place", err)
-	} else if err != nil {
-		return Restored{}, fmt.Errorf("%w; the restore is unfinished, so run it again with --overwrite", err)
+	if err := r.run(ctx); err != nil {
+		return Restored{}, r.explain(err)
 	}
 	r.result.Failed = r.list()
 	for _, f := range r.result.Failed {
@@ -91,6 +90,17 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	slices.SortFunc(r.result.Deleted, byName)
 	r.result.Groups -= int64(len(r.result.Deleted))
 	return r.result, nil
+}
+
+// explain says what is left of a run that has failed.
+func (r *restore) explain(err error) error {
+	switch {
+	case r.backedOut:
+		return fmt.Errorf("%w; its functions are open again, and `tagalong endpoints release` lets their HTTP requests go", err)
+	case client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome):
+		return fmt.Errorf("%w; this restore has stopped, and the later one takes its place", err)
+	}
+	return fmt.Errorf("%w; the restore is unfinished, and its functions may be closed to callers: run it again with --overwrite, or %s", err, howToAbandon)
 }
 
 func byName(a, b call.Group) int { return cmp.Compare(a.String(), b.String()) }
@@ -113,20 +123,21 @@ func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
 		if archive.Postponed {
 			backup.postponed[g.Function] = true
 		}
-		backup.needs = max(backup.needs, archive.Needs())
 		return nil
 	})
 	return backup, slices.SortedFunc(maps.Keys(doubtful), byName), err
 }
 
-// A restore lets no message go until every group is in, since an import would undo what a message had done.
+// A restore closes its functions to callers from its first step to its last, and turns nothing back before every group has heard of that.
+// It lets no message go until every group is in, since an import would undo what a message had done.
 // It raises a barrier between its stages, which fences off all that is in flight: calls, messages, and its own requests that it gave up on.
 type restore struct {
 	*Cluster
 	failures
 	RestoreOptions
 	name       string
-	barriers   int // that it has raised
+	barriers   int  // that it has raised
+	backedOut  bool // it has reopened its functions with nothing turned back
 	file       io.ReadSeeker
 	backup     *contents
 	regionals  int
@@ -135,7 +146,7 @@ type restore struct {
 	emptied    map[call.Group]bool      // or it has tried to
 	undeployed map[string]error         // functions that can't be turned back
 	mortal     map[string]bool          // functions whose groups may end, and mustn't be left out unasked
-	revives    bool                     // it may bring those back
+	unclosed   map[call.Group]bool      // its hold has failed, so it may go on taking writes
 	revived    map[call.Group]bool      // since the backup, or it has tried to
 	standIns   map[string]function.Code // samples that hold the place of a function's first version
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
@@ -152,11 +163,11 @@ func (r *restore) plan(ctx context.Context, mayWait bool) (err error) {
 	if r.onlyHoldsAreLeft() && !r.Overwrite {
 		return errors.New("this backup's restore was interrupted with every group in place: give --overwrite, which then only ends its holds")
 	}
-	deploys, err := r.planDeploys(ctx, r.Overwrite)
-	if err != nil {
+	if err := r.checkClosable(ctx); err != nil {
 		return err
 	}
-	if err := r.checkVersion(ctx, deploys); err != nil {
+	deploys, err := r.planDeploys(ctx, r.Overwrite)
+	if err != nil {
 		return err
 	}
 	if r.regionals, err = r.countRegionals(ctx); err != nil {
@@ -165,10 +176,10 @@ func (r *restore) plan(ctx context.Context, mayWait bool) (err error) {
 	if err := r.askAboutUnfinished(ctx); err != nil {
 		return err
 	}
-	if err := r.askAboutLinked(ctx); err != nil {
-		return err
+	if r.onlyHoldsAreLeft() {
+		return nil
 	}
-	if err := r.askAboutEnded(ctx); err != nil || r.onlyHoldsAreLeft() || !mayWait {
+	if err := r.askOperator(ctx); err != nil || !mayWait {
 		return err
 	}
 	if waited, err := r.prepareBounds(ctx, deploys); !waited {
@@ -206,8 +217,10 @@ func (r *restore) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.readProgress(ctx); err != nil { // an earlier restore may have gone on until the barrier
+	if now, err := r.restoreProgress(ctx); err != nil {
 		return err
+	} else if now.Barrier != r.progress.Barrier || r.progress.Stage != "" { // an earlier restore may have gone on until the barrier, but what had lapsed stays so
+		r.progress = now
 	}
 	if err := r.askAboutUnfinished(ctx); err != nil {
 		return err
@@ -223,16 +236,12 @@ func (r *restore) run(ctx context.Context) error {
 		}
 		return r.release(ctx, groups)
 	}
-	deploys, err := r.planDeploys(ctx, true) // again, since an earlier restore may have deployed too
-	if err != nil {
-		return err
-	}
 	// Under no barrier, since the renewals outlast each step.
 	endKeeping, err := r.keepCounts(schema.WithBarrier(ctx, 0))
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(r.putBack(ctx, deploys), endKeeping()); err != nil {
+	if err := cmp.Or(r.putBack(ctx), endKeeping()); err != nil {
 		return err
 	}
 	r.result.Mendable = r.anyMendable(ctx) // a hold that then fails to end leaves its group in place
@@ -243,22 +252,15 @@ func (r *restore) run(ctx context.Context) error {
 	return r.release(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(r.held)), r.has))
 }
 
-func (r *restore) putBack(ctx context.Context, deploys []deployStep) error {
+func (r *restore) putBack(ctx context.Context) error {
 	for _, f := range r.backup.summary.Failed {
 		r.add(f.Group, beyondMending{errors.New("the backup could not save it: " + f.Cause)})
 	}
-	if !r.Overwrite || r.Linked == KeepLinked {
-		r.noteUnemptied(nil)
-		if err := r.spareAllBut(ctx, nil); err != nil {
-			return err
-		}
-	}
-	if err := r.noteProgress(ctx, schema.Importing); err != nil {
+	ctx, deploys, err := r.closeGroups(ctx)
+	if err != nil {
 		return err
 	}
-	// Other functions' groups too, and before the deploys: their messages may be waiting for the backup's functions.
-	ctx, err := r.holdAll(ctx)
-	if err != nil {
+	if err := r.noteProgress(ctx, schema.Importing); err != nil {
 		return err
 	}
 	if err := r.restoreCatalog(ctx, deploys); err != nil {
@@ -273,7 +275,7 @@ func (r *restore) putBack(ctx context.Context, deploys []deployStep) error {
 			return err
 		}
 	}
-	if r.revives {
+	if r.Revive {
 		if err := r.reviveEnded(ctx); err != nil {
 			return err
 		}
@@ -281,24 +283,24 @@ func (r *restore) putBack(ctx context.Context, deploys []deployStep) error {
 	return r.importAll(ctx)
 }
 
-func (r *restore) release(ctx context.Context, groups []call.Group) error {
+// release ends the holds, and reopens the functions unless another run is called for: that would erase what players had written meanwhile.
+func (r *restore) release(ctx context.Context, groups []call.Group) (err error) {
 	if err := r.noteProgress(ctx, schema.Releasing); err != nil {
 		return err
 	}
 	if err := r.holdEach(ctx, groups, 0); err != nil {
 		return err
 	}
+	if !r.result.Mendable {
+		if ctx, err = r.reopen(ctx); err != nil {
+			return err
+		}
+	}
 	// Holds that failed to end get one more run to themselves. No more, or a lost group would block every restore of this backup.
 	if r.progress.Failed == 0 && len(r.list()) > 0 && !r.result.OnlyReleased {
-		return r.noteProgress(ctx, schema.Releasing) // a repeat changes nothing, but is refused if a later restore is why they failed
+		return nil
 	}
 	return r.noteProgress(ctx, schema.Restored)
-}
-
-// raiseBarrier gives the context of the next stage.
-func (r *restore) raiseBarrier(ctx context.Context) (context.Context, error) {
-	r.barriers++
-	return Get(ctx, r.Cluster, func(a *client.Admin) (context.Context, error) { return a.RaiseBarrier(ctx, r.name, r.barriers) })
 }
 
 type step func(context.Context, *client.Admin, call.Group) error
@@ -357,33 +359,6 @@ func unlessGone(err error) error {
 		return nil
 	}
 	return err
-}
-
-// holdAll holds the messages of every group in the cluster, and gives the context of the next stage.
-// A message that left before its sender was held may create another group. One that does so after the last look meets the barrier.
-func (r *restore) holdAll(ctx context.Context) (context.Context, error) {
-	const maxLooks = 20
-	for range maxLooks {
-		found, err := r.allGroups(ctx)
-		if err != nil {
-			return nil, err
-		}
-		found = slices.DeleteFunc(found, func(g call.Group) bool {
-			known := r.held[g]
-			r.held[g] = true
-			return known
-		})
-		if len(found) == 0 {
-			break
-		}
-		if err := r.holdEach(ctx, found, call.MaxHold); err != nil {
-			return nil, err
-		}
-		if ctx, err = r.raiseBarrier(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return ctx, nil // what is still being born is players' doing, and as if it came after the restore
 }
 
 func (c *Cluster) allGroups(ctx context.Context) (groups []call.Group, _ error) {

@@ -11,7 +11,6 @@ import (
 	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/tools/project"
 	"tagalong/internal/version"
 	"tagalong/samples"
 )
@@ -20,7 +19,6 @@ import (
 type deployStep struct {
 	client.Deployment
 	numbered bool // it must get its number in the backup
-	repeats  bool // the code of the version before it
 }
 
 // planDeploys says what a restore must deploy, or why it can't begin. It changes nothing.
@@ -60,27 +58,6 @@ func (c *contents) beganWithSample(name string) bool {
 		versions := versionsOf(c.Functions, sample)
 		return len(versions) == 0 || versions[0].Code.Module != own[0].Code.Module
 	})
-}
-
-// checkVersion refuses a cluster whose upgrade is unfinished, if it would turn down some of the backup.
-func (r *restore) checkVersion(ctx context.Context, deploys []deployStep) error {
-	needs := r.backup.needs
-	for _, d := range deploys {
-		if needs = max(needs, project.Needs(r.backup.modules[d.Code.Module])); d.Manifest.Feed || d.Manifest.Lifespan != 0 {
-			needs = max(needs, version.Second)
-		}
-		if d.repeats {
-			needs = max(needs, version.Third)
-		}
-	}
-	if needs <= version.First {
-		return nil
-	}
-	has, err := r.clusterVersion(ctx)
-	if err == nil && has < needs {
-		return fmt.Errorf("the backup needs a cluster at version %d, and this one is at %d, so nothing was changed: run `tagalong upgrade finish` first", needs, has)
-	}
-	return err
 }
 
 func (c *Cluster) clusterVersion(ctx context.Context) (version.Cluster, error) {
@@ -147,7 +124,7 @@ func missingVersions(have, want []client.Deployment, postponed bool) (missing []
 	switch {
 	case agree && len(have) <= len(want):
 		for i := len(have); i < len(want); i++ {
-			missing = append(missing, deployStep{Deployment: want[i], numbered: true, repeats: i > 0 && want[i].Code == want[i-1].Code})
+			missing = append(missing, deployStep{Deployment: want[i], numbered: true})
 		}
 	case !agree && (latest.Migrates() || postponed):
 		return nil, fmt.Errorf("%s migrates its state by version, and this cluster has other versions of it than the backup: restore into a cluster without it", latest.Name)

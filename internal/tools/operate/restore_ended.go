@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/call"
-	"tagalong/internal/version"
 )
 
 // reprieve is how long groups are kept from ending, from the last look until the restore's own hold.
@@ -19,41 +17,20 @@ const reprieve = time.Minute
 
 var errEnded = errors.New("it has ended or been deleted since the restore looked, so what the backup holds of it is left out")
 
-// EndedError names the backup's groups that are gone, and have a life span or owe messages. This restore may not revive them.
-type EndedError struct {
-	Ended []call.Group `json:"ended_groups"`
-	Owed  []Debt       `json:"lost_messages,omitempty"`
-}
-
-func (e *EndedError) Error() string {
-	what := fmt.Sprintf("%d of the backup's groups, such as %q, have ended or been deleted since", len(e.Ended), e.Ended[0])
-	if len(e.Owed) > 0 {
-		what += fmt.Sprintf(", and the restore would undo messages that they can't send again, such as from %q to %q", e.Owed[0].From, e.Owed[0].To)
-	}
-	return what + ", so nothing was changed. To bring them back, give --overwrite, in a cluster whose upgrade is finished. " +
-		"Or give --skip-ended to restore the rest and lose what they held at the backup. --json names them all"
-}
-
-// askAboutEnded refuses a restore that would turn back a group's peers, and can't revive the group with what it held for them.
-func (r *restore) askAboutEnded(ctx context.Context) error {
-	if r.SkipEnded || r.onlyHoldsAreLeft() {
-		return nil
-	}
-	if r.Overwrite {
-		has, err := r.clusterVersion(ctx)
-		if r.revives = has >= version.Third; err != nil || r.revives {
-			return err
-		}
+// findUnrevived gives the backup's groups that are gone, and that it would take a revival to turn back with their peers.
+func (r *restore) findUnrevived(ctx context.Context) (groups []call.Group, owed []Debt, _ error) {
+	if r.Revive || r.SkipEnded {
+		return nil, nil, nil
 	}
 	look := r.look()
 	ended, listed, err := r.findEnded(ctx, look)
 	if err == nil && len(ended.groups) == 0 {
 		err = look.holdInBulk(ctx, listed, reprieve, r.probe(ended, reprieve))
 	}
-	if err != nil || len(ended.groups) == 0 {
-		return err
+	if err != nil {
+		return nil, nil, err
 	}
-	return &EndedError{slices.SortedFunc(maps.Keys(ended.groups), byName), ended.debts}
+	return slices.SortedFunc(maps.Keys(ended.groups), byName), ended.debts, nil
 }
 
 // endedGroups are those of the backup that are gone, and have a life span or owe messages.

@@ -118,7 +118,7 @@ func (im *importer) leaveDeleted(item client.BulkItem, remains *archives.Archive
 	switch {
 	case err != nil || !im.mortal[item.Function] && len(saved.Owes(remains)) == 0:
 		return err
-	case im.revives:
+	case im.Revive:
 		return errEnded
 	}
 	return beyondMending{errEnded}
@@ -144,6 +144,9 @@ func canNeverTake(ctx context.Context, a *client.Admin, item client.BulkItem) bo
 func (r *restore) prepare(g call.Group, state []byte) (*archives.Archive, error) {
 	if r.undeployed[g.Function] != nil {
 		return nil, errUndeployed
+	}
+	if r.unclosed[g] {
+		return nil, errUnclosed
 	}
 	archive, err := archives.Parse(state)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 
 // keeps reports whether a group is in the cluster, and the restore will leave it as it is. The imports must be next.
 func (r *restore) keeps(g call.Group) bool {
-	replaced := r.undeployed[g.Function] == nil && (r.backup.groups[g] != 0 || r.backup.deleted[g] != nil)
+	replaced := r.undeployed[g.Function] == nil && !r.unclosed[g] && (r.backup.groups[g] != 0 || r.backup.deleted[g] != nil)
 	return r.held[g] && !replaced && !r.emptied[g]
 }
 

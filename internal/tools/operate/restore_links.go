@@ -15,14 +15,9 @@ import (
 // Either side of a pair shows a link, so one is hidden only if both have forgotten.
 type links struct {
 	ours func(call.Group) bool
-	// lasting are the groups that live, and not by a revival since the backup.
-	lasting map[call.Group]bool
-	// trusting takes unproven links for real ones.
-	trusting bool
 
 	lock      sync.Mutex
 	peers     map[call.Group][]call.Group
-	unproven  map[call.Group][]call.Group       // an earlier release's counts don't say whether any message ran
 	forgotten map[call.Group]archives.Forgotten // by other functions' groups
 	oursLack  archives.Forgotten                // by any of the backup's functions'
 }
@@ -39,12 +34,7 @@ func (l *links) add(g call.Group, mail archives.Mail, forgotten archives.Forgott
 	for peer, counts := range mail {
 		// A sender keeps each letter until it hears that it has run, so until then a receiver that is turned back costs it nothing.
 		if (!l.ours(g) || !l.ours(peer)) && !counts.Untaken {
-			peers := l.peers
-			// The fourth release counted a message that came back from a deleted group as run, so only the receiver's count proves that one did.
-			if (counts.Unproven || !counts.RanHere && !l.lasting[peer]) && !l.trusting {
-				peers = l.unproven
-			}
-			peers[g], peers[peer] = append(peers[g], peer), append(peers[peer], g)
+			l.peers[g], l.peers[peer] = append(l.peers[g], peer), append(l.peers[peer], g)
 		}
 	}
 	if l.ours(g) {
@@ -82,21 +72,20 @@ func (l *links) trace(failed func(call.Group) bool) (rings [][]call.Group, inDou
 		}
 		return found
 	}
-	peersOf := func(by map[call.Group][]call.Group, chosen func(call.Group) bool, groups ...call.Group) (peers []call.Group) {
+	peersOf := func(chosen func(call.Group) bool, groups ...call.Group) (peers []call.Group) {
 		for _, g := range groups {
 			if chosen(g) {
-				peers = append(peers, by[g]...)
+				peers = append(peers, l.peers[g]...)
 			}
 		}
 		return peers
 	}
 	all, every := slices.Collect(maps.Keys(l.peers)), func(call.Group) bool { return true }
-	for ring := reach(peersOf(l.peers, func(g call.Group) bool { return l.ours(g) && !failed(g) }, all...)); len(ring) > 0; ring = reach(peersOf(l.peers, every, ring...)) {
+	for ring := reach(peersOf(func(g call.Group) bool { return l.ours(g) && !failed(g) }, all...)); len(ring) > 0; ring = reach(peersOf(every, ring...)) {
 		rings = append(rings, ring)
 	}
-	doubtful := peersOf(l.unproven, func(g call.Group) bool { return l.ours(g) || seen[g] }, slices.Collect(maps.Keys(l.unproven))...)
 	// A group that failed isn't turned back, so what it gave may be nowhere else.
-	for next := append(doubtful, peersOf(l.peers, l.ours, all...)...); ; {
+	for next := peersOf(l.ours, all...); ; {
 		for g, own := range l.forgotten {
 			if own.Senders && lacking.Receivers || own.Receivers && lacking.Senders {
 				next = append(next, g)
@@ -106,20 +95,14 @@ func (l *links) trace(failed func(call.Group) bool) (rings [][]call.Group, inDou
 		if len(found) == 0 {
 			return rings, inDoubt
 		}
-		inDoubt, next = append(inDoubt, found...), append(peersOf(l.peers, every, found...), peersOf(l.unproven, every, found...)...)
+		inDoubt, next = append(inDoubt, found...), peersOf(every, found...)
 	}
 }
 
 // readLinks reads the other functions' groups and, if any of those leaves a doubt, the backup's functions' too.
 func (r *restore) readLinks(ctx context.Context, living []call.Group) (*links, error) {
-	l := &links{
-		ours: r.ours, lasting: map[call.Group]bool{}, trusting: r.Linked == EmptyLinked,
-		peers: map[call.Group][]call.Group{}, unproven: map[call.Group][]call.Group{}, forgotten: map[call.Group]archives.Forgotten{},
-	}
-	for _, g := range living {
-		l.lasting[g] = !r.revived[g]
-	}
-	if err := r.readCounts(ctx, l, living, false); err != nil || len(l.forgotten)+len(l.unproven) == 0 {
+	l := &links{ours: r.ours, peers: map[call.Group][]call.Group{}, forgotten: map[call.Group]archives.Forgotten{}}
+	if err := r.readCounts(ctx, l, living, false); err != nil || len(l.forgotten) == 0 {
 		return l, err
 	}
 	return l, r.readCounts(ctx, l, living, true)

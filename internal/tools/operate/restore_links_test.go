@@ -19,8 +19,8 @@ import (
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 )
 
 // Keys of an archive: a receipt, and ledgers with a horizon or a floor.
@@ -33,8 +33,8 @@ var (
 	forgotReceivers = state.Change{Key: "l", Value: []byte{0, 1, 0, 0, 0, 0, 0, 0, 0}}
 )
 
-// overwrite restores a backup of the group saved/a over a cluster of the given groups, which it changes, and says which others were emptied.
-func overwrite(t *testing.T, groups map[string][]state.Change) (result Restored, emptied []string) {
+// overwrite restores a backup of the group saved/a over a cluster of the given groups, which it changes, and says which others were emptied or asked about.
+func overwrite(t *testing.T, groups map[string][]state.Change, linked Linked) (result Restored, emptied []string, asked []call.Group) {
 	strict := function.Manifest{Level: call.Strict}
 	functions := []client.Deployment{{Name: "later", Version: 1, Manifest: strict}, {Name: "saved", Version: 1, Manifest: strict}}
 	archiveOf := func(group string) []byte { // as after an earlier restore
@@ -68,6 +68,8 @@ func overwrite(t *testing.T, groups map[string][]state.Change) (result Restored,
 			if group != "saved/a" {
 				emptied = append(emptied, group)
 			}
+		case name == "/v1/status":
+			answer = statusOf(service.Status{})
 		case name == "/v1/functions":
 			answer = schema.Functions{Functions: functions}
 		case ofGroups && r.URL.Query().Get("deleted") == "" && !strings.Contains(name, "/"):
@@ -82,10 +84,21 @@ func overwrite(t *testing.T, groups map[string][]state.Change) (result Restored,
 		_ = json.NewEncoder(out).Encode(answer)
 	}))
 	defer node.Close()
-	if result, err = Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true}); err != nil {
+	result, err = Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true, Linked: linked})
+	if question, ok := errors.AsType[*Question](err); ok {
+		asked = question.Linked
+	} else if err != nil {
 		t.Fatal(err)
 	}
-	return result, slices.Sorted(slices.Values(emptied))
+	return result, slices.Sorted(slices.Values(emptied)), asked
+}
+
+// mustAsk demands that a restore with no --linked names so many groups, and empties none.
+func mustAsk(t *testing.T, groups map[string][]state.Change, count int) {
+	t.Helper()
+	if _, emptied, asked := overwrite(t, groups, ""); len(emptied) > 0 || len(asked) != count {
+		t.Errorf("it emptied %v, and asked about %v", emptied, asked)
+	}
 }
 
 func TestAGroupThatHasForgottenItsPeersIsNotTakenForUnlinked(t *testing.T) {
@@ -102,11 +115,12 @@ func TestAGroupThatHasForgottenItsPeersIsNotTakenForUnlinked(t *testing.T) {
 			groups := map[string][]state.Change{
 				"saved/a": test.ours, "later/market": {forgotReceivers}, "later/vault": {heardFrom("later/market")}, "later/apart": nil,
 			}
-			result, emptied := overwrite(t, groups)
+			mustAsk(t, groups, test.emptied+test.failed)
+			result, emptied, _ := overwrite(t, groups, EmptyLinked)
 			if len(emptied) != test.emptied || len(result.Failed) != test.failed || result.Kept != 3-test.emptied-test.failed {
 				t.Errorf("%v were emptied: %+v", emptied, result)
 			}
-			if again, _ := overwrite(t, groups); len(again.Failed) != test.failed {
+			if again, _, _ := overwrite(t, groups, EmptyLinked); len(again.Failed) != test.failed {
 				t.Errorf("a second run gave %+v", again)
 			}
 		})
@@ -121,33 +135,26 @@ func TestAGroupIsNotEmptiedForAFailedMessageThatAnEarlierReleaseCounted(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result, emptied := overwrite(t, map[string][]state.Change{"saved/a": nil, "later/shop": {count}})
-			if len(emptied) > 0 || len(result.Failed) != 1 || result.Failed[0].Cause != errUnproven.Error() {
-				t.Errorf("%v were emptied: %+v", emptied, result)
-			}
+			mustAsk(t, map[string][]state.Change{"saved/a": nil, "later/shop": {count}}, 1)
 		})
 	}
 }
 
-func TestAnEarlierReleasesSenderIsEmptiedOnlyIfItsMessageRan(t *testing.T) {
+func TestASenderIsNeverEmptiedUnasked(t *testing.T) {
 	old := state.Change{Key: "nsaved/a", Value: []byte{1, 1, 0}} // whether the letter ran or was discarded
 	taken := state.Change{Key: "nsaved/a", Value: []byte{1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}}
 	for name, test := range map[string]struct {
 		sender   state.Change
 		receiver []state.Change
-		emptied  int
 	}{
-		"it failed":                       {old, []state.Change{{Key: "ilater/shop", Value: []byte{1, 0, 1}}}, 0},
-		"it found no function":            {old, nil, 0},
-		"it ran":                          {old, []state.Change{heardFrom("later/shop")}, 1},
-		"this release's needs no receipt": {taken, []state.Change{forgotSenders}, 1},
+		"it failed":                       {old, []state.Change{{Key: "ilater/shop", Value: []byte{1, 0, 1}}}},
+		"it found no function":            {old, nil},
+		"it ran":                          {old, []state.Change{heardFrom("later/shop")}},
+		"this release's needs no receipt": {taken, []state.Change{forgotSenders}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result, emptied := overwrite(t, map[string][]state.Change{"saved/a": test.receiver, "later/shop": {test.sender}})
-			if len(emptied) != test.emptied || len(result.Failed) != 1-test.emptied {
-				t.Errorf("%v were emptied: %+v", emptied, result)
-			}
+			mustAsk(t, map[string][]state.Change{"saved/a": test.receiver, "later/shop": {test.sender}}, 1)
 		})
 	}
 }
@@ -157,21 +164,12 @@ func TestAMessageThatCameBackUnderTheFourthReleaseProvesNoLink(t *testing.T) {
 	taken := state.Change{Key: "nsaved/deleted", Value: []byte{1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}}
 	bounced := state.Change{Key: "isaved/deleted", Value: []byte{1, 0, 1}}
 	for _, counts := range [][]state.Change{{taken}, {bounced, taken}} {
-		result, emptied := overwrite(t, map[string][]state.Change{"saved/a": nil, "later/guild": counts})
-		if len(emptied) > 0 || len(result.Failed) != 1 || result.Failed[0].Cause != errUnproven.Error() {
-			t.Errorf("%v were emptied: %+v", emptied, result)
-		}
+		mustAsk(t, map[string][]state.Change{"saved/a": nil, "later/guild": counts}, 1)
 	}
 }
 
 func TestAMessageThatCameBackProvesNoLinkToAGroupThatLivesAgain(t *testing.T) {
 	t.Parallel()
 	taken := state.Change{Key: "nsaved/a", Value: []byte{1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}}
-	_, emptied := overwrite(t, map[string][]state.Change{"saved/a": nil, "later/guild": {taken}})
-	knownbug.Shows(t, "old-returned-message-links-revived-group", func() error {
-		if len(emptied) > 0 {
-			return errors.New("the sender was emptied")
-		}
-		return nil
-	})
+	mustAsk(t, map[string][]state.Change{"saved/a": nil, "later/guild": {taken}}, 1)
 }

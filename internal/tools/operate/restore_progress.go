@@ -87,58 +87,31 @@ func (r *restore) askAboutUnfinished(ctx context.Context) error {
 		"Finish that restore first, or give --linked keep to leave their groups as they are", r.progress.Backup.Format(time.RFC3339), groups[0].Function)
 }
 
-// spareAllBut notes the functions that stay beside the backup's, in whole or in part. Their messages will link them to it, which is no reason to empty them.
-func (r *restore) spareAllBut(ctx context.Context, turnedBack map[string]bool) error {
-	functions, err := r.Functions(ctx)
-	for _, f := range Latest(functions) {
-		if !r.hasFunction(f.Name) && !turnedBack[f.Name] && !r.spared(f.Name) {
-			r.progress.Spared = append(r.progress.Spared, f.Name)
-		}
-	}
-	return err
-}
-
-func (r *restore) spared(function string) bool {
-	return slices.Contains(r.progress.Spared, function) && !r.hasFunction(function)
-}
-
-// needsWord reports whether a linked group may be one that an earlier restore kept, and the operator has yet to say what becomes of it.
-func (r *restore) needsWord(g call.Group) bool {
-	return r.Linked == "" && r.spared(g.Function) && !slices.Contains(r.progress.Unemptied, g.String())
-}
-
-// noteUnemptied records as many groups as leave the record small. The next run asks about any others.
-func (r *restore) noteUnemptied(groups []call.Group) {
-	r.progress.Unemptied = nil
-	room := 8 << 10
-	for _, g := range groups {
-		if room -= len(g.String()); room >= 0 {
-			r.progress.Unemptied = append(r.progress.Unemptied, g.String())
-		}
-	}
-}
-
 // AdviceAfterFailures says what to do about the groups that a restore has failed for.
 func AdviceAfterFailures(mendable bool) string {
 	const endHolds = "check what they hold, and end the hold of each that answers with PUT /v1/groups/FUNCTION/GROUP/hold"
 	if mendable {
-		return "if players are still away, mend the cause and run it again with --overwrite, " + undoesWrites + "; otherwise " + endHolds
+		return "the functions stay closed to callers: mend the cause and run it again with --overwrite, or " + howToAbandon
 	}
 	return "another run would not put them in place: " + endHolds
 }
 
-const undoesWrites = "which turns all groups back again and undoes every write since"
-
 // noteRestore leaves the cluster Healthy: no node is at fault.
 func (h *Health) noteRestore() {
-	const finish = "if it isn't running, finish it: tagalong restore FILE --overwrite, "
+	const finish = "if it isn't running, finish it: tagalong restore FILE --overwrite"
 	p, which := h.Restore, "the restore of the backup of "+h.Restore.Backup.Format(time.RFC3339)
-	switch unfinished := which + " is unfinished, and holds groups' messages"; {
+	var closed string
+	if len(p.Closed) > 0 {
+		closed = "; closed to callers: " + strings.Join(p.Closed, ", ")
+	}
+	switch unfinished := which + " is unfinished, and holds groups' messages" + closed; {
 	case p.Stage == schema.Releasing && p.Failed == 0:
-		h.note(unfinished, finish+"which only ends its holds")
-	case p.Stage == schema.Importing, p.Stage == schema.Releasing:
-		h.note(unfinished, finish+undoesWrites)
+		h.note(unfinished, finish+", which only ends its holds, and reopens its functions")
+	case p.Stage == schema.Importing, p.Stage == schema.Releasing && closed != "":
+		h.note(unfinished, finish+"; or "+howToAbandon+", though some groups may be turned back and others not")
+	case closed != "" && !p.Mendable:
+		h.note("a restore has begun, and has turned nothing back"+closed, finish+"; or "+howToAbandon)
 	case p.Failed > 0:
-		h.note(fmt.Sprintf("%s failed for %d groups, and may hold their messages for a day", which, p.Failed), AdviceAfterFailures(p.Mendable))
+		h.note(fmt.Sprintf("%s failed for %d groups, and may hold their messages for a day%s", which, p.Failed, closed), AdviceAfterFailures(p.Mendable))
 	}
 }

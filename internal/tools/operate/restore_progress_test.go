@@ -46,9 +46,7 @@ func restoreBesideSilentGroup(t *testing.T, saved, lost bool, status service.Sta
 		case strings.HasPrefix(path+"/", "/v1/groups/f/1/"):
 			refuse(answer, call.NoQuorum)
 		case path == "/v1/status":
-			var node client.NodeStatus
-			node.Status = &status
-			_ = json.NewEncoder(answer).Encode(client.ClusterStatus{Nodes: []client.NodeStatus{node}})
+			_ = json.NewEncoder(answer).Encode(statusOf(status))
 		case path == "/v1/restore" && r.Method == http.MethodPut:
 			noted = client.RestoreProgress{}
 			_ = json.NewDecoder(r.Body).Decode(&noted)

@@ -7,7 +7,6 @@ import (
 	"tagalong/client"
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
-	"tagalong/internal/version"
 )
 
 // findRevived looks at the groups that earlier restores have revived. It notes those that came back since the backup saved them, and gives those that must end again.
@@ -15,9 +14,6 @@ import (
 // Such a group had ended by the backup, or was born and ended later: either way, it would be gone but for the revival.
 // If it has no life span, or a saved message waits for it, it is just newer. The backup would otherwise have it as deleted.
 func (r *restore) findRevived(ctx context.Context) (ended map[call.Group]bool, _ error) {
-	if has, err := r.clusterVersion(ctx); err != nil || has < version.Third {
-		return nil, err
-	}
 	functions, err := r.Functions(ctx)
 	saved, ended := map[call.Group]bool{}, map[call.Group]bool{}
 	for _, f := range Latest(functions) {

@@ -12,10 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/client"
 	"tagalong/internal/archives"
 	"tagalong/internal/call"
-	"tagalong/internal/function"
 	"tagalong/internal/node/state"
 )
 
@@ -42,7 +40,7 @@ func TestARestoreFitsTheSmallestNodesMemory(t *testing.T) {
 			held.Add(-r.ContentLength)
 			imported.Add(1)
 		}
-		_, _ = io.WriteString(w, `{"for_ms":600000}`) // how long counts are kept; other answers may be empty
+		_, _ = io.WriteString(w, `{"for_ms":600000,"nodes":[{"status":{"cluster_version":8}}]}`) // how long counts are kept, and the version; other answers may be empty
 	}))
 	defer node.Close()
 	result, err := Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{})
@@ -68,27 +66,21 @@ func TestAMoveIsAwaitedForAsLongAsItsGroupMayTake(t *testing.T) {
 }
 
 func TestARestoreChangesNothingInAClusterWhoseVersionIsTooLow(t *testing.T) {
-	sender := state.NewDraft(state.Header{Level: call.Strict}, noKeys{})
-	plain := new(state.NewArchive(&sender.Header)).Part(sender, "").Bytes()
-	sender.Send(state.OutboxMessage{To: "f/bob", Method: "m", Reply: "returned"}, 1)
-	for feed, group := range map[bool][]byte{true: plain, false: new(state.NewArchive(&sender.Header)).Part(sender, "").Bytes()} {
-		var file bytes.Buffer
-		w, _ := newArchiveWriter(&file)
-		functions := []client.Deployment{{Name: "f", Version: 1, Manifest: function.Manifest{Level: call.Strict, Feed: feed}}}
-		if err := errors.Join(w.putJSON(manifestEntry, manifest{Format: backupFormat, Functions: functions}), w.putGroup(groupsPrefix, numbered(1), group),
-			w.putJSON(summaryEntry, Summary{Ended: time.Now(), Groups: 1}), w.close()); err != nil {
-			t.Fatal(err)
+	var file bytes.Buffer
+	w, _ := newArchiveWriter(&file)
+	if err := errors.Join(w.putJSON(manifestEntry, manifest{Format: backupFormat}), w.putJSON(summaryEntry, Summary{Ended: time.Now()}), w.close()); err != nil {
+		t.Fatal(err)
+	}
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			t.Errorf("the restore sends %s %s", r.Method, r.URL.Path)
 		}
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Method != http.MethodGet {
-				t.Errorf("the restore sends %s %s", r.Method, r.URL.Path)
-			}
-			_, _ = io.WriteString(w, `{"for_ms":600000,"nodes":[{"status":{"cluster_version":5}}]}`)
-		}))
-		_, err := Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true})
-		if node.Close(); err == nil || !strings.Contains(err.Error(), "version 6, and this one is at 5") {
-			t.Errorf("it gives %v", err)
-		}
+		_, _ = io.WriteString(w, `{"for_ms":600000,"nodes":[{"status":{"cluster_version":7}}]}`)
+	}))
+	defer node.Close()
+	_, err := Connect([]string{node.URL}, "token").Restore(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true})
+	if err == nil || !strings.Contains(err.Error(), "version 8, and this one is at 7") {
+		t.Errorf("it gives %v", err)
 	}
 }
 

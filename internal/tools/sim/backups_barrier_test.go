@@ -9,27 +9,14 @@ import (
 	"tagalong/internal/function"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/wire"
 )
 
-// saved gives a group's archive as a restore would send it.
-func (s *stage) saved(g call.Group) (data []byte) {
-	s.demand("export", func(n *node.Node, done func(*call.Error)) {
-		n.Export(g, func(part []byte, err *call.Error) {
-			if archive, unread := state.ParseArchive(part); unread == nil {
-				archive.Exact = true
-				data = archive.Bytes()
-			}
-			done(err)
-		})
-	})
-	return data
-}
-
 func (s *stage) raiseBarrier(step int) (barrier uint64) {
 	s.demand("raise a barrier", func(n *node.Node, done func(*call.Error)) {
-		n.RaiseBarrier("a restore", step, n.Barrier(), func(raised uint64, err *call.Error) {
+		n.RaiseBarrier(service.RestoreStep{Restore: "a restore", Step: step, After: n.Barrier()}, func(raised uint64, err *call.Error) {
 			barrier = raised
 			done(err)
 		})
@@ -41,7 +28,7 @@ func (s *stage) raiseBarrier(step int) (barrier uint64) {
 func (s *stage) beginRestore() (barrier uint64) {
 	r1 := s.byName["r1"]
 	r1.process.post(func() {
-		r1.process.node.RaiseBarrier("a restore", 1, r1.process.node.Barrier(), func(uint64, *call.Error) {})
+		r1.process.node.RaiseBarrier(service.RestoreStep{Restore: "a restore", Step: 1, After: r1.process.node.Barrier()}, func(uint64, *call.Error) {})
 	})
 	s.pass(500 * ms)
 	_ = s.command(r1, func(n *node.Node, done func(*call.Error)) {
@@ -165,7 +152,7 @@ var _ = backupsStories.tell(
 		s.pass(100 * ms)
 		var barrier uint64
 		_ = s.command(s.byName["r1"], func(n *node.Node, done func(*call.Error)) {
-			n.RaiseBarrier("a restore", 1, n.Barrier(), func(raised uint64, err *call.Error) {
+			n.RaiseBarrier(service.RestoreStep{Restore: "a restore", Step: 1, After: n.Barrier()}, func(raised uint64, err *call.Error) {
 				barrier = raised
 				done(err)
 			})
@@ -281,7 +268,7 @@ var _ = backupsStories.tell(
 		s.c.process.post(func() { s.c.process.node.Call(first, func(call.Reply) {}) })
 		s.pass(100 * ms)
 		err := s.command(s.byName["r1"], func(n *node.Node, done func(*call.Error)) {
-			n.RaiseBarrier("a restore", 1, n.Barrier(), func(_ uint64, err *call.Error) { done(err) })
+			n.RaiseBarrier(service.RestoreStep{Restore: "a restore", Step: 1, After: n.Barrier()}, func(_ uint64, err *call.Error) { done(err) })
 		})
 		if err != nil {
 			s.failf("the barrier gave %v", err)
@@ -301,7 +288,7 @@ func TestTwoRestoresThatBeginTogetherBothGetAnAnswer(t *testing.T) {
 			for _, restore := range []string{"first", "second"} {
 				p := s.byName["r2"].process
 				p.post(func() {
-					p.node.RaiseBarrier(restore+gap.String(), 1, p.node.Barrier(), func(_ uint64, err *call.Error) {
+					p.node.RaiseBarrier(service.RestoreStep{Restore: restore + gap.String(), Step: 1, After: p.node.Barrier()}, func(_ uint64, err *call.Error) {
 						if err == nil {
 							raised++
 						} else if err.Code == call.Conflict {

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func (d *duel) order(what string, run func(*node.Node, func(*call.Error))) {
 func (d *duel) nextBarrier() (barrier uint64) {
 	d.steps++
 	d.order("raise a barrier", func(n *node.Node, done func(*call.Error)) {
-		n.RaiseBarrier("a restore", d.steps, n.Barrier(), func(raised uint64, err *call.Error) {
+		n.RaiseBarrier(service.RestoreStep{Restore: "a restore", Step: d.steps, After: n.Barrier()}, func(raised uint64, err *call.Error) {
 			barrier = raised
 			done(err)
 		})

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -77,7 +78,7 @@ var _ = deploysStories.tell(
 		s.isolate(s.d)
 		raise := func(step int) (barrier uint64) {
 			s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
-				at.RaiseBarrier("r", step, at.Barrier(), func(raised uint64, err *call.Error) { barrier = raised; done(err) })
+				at.RaiseBarrier(service.RestoreStep{Restore: "r", Step: step, After: at.Barrier()}, func(raised uint64, err *call.Error) { barrier = raised; done(err) })
 			}))
 			return barrier
 		}

@@ -87,6 +87,16 @@ func TestEveryMutantOfRequestsBatchesAndFeedsIsCaughtBySeeds(t *testing.T) {
 	}
 }
 
+func TestEveryMutantOfARestoresClosureIsCaughtBySeeds(t *testing.T) {
+	defer mutant.Set("")
+	for _, name := range []string{"an owner serves a closed function", "an owner that is behind serves a group that a restore has reached"} {
+		t.Run(name, func(t *testing.T) {
+			mutant.Set(name)
+			catchBySeed(t, 1)
+		})
+	}
+}
+
 func catchByStory(t *testing.T, s story) {
 	for seed := uint64(1); seed <= 100; seed++ {
 		if failure := s.take(seed); failure != "" {

@@ -20,6 +20,7 @@ import (
 	"tagalong/internal/service"
 	"tagalong/internal/tools/check"
 	"tagalong/internal/tools/history"
+	"tagalong/internal/version"
 )
 
 // Stats counts what happened, to show that a run met what it was meant to.
@@ -126,6 +127,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			w.playLottery(pick(rng, w.machines...), pick(rng, w.machines...))
 		case seed%lifespansEvery == 1 && !w.wrongClocks:
 			w.playLifespans()
+		case seed%restoreEvery == 2 && w.machines[0].disk.format() >= version.Fourth:
+			w.playRestore()
 		}
 	})
 	return Result{Seed: seed, Failure: failure, Simulated: w.now - w.skipped, Stats: w.stats, Digest: w.digest}

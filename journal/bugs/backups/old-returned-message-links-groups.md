@@ -12,4 +12,4 @@
 
 **Test.** `TestAMessageThatCameBackUnderTheFourthReleaseProvesNoLink`, which failed without the fix. It used to look at the sender's archive alone, which can't tell, and now runs a restore.
 
-**Cost.** The operator is also asked if a message did run, but its deleted receiver had forgotten the sender, had bounced its last attempt, or has had its counts dropped. A receiver that was [revived before the backup](old-returned-message-links-revived-group.md) stays open.
+**Cost.** The operator is also asked if a message did run, but its deleted receiver had forgotten the sender, had bounced its last attempt, or has had its counts dropped. A receiver that was [revived before the backup](old-returned-message-links-revived-group.md) was mended later, by asking about every link.

@@ -1,0 +1,59 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"tagalong/internal/wire"
+)
+
+// MailHasMoved reports whether a group has sent or taken a message that a part of an archive doesn't know of, or the other way round.
+// Importing it would then undo one side of that exchange. The peer is empty if the group has forgotten it.
+func (a *Archive) MailHasMoved(header *Header, keys Keys) (peer Group, moved bool) {
+	end := cmp.Or(a.Next, EndOfKeys)
+	own, saved := dealings(keys, a.From, end), dealings(archived(a.Keys), a.From, end)
+	for _, key := range slices.Concat(slices.Sorted(maps.Keys(own)), slices.Sorted(maps.Keys(saved))) {
+		// Another group's archive brings its own dealings along. This group's is ahead only if a restore has undone them at its peers.
+		if own[key] > saved[key] || own[key] < saved[key] && a.Born == header.Born {
+			return Group(key[1:]), true
+		}
+	}
+	return "", false
+}
+
+// dealings gives a number for each count in a span of keys, which rises with every message.
+func dealings(keys Keys, from, to string) map[string]uint64 {
+	numbers := map[string]uint64{}
+	for _, kind := range strings.Split(countKinds, "") {
+		if from >= after(kind) || to <= kind {
+			continue
+		}
+		keys.Scan(max(from, kind), min(to, after(kind)), func(key, value []byte) bool {
+			numbers[string(key)] = lastNumber(kind, value)
+			return true
+		})
+	}
+	return numbers
+}
+
+func lastNumber(kind string, value []byte) uint64 {
+	var (
+		r  receipt
+		ch channel
+		l  ledger
+	)
+	switch kind {
+	case inboxKeys:
+		if wire.MustDecode(value, &r); r.Untaken {
+			return 0
+		}
+		return r.Number
+	case sentKeys:
+		wire.MustDecode(value, &ch)
+		return ch.Sent
+	}
+	wire.MustDecode(value, &l)
+	return max(l.Horizon, l.Floor)
+}
