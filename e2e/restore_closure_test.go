@@ -105,6 +105,7 @@ func TestARestoreClosesItsFunctionsUntilItHasEnded(t *testing.T) {
 		restore, _ := restoreUntil(t, c, "/v1/bulk/import", file, "--overwrite")
 		restore.Stop(syscall.SIGKILL)
 		c.Restart("e2")
+		c.AwaitReady("e2")
 		wantClosed(t, c.Call("e2", "kv/strict", "add", addOne))
 		if out := c.Run("status").Stdout; !strings.Contains(out, "--overwrite") || !strings.Contains(out, "--abandon") {
 			t.Errorf("status says: %s", out)

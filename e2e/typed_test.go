@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -58,13 +57,10 @@ func jsonLosesNothing(t *testing.T, c *localtest.Cluster) {
 func originsWorkAsTyped(t *testing.T, c *localtest.Cluster) {
 	wantFailure(t, c.Run("players", localtest.WriteFile(t, "players", `{"origins": ["play.example"]}`)), "SCHEME://HOST")
 	c.Must("players", localtest.WriteFile(t, "players", `{"origins": [" HTTPS://Play.Example:443/ "]}`))
-	wantJSON(t, c.MustCall("r1", "kv/ann", "count", countIt, "Origin", "https://play.example"), `{"count":1}`)
-	localtest.Eventually(t, func() error {
-		if r := c.Call("r1", "kv/ann", "count", countIt, "Origin", "https://other.example"); r.Status != http.StatusForbidden {
-			return errors.New("another origin gets " + r.String())
-		}
-		return nil
-	})
+	player := "Bearer " + strings.TrimSpace(c.Must("token", "ann"))
+	for origin, want := range map[string]int{"https://play.example": http.StatusOK, "https://other.example": http.StatusForbidden} {
+		wantStatus(t, c.Insist("r1", "inventory/ann", "list", "{}", "Authorization", player, "Origin", origin), want)
+	}
 }
 
 func logsNameSilentNodes(t *testing.T, c *localtest.Cluster) {
