@@ -6,6 +6,6 @@
 
 **Cause.** A negative age counted as none.
 
-**Fix.** The file is dated by the cluster's time, and one from the future is not used.
+**Fix.** The file is dated by the time that tokens go by, and one from the future is not used.
 
 **Test.** `TestSavedKeysAreNotTakenForFreshWhenTheTimeIsBehind`.
