@@ -47,7 +47,7 @@ func (op *operation) comeBack(reply *Reply, err *Error) {
 	c, pause := op.client, op.pause(err.RetryAfter)
 	op.lastError = err
 	switch {
-	case op.push != nil, op.givenUp, op.resend != nil: // nobody else would try these again
+	case op.push != nil, op.givenUp: // nobody else would try these again
 	case len(op.open) > 0:
 		return
 	case op.request.Once || !c.budget.affords() || pause >= time.Until(op.deadline):

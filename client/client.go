@@ -42,11 +42,9 @@ type Client struct {
 	roundTrip  time.Duration // smoothed
 	budget     budget
 	watchQueue watchQueue
-	unsaved    int
-	refused    []*Error // for Flush to report
-	travelled  bool     // its cell has changed, and no entry there has been told
-	unheeded   bool     // a notice has come since it last steered
-	closing    bool     // only unsaved writes are still sent
+	travelled  bool // its cell has changed, and no entry there has been told
+	unheeded   bool // a notice has come since it last steered
+	closing    bool // only a flush still makes calls
 	closed     bool
 	started    uint64 // counts calls
 	names      []*Names

@@ -396,55 +396,12 @@ func TestLaterCallCarriesEveryEarlierToken(t *testing.T) {
 
 func saves(n *apitest.Node, saved call.Saved) {
 	n.Script(func(req call.Request, done func(call.Reply)) {
-		done(call.Reply{Level: call.Causal, Node: n.Name, Saved: saved, Session: n.Name + string(req.Argument)})
-	})
-}
-
-func TestLocalWritesGoFirstAtTheNextSite(t *testing.T) {
-	bothWays(t, func(r *rig) {
-		saves(r.a, call.SavedLocal)
-		saves(r.b, call.SavedYes)
-		p := r.player(r.a)
-		ids := []string{r.call(p, put("1")).ID, r.call(p, put("2")).ID}
-		if p.Unsaved() != 2 {
-			r.Fatalf("%d writes are kept", p.Unsaved())
+		reply := call.Reply{Level: call.Causal, Node: n.Name, Saved: saved, Session: n.Name + string(req.Argument)}
+		if saved == call.SavedLocal {
+			reply.Session += ".sheet"
 		}
-		r.a.Stop()
-		p.SetEntries(entries(r.b)...)
-		ids = append(ids, r.call(p, put("3")).ID)
-		got := slices.CompactFunc(r.b.Received(), func(x, y call.Request) bool { return x.ID == y.ID })
-		if !slices.EqualFunc(got, ids, func(c call.Request, id string) bool { return c.ID == id }) || got[1].Session != "a1,b1,~a2" {
-			r.Errorf("b got %+v, want the IDs %q", got, ids)
-		}
-		if err := p.Flush(r.Context()); err != nil || p.Unsaved() != 0 {
-			r.Errorf("%d writes are kept: %v", p.Unsaved(), err)
-		}
+		done(reply)
 	})
-}
-
-// A site's later tokens cover what other players have written there since, which no other site could be given.
-func TestAskingAgainAtACutOffSiteAddsNothingToTheSession(t *testing.T) {
-	r := start(t, client.Config{})
-	r.a.Script(func(_ call.Request, done func(call.Reply)) {
-		done(call.Reply{Level: call.Causal, Node: "a", Saved: call.SavedLocal, Session: fmt.Sprint("a", len(r.a.Calls))})
-	})
-	p := r.player(r.a)
-	first := r.call(p, put("1")).Session
-	r.Await(t, "one repeat has been answered, and the next is sent", func() bool { return len(r.a.Calls) >= 3 })
-	if got := p.Session("f", "g"); got != first {
-		t.Errorf("the session was %q, and with no call it became %q", first, got)
-	}
-}
-
-func TestFlushReportsAWriteThatMayBeLost(t *testing.T) {
-	r := start(t, client.Config{})
-	saves(r.a, call.SavedLocal)
-	p := r.player(r.a)
-	r.call(p, put("1"))
-	r.a.Script(refuse(call.RequestExpired, false))
-	if err := p.Flush(t.Context()); client.CodeOf(err) != client.RequestExpired {
-		t.Errorf("got %v", err)
-	}
 }
 
 func TestCausalGroupStaysWithItsCutOffSite(t *testing.T) {

@@ -1,12 +1,10 @@
 package client
 
 import (
-	"encoding/binary"
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/google/uuid"
 )
 
 const (
@@ -22,8 +20,24 @@ type clock struct {
 	startMs atomic.Int64         // the cluster's time when the uptime was zero
 	leadMs  atomic.Int64         // the same, by the latest time that an entry has told
 
+	witnessed atomic.Bool // two nodes have told the time
+
 	mu     sync.Mutex
 	leadAt time.Duration
+	teller string // the first node to tell the time on a socket
+}
+
+// noTime is sent by a client that can't vouch for any. The zero time would have the entry go by the request ID's date.
+var noTime = time.UnixMilli(1)
+
+// hear takes the word of a node whose name is known.
+func (c *clock) hear(node string, unixMs int64) {
+	c.set(unixMs)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.teller = cmp.Or(c.teller, node); node != c.teller {
+		c.witnessed.Store(true)
+	}
 }
 
 // set takes an entry's word.
@@ -40,14 +54,28 @@ func (c *clock) set(unixMs int64) {
 
 func (c *clock) now() time.Time { return time.UnixMilli(c.startMs.Load() + c.uptime().Milliseconds()) }
 
-// latest is the time that a call says it was sent at. That shows an entry that it has been frozen, so such an entry must not set it back.
+// latest is the time by the entry that is furthest ahead, since one that has been frozen must not set it back.
 func (c *clock) latest() time.Time {
 	return time.UnixMilli(max(c.startMs.Load(), c.leadMs.Load()) + c.uptime().Milliseconds())
 }
 
-// newID mints a UUIDv7 on the cluster's clock, which uuid.NewV7 can't be given.
-func (c *clock) newID() string {
-	id := uuid.New()
-	binary.BigEndian.PutUint64(id[:], uint64(c.now().UnixMilli())<<16|0x7000|binary.BigEndian.Uint64(id[:])&0xfff)
-	return id.String()
+// sentAt is the time that a call says it was sent at, which shows an entry that it has been frozen.
+// One node's word won't do, since that may be the frozen one.
+func (c *Client) sentAt(r *route) time.Time {
+	switch clock := &c.pool.web.clock; {
+	case clock.witnessed.Load():
+		return clock.latest()
+	case c.hasStandby(r):
+		return noTime
+	default:
+		return clock.sentAlone()
+	}
+}
+
+// sentAlone is sentAt for those who have no second node to hear. The device's own date stands in for that.
+func (c *clock) sentAlone() time.Time {
+	if latest := c.latest(); time.Since(latest).Abs() <= clockJitter {
+		return latest
+	}
+	return noTime
 }

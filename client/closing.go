@@ -4,85 +4,76 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"tagalong/internal/call"
 )
 
-// closeWithin is how long closing waits for unsaved writes.
+// closeWithin is how long closing waits to hear that local writes are saved.
 const closeWithin = 3 * time.Second
 
-// UnsavedError lists the writes that only a cut-off site held when their Client closed. They are lost if that site's disk is.
-// To make sure of them, call them again through another Client, in order and under the same IDs.
-type UnsavedError struct {
-	Writes []Request
-	// Sessions has, for each write, what it had seen. Give it to the other Client's AddSession, or an earlier write may land later.
-	Sessions []string
-}
+// An UnsavedGroup is one whose local writes were not known to be saved when their Client closed. Its site saves them when the cut heals.
+// To learn whether it has, give the Session to another Client's AddSession, and Flush.
+type UnsavedGroup struct{ Function, Group, Session string }
+
+// UnsavedError lists them.
+type UnsavedError struct{ Groups []UnsavedGroup }
 
 func (e *UnsavedError) Error() string {
-	return fmt.Sprintf("%d writes are saved only at a cut-off site, the first of them to %v", len(e.Writes), e.Writes[0].group())
+	return fmt.Sprintf("local writes are not known to be saved in %d groups, among them %s/%s", len(e.Groups), e.Groups[0].Function, e.Groups[0].Group)
 }
 
-// Close fails the calls in flight, and tries for up to 3 s to save the writes that are unsaved; [Client.Flush] can wait longer.
-// Its error holds an [*UnsavedError] if any remain, and whatever Flush has yet to report.
+// Close fails the calls in flight, and flushes for up to 3 s; [Client.Flush] can wait longer.
+// Its error holds an [*UnsavedError] if local writes remain, and any loss that Flush has yet to report.
 func (c *Client) Close() error {
-	c.stopCalls()
-	err := c.drain()
-	if c.ownsPool {
+	if !c.stopCalls() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
+	defer cancel()
+	_ = c.flushAll(ctx) // what is left is listed below
+	if c.shut(); c.ownsPool {
 		c.pool.Close()
 	}
-	return err
+	if groups := c.unsavedGroups(); len(groups) > 0 {
+		return errors.Join(&UnsavedError{groups}, c.takeLosses())
+	}
+	return c.takeLosses()
 }
 
-// Close closes every Client and socket. It logs what their Close would have reported.
+// Close closes every Client and socket. It doesn't flush.
 func (p *Pool) Close() {
 	p.mu.Lock()
 	clients := slices.Clone(p.clients)
 	p.mu.Unlock()
-	var draining sync.WaitGroup
 	for _, c := range clients {
-		drain := func() {
-			if err := c.drain(); err != nil {
-				slog.Warn("a Tagalong client has closed with writes that may be lost", "cause", err)
-			}
-		}
-		if c.stopCalls(); c.Unsaved() > 0 {
-			draining.Go(drain)
-		} else {
-			drain()
-		}
+		c.shut()
 	}
-	draining.Wait()
 	p.stop()
 	p.web.http.CloseIdleConnections()
 }
 
-// stopCalls ends all but the resending of unsaved writes.
-func (c *Client) stopCalls() {
+// stopCalls ends all calls but those of a flush. It reports whether the Client was open.
+func (c *Client) stopCalls() bool {
 	c.mu.Lock()
 	defer c.unlock()
 	c.closing = true
 	for _, op := range slices.Clone(c.calls) {
-		if op.resend == nil && !op.finished {
+		if !op.flushes() && !op.finished {
 			op.fail(errClosed())
 		}
 	}
+	return !c.closed
 }
 
-func (c *Client) drain() error {
-	ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
-	defer cancel()
-	c.awaitSaved(ctx)
+func (c *Client) shut() {
 	c.mu.Lock()
 	defer c.unlock()
 	if c.closed {
-		return nil
+		return
 	}
-	c.closed = true
+	c.closing, c.closed = true, true
 	for len(c.calls) > 0 {
 		c.calls[0].fail(errClosed())
 	}
@@ -91,24 +82,6 @@ func (c *Client) drain() error {
 	}
 	c.routes, c.home = nil, nil
 	c.pool.remove(c)
-
-	var unsaved UnsavedError
-	for _, g := range c.groups {
-		if g.unsaved == nil {
-			continue
-		}
-		g.unsaved.end()
-		g.takeInResent()
-		for i, w := range g.unsaved.writes {
-			request := w.request
-			request.Timeout, request.Once = 0, false
-			unsaved.Writes, unsaved.Sessions = append(unsaved.Writes, request), append(unsaved.Sessions, g.unsaved.sessionOf(i))
-		}
-	}
-	if len(unsaved.Writes) > 0 {
-		return errors.Join(&unsaved, c.takeRefusal())
-	}
-	return c.takeRefusal()
 }
 
 func errClosed() *Error { return call.Errorf(Unavailable, "the client is closed") }

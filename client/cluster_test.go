@@ -105,8 +105,6 @@ func TestOnARealCluster(t *testing.T) {
 	c.story(t, "notices alone steer an idle player", noticesSteerAnIdlePlayer)
 	c.story(t, "writes count once and are watched through outages", writesAndWatchesSurviveOutages)
 	c.story(t, "concurrent calls leave one small token", concurrentCallsLeaveOneToken)
-	c.story(t, "a local write survives its site's disk", localWriteSurvivesItsDisk)
-	c.story(t, "local writes follow their player from site to site", localWritesFollowTheirPlayer)
 }
 
 func playersKeepToTheirOwn(c *city) {
@@ -212,97 +210,6 @@ func writesAndWatchesSurviveOutages(c *city) {
 	for i := range watched {
 		c.until(fmt.Sprintf("watch %d shows the %d writes", i, acknowledged[i].Load()), func() bool { return c.Failed() || watched[i].Load() == acknowledged[i].Load() })
 	}
-}
-
-func localWriteSurvivesItsDisk(c *city) {
-	c.Create("r1", "kv/kept", "causal")
-	p := c.backend("e2")
-	add, total := to("kv/kept", "add", `{"key":"k","n":1}`), int64(0)
-	c.until("e2 is a site", func() bool {
-		total++
-		return c.must(p, add).Node == "e2"
-	})
-	c.Fault("partition", "e2")
-	for range 3 {
-		if total++; c.must(p, add).Saved != client.SavedLocal {
-			c.Fatal("a cut-off site says that a write is saved")
-		}
-	}
-	c.Fault("kill", "e2")
-	c.Fault("wipe", "e2")
-	c.Fault("heal")
-	c.Fault("start", "e2")
-	p.SetEntries(c.entries("e3")...)
-	if got := number(c.must(p, to("kv/kept", "count", `{"key":"k"}`)), "count"); got != total {
-		c.Errorf("the writer reads %d, want %d", got, total)
-	}
-	if err := p.Flush(c.Context()); err != nil {
-		c.Fatal(err)
-	}
-	other := c.backend("r2")
-	c.until("others see the writes", func() bool { return number(c.must(other, to("kv/kept", "count", `{"key":"k"}`)), "count") == total })
-}
-
-func localWritesFollowTheirPlayer(c *city) {
-	c.Create("r1", "kv/followed", "causal")
-	c.Move("kv/followed", "r1")
-	add, dump := to("kv/followed", "add", `{"key":"k","n":1}`), to("kv/followed", "dump", `{}`)
-	for _, site := range []string{"e1", "e2"} {
-		p := c.backend(site)
-		c.until(site+" is a site", func() bool { return c.must(p, dump).Node == site })
-	}
-	put := func(p *client.Client, key, value string) {
-		c.Helper()
-		if c.must(p, to("kv/followed", "put", fmt.Sprintf(`{"key":%q,"value":%q}`, key, value))).Saved != client.SavedLocal {
-			c.Fatal("a cut-off site says that a write is saved")
-		}
-	}
-	expect := func(p *client.Client, want string) {
-		c.Helper()
-		if got := string(c.must(p, dump).Result); got != want {
-			c.Errorf("%s shows %s, want %s", p.Entry(), got, want)
-		}
-	}
-	p, second := c.backend("e1"), c.backend("e1")
-	c.Fault("partition", "e1")
-	put(p, "word", "first")
-	var calls sync.WaitGroup
-	for range 20 {
-		calls.Go(func() {
-			if _, err := p.Call(c.Context(), add); err != nil {
-				c.Error(err)
-			}
-		})
-	}
-	calls.Wait()
-	put(p, "word", "second")
-	put(second, "other", "x")
-	c.Fault("kill", "e1")
-
-	c.Fault("partition", "e2")
-	p.SetEntries(c.entries("e2")...)
-	expect(p, `{"values":{"word":"second"},"counts":{"k":20}}`)
-	put(p, "word", "last")
-	c.Fault("kill", "e2")
-	c.Fault("heal")
-	p.SetEntries(c.entries("e3")...)
-	expect(p, `{"values":{"word":"last"},"counts":{"k":20}}`)
-	if err := p.Flush(c.Context()); err != nil {
-		c.Fatal(err)
-	}
-
-	// The second client's write came after the first's, which it can't send again.
-	second.SetEntries(c.entries("e3")...)
-	c.until("the second client's write is saved", func() bool { return second.Unsaved() == 0 })
-	brief := dump
-	brief.Timeout = 5 * time.Second
-	c.refused(second, brief, client.SessionBehind)
-
-	c.Fault("start", "e1")
-	c.Fault("start", "e2")
-	const whole = `{"values":{"other":"x","word":"last"},"counts":{"k":20}}`
-	c.until("the second client sees all", func() bool { return string(c.must(second, dump).Result) == whole })
-	c.until("the first client sees all", func() bool { return string(c.must(p, dump).Result) == whole })
 }
 
 func concurrentCallsLeaveOneToken(c *city) {

@@ -32,7 +32,7 @@ func (c *Client) unserved(err *Error) bool {
 
 // blame notes that an attempt's entry has failed it, or has kept it waiting to the end.
 func (c *Client) blame(a *attempt) {
-	if r := c.routeTo(a.link); r != nil && !a.blamed {
+	if r := c.routeTo(a.link); r != nil && !a.blamed && !a.op.flushes() {
 		a.blamed = true
 		a.op.group.detour.note(a.link, c.elapsed())
 		c.suspect(r)
@@ -56,7 +56,7 @@ func (c *Client) suspect(r *route) {
 // judge learns about an entry from an answer. A cut-off entry still serves causal groups, so those answers don't clear it.
 func (c *Client) judge(a *attempt, reply *Reply, overSocket bool, now time.Time) {
 	switch r := c.routeTo(a.link); {
-	case r == nil:
+	case r == nil, a.op.flushes():
 	case c.unserved(reply.Err):
 		c.blame(a)
 	case reply.Err != nil && reply.Err.Code == SessionBehind: // the entry may be sound, but another has what this session needs

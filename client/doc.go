@@ -1,7 +1,7 @@
 // Package client calls Tagalong functions from Go.
 //
 // A [Client] stands for one player. It keeps a WebSocket to its entry and another to a standby, changes between them when
-// one is out, and carries what the platform's promises need: request IDs, session tokens, and writes saved only locally.
+// one is out, and carries what the platform's promises need: request IDs, the order of writes, and session tokens.
 //
 //	player, err := client.Dial(ctx, client.Config{TokenSource: logIn}, "https://edge.example")
 //	reply, err := player.Call(ctx, client.Request{Function: "inventory", Group: "alice", Method: "list"})
@@ -76,8 +76,10 @@ type Attempt struct {
 	Entry          string
 	Sent, Received time.Time
 	Began          time.Time // the call. A refusal may be that of any attempt since
-	Late           bool      // the call had ended, so the Client took nothing from this reply
-	Resend         bool      // of a write that was saved only locally, or given up
+	Late           bool      // the Client took nothing from this reply, as when the call had ended
+	Resend         bool      // of a write that was given up
+	Raise          bool      // it asked the owner for a stamp above its keys'
+	GiveUps        int       // how often the group's session had been given up by then
 	Reply          Reply
 	Err            *Error
 }
@@ -95,6 +97,7 @@ const (
 	Forbidden            = call.Forbidden
 	NotFound             = call.NotFound
 	Conflict             = call.Conflict
+	StaleID              = call.StaleID
 	OutOfTurn            = call.OutOfTurn
 	RequestExpired       = call.RequestExpired
 	SessionLost          = call.SessionLost
@@ -126,7 +129,7 @@ const (
 	Causal  = call.Causal
 )
 
-// How far a write has spread. A Client keeps one that is SavedLocal, and sends it again until it is SavedYes.
+// How far a write has spread. One that is SavedLocal shows at a cut-off site, and is saved when the cut heals: see [Client.Flush].
 const (
 	SavedYes   = call.SavedYes
 	SavedLocal = call.SavedLocal

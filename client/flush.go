@@ -2,60 +2,88 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
+	"sync"
+	"time"
+
+	"tagalong/internal/call"
 )
 
-// Unsaved counts the writes that are so far held only by a cut-off site and this Client.
-func (c *Client) Unsaved() int {
+// Unsaved counts the groups in which the player has made or seen a local write, and has yet to hear that it is saved.
+func (c *Client) Unsaved() int { return len(c.unsavedGroups()) }
+
+func (c *Client) unsavedGroups() (groups []UnsavedGroup) {
 	c.mu.Lock()
 	defer c.unlock()
-	return c.unsaved
+	for name, g := range c.groups {
+		if g.unsaved() {
+			groups = append(groups, UnsavedGroup{name.Function, name.Name, g.storedSession()})
+		}
+	}
+	return groups
 }
 
-// Flush waits until the writes that are unsaved now have been saved.
-// Its error names every such write since the last Flush that was refused when sent again, and so may be lost.
+// Flush waits until the local writes that the player has made or seen so far are saved.
+// It fails with SessionLost, and names the groups, if any has been lost or given up since the last Flush.
 func (c *Client) Flush(ctx context.Context) error {
-	if !c.awaitSaved(ctx) {
-		return ctx.Err()
+	failure := c.flushAll(ctx)
+	return errors.Join(c.takeLosses(), failure)
+}
+
+func (c *Client) flushAll(ctx context.Context) error {
+	groups := c.unsavedGroups()
+	failures := make([]error, len(groups))
+	var flushing sync.WaitGroup
+	for i, g := range groups {
+		flushing.Go(func() { failures[i] = c.flush(ctx, call.Group{Function: g.Function, Name: g.Group}) })
 	}
+	flushing.Wait()
+	return errors.Join(failures...)
+}
+
+// flush asks until the group has said what became of its session's local writes, to this call or to any other.
+func (c *Client) flush(ctx context.Context, name call.Group) error {
+	for {
+		reply, err := c.Call(ctx, Request{Function: name.Function, Group: name.Name, Method: call.FlushMethod, Unordered: true, Timeout: call.DefaultTimeout})
+		c.mu.Lock()
+		g := c.group(name)
+		if CodeOf(err) == NotFound { // the writes have gone with their group
+			g.leaveSite()
+		}
+		settled, closed := err == nil || !g.unsaved(), c.closed
+		c.unlock()
+		switch {
+		case settled:
+			return nil
+		case ctx.Err() != nil:
+			return fmt.Errorf("%w: %w", stillUnsaved(name, Timeout, err), ctx.Err())
+		case closed || !passing(CodeOf(err)) && CodeOf(err) != SessionLost:
+			return stillUnsaved(name, CodeOf(err), err)
+		}
+		closedWithin(ctx.Done(), max(reply.Err.RetryAfter, 50*time.Millisecond))
+	}
+}
+
+func stillUnsaved(name call.Group, code Code, cause error) *Error {
+	return &Error{Code: code, Detail: fmt.Sprintf("local writes to %v are not known to be saved: %v", name, cause), MaybeApplied: true}
+}
+
+// flushes reports whether the call is a Flush's. Every entry refuses one during a cut, so that says nothing of the entry.
+func (op *operation) flushes() bool { return op.request.Method == call.FlushMethod }
+
+func (c *Client) takeLosses() error {
 	c.mu.Lock()
 	defer c.unlock()
-	if c.closed && c.unsaved > 0 {
-		return &Error{Code: Unavailable, Detail: "the client is closed, with writes that are saved only at a cut-off site", MaybeApplied: true}
-	}
-	return c.takeRefusal()
-}
-
-func (c *Client) awaitSaved(ctx context.Context) bool {
-	c.mu.Lock()
-	var awaited []chan struct{}
-	for _, g := range c.groups {
-		if g.unsaved != nil && !c.closed {
-			awaited = append(awaited, g.unsaved.over)
-			g.unsaved.urgent = true
-			g.unsaved.timer.Reset(0)
+	var names []string
+	for name, g := range c.groups {
+		if g.unflushed {
+			names, g.unflushed = append(names, name.String()), false
 		}
 	}
-	c.unlock()
-	for _, over := range awaited {
-		select {
-		case <-over:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
-}
-
-// takeRefusal gives one error for all the writes that are yet to be reported, with the code of the first.
-func (c *Client) takeRefusal() error {
-	refused := c.refused
-	if c.refused = nil; len(refused) == 0 {
+	if len(names) == 0 {
 		return nil
 	}
-	details := make([]string, len(refused))
-	for i, err := range refused {
-		details[i] = err.Detail
-	}
-	return &Error{Code: refused[0].Code, Detail: strings.Join(details, "\n"), MaybeApplied: true}
+	return &Error{Code: SessionLost, Detail: "local writes were lost or given up in " + strings.Join(names, ", "), MaybeApplied: true}
 }

@@ -21,26 +21,26 @@ const (
 // A group is what a Client remembers of one.
 type group struct {
 	session     string
-	resent      string        // see setsAside
+	ids         risingIDs
 	used        time.Duration // on the Pool's monotonic clock
 	pausedUntil time.Duration // the same; an overloaded node has asked for no calls before
 	site        *link         // the entry that gave a causal group's last token
-	addedAt     time.Time     // of the last added session, by the later of the clocks that an ID may have
-	unsaved     *unsavedWrites
-	mendings    uint64 // of the session: passes over unsaved writes that have ended, and losses that were told
+	takenOverMs int64         // when the Client first met it, or was last given a session. A predecessor's IDs are older
 	line        line
 	detour      detour
-	handover    handover
 	watches     []*operation
 	losses      uint32 // times that the session has gone on without a lost write
 	failed      uint32 // of those, the ones that a call has failed for
 	told        uint32 // of those, the ones that a call or a watch has told
+	giveUps     uint32 // of those, the ones that the Client chose
+	leavings    uint32 // times that it has stopped waiting for its site
 	level       Level  // zero until an answer has told it
 	causal      bool
 	tied        bool // other entries may be unable to meet the token
 	insists     bool // on the site although it is called silent: it has answered since, or another entry has been behind
 	followed    bool
-	guessesSite bool // since resent has come with an added session
+	givesUp     bool // see GiveUpWhenBehind
+	unflushed   bool // local writes were lost or given up, and no Flush has said so
 }
 
 func (c *Client) group(name call.Group) *group {
@@ -49,20 +49,20 @@ func (c *Client) group(name call.Group) *group {
 		if c.groups == nil {
 			c.groups = map[call.Group]*group{}
 		}
-		g = &group{used: never}
+		g = &group{used: never, takenOverMs: c.pool.web.clock.now().UnixMilli()}
 		c.groups[name] = g
 	}
 	return g
 }
 
+// ownerRunsWrites reports whether the group is known to have no site that could take a write.
 func (g *group) ownerRunsWrites() bool { return g.level == Strict || g.level == Bounded }
 
 // absorb takes in what a reply says about its group.
-func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connection) {
+func (c *Client) absorb(g *group, a *attempt, reply *call.Reply) {
 	g.level = cmp.Or(reply.Level, g.level)
 	if reply.Err != nil && reply.Err.Code == SessionBehind {
 		g.tied, g.insists = true, true
-		g.guessSite(a)
 		return
 	}
 	if reply.Session == "" || reply.Err != nil && reply.Err.Code == SessionLost {
@@ -72,25 +72,28 @@ func (c *Client) absorb(g *group, a *attempt, reply *call.Reply, from *connectio
 		g.session = reply.Session
 		return
 	}
-	state := fit
-	if r := c.routeTo(a.link); r != nil {
-		state = c.condition(r)
-	}
-	tied := reply.Saved == SavedLocal || state == cutOff || state == silent
-	if g.setsAside(a, reply) {
-		return
-	}
-	if !tied || a.link != g.site {
-		g.takeInResent()
-	}
-	// A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
-	if w := a.op.resend; w == nil || reply.Saved != SavedLocal || from == nil || w.connection != from {
-		g.session, a.session = advance(g.session, a.session, reply.Session), reply.Session
-	}
+	g.session, a.session = advance(g.session, a.session, reply.Session), reply.Session
 	if reply.Level == Causal {
-		g.causal, g.site, g.tied, g.insists, g.guessesSite = true, a.link, tied, state == silent, false
+		state := c.conditionOf(a.link)
+		g.causal, g.site, g.insists = true, a.link, state == silent
+		g.tied = g.unsaved() || a.leavings == g.leavings && (state == cutOff || state == silent)
 	}
 }
+
+// strands reports whether taking an answer could leave a session that no entry serves until a cut heals, or that the player has left behind.
+// The first needs two calls that overlap, and are answered on both sides of the cut.
+func (g *group) strands(a *attempt, reply *call.Reply) bool {
+	if reply.Session == "" || reply.Err != nil && reply.Err.Code == SessionLost {
+		return false
+	}
+	overtaken := g.site != nil && g.site != a.link && g.session != a.session
+	if session.NamesSheet(reply.Session) {
+		return overtaken || a.leavings != g.leavings
+	}
+	return overtaken && g.unsaved()
+}
+
+func (g *group) storedSession() string { return strings.TrimSuffix(g.session, ",") }
 
 // advance updates a set of tokens. A reply's token covers those that its call carried, but not those of calls that ran beside it.
 // Only the set's last token is the Client's own. Those before it stay apart until a call has carried them.
@@ -150,9 +153,9 @@ func (c *Client) AddSession(function, name, token string) {
 	c.mu.Lock()
 	defer c.unlock()
 	g := c.group(call.Group{Function: function, Name: name})
-	g.addedAt = time.UnixMilli(max(time.Now().UnixMilli(), c.pool.web.clock.now().UnixMilli()))
+	g.takenOverMs = c.pool.web.clock.now().UnixMilli()
 	held := g.session
-	if g.session, g.causal = withAdded(held, g.takeResent(g.handover.take(token))), true; g.session != held {
+	if g.session, g.causal = withAdded(held, token), true; g.session != held {
 		g.renewWatches(nil)
 	}
 }
@@ -215,7 +218,7 @@ func (c *Client) remind() {
 		op.group.used = now
 	}
 	maps.DeleteFunc(c.groups, func(_ call.Group, g *group) bool {
-		return !g.followed && !g.causal && g.line.last == nil && len(g.line.stops) == 0 && now-g.used > 2*recentUse
+		return !g.followed && !g.causal && !g.givesUp && g.line.last == nil && len(g.line.stops) == 0 && now-g.used > 2*recentUse
 	})
 	c.steer() // lets go of a site that no group needs any more
 	c.approach(false)

@@ -110,7 +110,7 @@ func (l *link) send(a *attempt) (refusal *Error) {
 	switch {
 	case a.cancelled:
 	case refusal != nil:
-	case l.alive.Err() != nil || a.needs != nil && a.needs != l.news.connection:
+	case l.alive.Err() != nil:
 		refusal = call.Errorf(Unavailable, "the connection to %s was closed", l.label())
 	case len(l.pending) >= maxPending || l.bytes >= maxUnsentBytes:
 		refusal = call.Errorf(Overloaded, "too many calls are waiting for %s", l.label())

@@ -89,37 +89,32 @@ func TestACallThatPassesANoticeOnTheWayHearsIt(t *testing.T) {
 }
 
 func TestAClientBetweenAttemptsHeedsANotice(t *testing.T) {
-	for name, reply := range map[string]call.Reply{
-		"backing off":           {Err: &call.Error{Code: call.Overloaded, RetryAfter: time.Second / 2}},
-		"with an unsaved write": causal(call.SavedLocal, "a1"),
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := start(t, client.Config{})
-			var lastAtA atomic.Pointer[time.Time]
-			var answeredAtA atomic.Int64
-			other, p := r.join(client.Options{}), r.join(client.Options{OnAttempt: func(a client.Attempt) {
-				if a.Entry == "a" && len(a.Request.Argument) > 0 {
-					lastAtA.Store(&a.Sent)
-					answeredAtA.Add(1)
-				}
-			}})
-			r.a.Script(func(_ call.Request, done func(call.Reply)) { done(reply) })
-			r.b.Script(func(_ call.Request, done func(call.Reply)) { done(causal(call.SavedYes, "b1")) })
-			ended := begin(p, put("w"))
-			apitest.Await(t, "a answers", func() bool { return answeredAtA.Load() > 0 })
-			r.b.API.Health("a", false)
-			r.awaitEntry(other, r.b)
-			known := time.Now()
-			if got := <-ended; got.Err != nil {
-				t.Fatal(got.Err)
-			}
-			apitest.Await(t, "the write is saved, and a has answered all", func() bool {
-				asked := slices.DeleteFunc(r.a.Received(), func(req call.Request) bool { return len(req.Argument) == 0 })
-				return p.Unsaved() == 0 && int(answeredAtA.Load()) == len(asked)
-			})
-			if lastAtA.Load().After(known) {
-				t.Error("it went again to an entry that its pool knew to be out")
-			}
-		})
+	r := start(t, client.Config{})
+	var lastAtA atomic.Pointer[time.Time]
+	var answeredAtA atomic.Int64
+	other, p := r.join(client.Options{}), r.join(client.Options{OnAttempt: func(a client.Attempt) {
+		if a.Entry == "a" && len(a.Request.Argument) > 0 {
+			lastAtA.Store(&a.Sent)
+			answeredAtA.Add(1)
+		}
+	}})
+	r.a.Script(func(_ call.Request, done func(call.Reply)) {
+		done(call.Reply{Err: &call.Error{Code: call.Overloaded, RetryAfter: time.Second / 2}})
+	})
+	r.b.Script(func(_ call.Request, done func(call.Reply)) { done(causal(call.SavedYes, "b1")) })
+	ended := begin(p, put("w"))
+	apitest.Await(t, "a answers", func() bool { return answeredAtA.Load() > 0 })
+	r.b.API.Health("a", false)
+	r.awaitEntry(other, r.b)
+	known := time.Now()
+	if got := <-ended; got.Err != nil {
+		t.Fatal(got.Err)
+	}
+	apitest.Await(t, "a has answered all", func() bool {
+		asked := slices.DeleteFunc(r.a.Received(), func(req call.Request) bool { return len(req.Argument) == 0 })
+		return int(answeredAtA.Load()) == len(asked)
+	})
+	if lastAtA.Load().After(known) {
+		t.Error("it went again to an entry that its pool knew to be out")
 	}
 }

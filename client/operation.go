@@ -23,8 +23,7 @@ type operation struct {
 	request Request
 	done    func(Reply, error)
 	push    func(Reply) // set for a watch, which has no deadline
-	resend  *unsavedWrite
-	serial  uint64 // rises with each call that the Client starts
+	serial  uint64      // rises with each call that the Client starts
 	place
 
 	began     time.Time
@@ -40,13 +39,12 @@ type operation struct {
 	redialled bool
 	failedAt  *link
 	fullAt    *link // had no room for a watch, which therefore doesn't go back by itself
-	clearedAt *link // where its group's unsaved writes were just confirmed
 	lastError *Error
 	mintedAt  int64  // the clock's setting when the ID was made; zero for the caller's own ID
 	losses    uint32 // of its group's, those that a watch has told or that were told before it began
 	maybe     bool   // an attempt that has ended may have changed state
 	reused    bool   // so may an earlier call under the caller's own ID, here or through another Client
-	repaired  bool   // the group's unsaved writes have been sent again for it, since its session was lost
+	raise     bool   // it asks the owner for a stamp above its keys'
 	resumed   bool   // a watch has had a result
 	chasing   bool   // the session has outrun a watch's last result
 	queued    bool   // a watch is in the watchQueue
@@ -62,13 +60,13 @@ type attempt struct {
 	sent     time.Time
 	watching bool
 	blamed   bool
-	outrun   bool        // the session has grown elsewhere while a watch awaited its first result
-	needs    *connection // if set, no other will do
-	session  string      // the last that this attempt carried or, for a watch, brought
-	sending  uint64      // in its line
-	mendings uint64      // the group's, when it was sent
-	losses   uint32      // the same
-	pushed   uint64      // of the results that the link has passed on, the last to arrive
+	outrun   bool   // the session has grown elsewhere while a watch awaited its first result
+	session  string // the last that this attempt carried or, for a watch, brought
+	sending  uint64 // in its line
+	losses   uint32 // the group's, when it was sent
+	giveUps  uint32 // the same
+	leavings uint32 // the same
+	pushed   uint64 // of the results that the link has passed on, the last to arrive
 
 	// The link's:
 	tag       uint64
@@ -88,21 +86,19 @@ func (c *Client) start(op *operation) {
 	}
 	op.group.used = c.elapsed()
 	if op.push == nil {
-		if op.resend == nil && op.failsUnsent() {
+		if op.reused {
+			op.group.ids.passID(op.request.ID, c.pool.web.clock.now())
+		}
+		if op.failsUnsent() {
 			op.noteFailure(op.lastError)
 			return
 		}
-		if op.request.ID == "" {
+		if !op.reused {
 			op.mintID()
-		}
-		if op.group.handover.has(op.request.ID) {
-			c.pool.methods.learn(&op.request, true)
 		}
 		c.started++
 		op.serial, op.losses = c.started, op.group.losses
-		if op.join(); op.finished {
-			return
-		}
+		op.join()
 	} else {
 		op.group.watches, op.losses = append(op.group.watches, op), op.group.told
 	}
@@ -117,7 +113,7 @@ func (c *Client) enlist(op *operation) bool {
 	c.calls = append(c.calls, op)
 	req := &op.request
 	switch {
-	case c.closed, c.closing && op.resend == nil:
+	case c.closed, c.closing && !op.flushes():
 		op.fail(errClosed())
 	case len(c.routes) == 0:
 		op.fail(call.Errorf(Unavailable, "the client has no entry"))
@@ -130,11 +126,6 @@ func (c *Client) enlist(op *operation) bool {
 		op.fail(call.Errorf(BadRequest, "a name is longer than %d bytes", call.MaxNameBytes))
 	}
 	return !op.finished
-}
-
-func (op *operation) mintID() {
-	clock := &op.client.pool.web.clock
-	op.mintedAt, op.request.ID = clock.startMs.Load(), clock.newID()
 }
 
 func (op *operation) waitsOn(l *link) bool {
@@ -155,33 +146,29 @@ func (op *operation) try() {
 }
 
 func (op *operation) tryAt(r *route) {
-	if op.awaitsTurn() || op.client.holdBack(op, r) {
+	if op.awaitsTurn() {
 		op.wakeIn(time.Until(op.deadline))
 	} else if !op.failsForLoss() {
-		g := op.group
-		op.send(r, g.handover.sessionFor(op.request.ID, g.sessionAt(r.link, g.session)))
+		op.send(r)
 	}
 }
 
-func (op *operation) send(r *route, session string) {
-	c, req, now := op.client, &op.request, time.Now()
-	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: session, mendings: op.group.mendings, losses: op.group.losses, request: call.Request{
-		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.fresh(), Session: session,
-		Sent: c.pool.web.clock.latest(), Resumed: op.resumed, Bulk: req.Bulk, Timed: req.Timed,
+func (op *operation) send(r *route) {
+	c, g, req, now := op.client, op.group, &op.request, time.Now()
+	a := &attempt{op: op, link: r.link, sent: now, watching: op.push != nil, session: g.session, losses: g.losses, giveUps: g.giveUps, leavings: g.leavings, request: call.Request{
+		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: op.fresh(), Session: g.session,
+		Sent: c.sentAt(r), Resumed: op.resumed, Bulk: req.Bulk, Timed: req.Timed, Raise: op.raise,
 	}}
-	if a.request.Order, _ = op.order(); op.callOff && !op.group.ownerRunsWrites() {
+	if a.request.Order, _ = op.order(); op.callOff && !g.ownerRunsWrites() {
 		a.session, a.request.Session = "", "" // it changes nothing, so no past need hold it up
 	}
 	if !a.watching {
 		a.request.Timeout = min(max(op.deadline.Sub(now), time.Millisecond), call.MaxTimeout)
 	}
-	if op.group.unsaved != nil && op.resend == nil {
-		a.needs = r.connection()
-	}
 	if order := &a.request.Order; order.Nonce != 0 {
 		op.sentInLine, op.sentAsWrite = true, op.sentAsWrite || !order.Unsure
 	}
-	op.open, op.clearedAt = append(op.open, a), nil
+	op.open = append(op.open, a)
 	op.attempts++
 	if c.carry != nil {
 		c.transmit(a.link, func() {
@@ -299,9 +286,7 @@ func (op *operation) reconsider() {
 	if state < cutOff || state == cutOff && op.group.causal {
 		return
 	}
-	if op.resend != nil {
-		op.fail(call.Errorf(Unavailable, "%s went silent", op.open[0].link.label()))
-	} else if next, its := c.pick(op.group, op.failedAt, op.waitsOn); next != nil && its < state && !op.request.Once {
+	if next, its := c.pick(op.group, op.failedAt, op.waitsOn); next != nil && its < state && !op.request.Once {
 		op.retryDue = false
 		op.tryAt(next)
 	}
@@ -328,37 +313,35 @@ func (a *attempt) answer(reply call.Reply, from *connection) {
 func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 	c, now := op.client, time.Now()
 	reply := Reply{Reply: got, ID: a.request.ID, Entry: a.link.label(), Attempts: op.attempts}
+	strands := op.group.strands(a, &got)
 	if c.onAttempt != nil && !op.calledOff(&got) {
-		report := Attempt{Request: op.request, Session: a.request.Session, Entry: reply.Entry, Began: op.began, Sent: a.sent, Received: now, Late: op.finished, Resend: op.resend != nil || op.givenUp, Reply: reply, Err: got.Err}
+		report := Attempt{Request: op.request, Session: a.request.Session, Entry: reply.Entry, Began: op.began, Sent: a.sent, Received: now, Late: op.finished || strands, Resend: op.givenUp, Raise: a.request.Raise, GiveUps: int(a.giveUps), Reply: reply, Err: got.Err}
 		report.Request.ID = a.request.ID
 		c.later(func() { c.onAttempt(report) })
 	}
 	c.judge(a, &reply, from != nil, now)
-	if got.Saved == SavedLocal && op.before != nil {
-		op.early = func() { op.take(a, reply, from) }
-	} else {
-		op.take(a, reply, from)
+	switch {
+	case op.finished || !slices.Contains(op.open, a):
+	case strands:
+		op.dropAnswer(a, &got)
+	default:
+		op.take(a, reply)
 	}
 }
 
 // take acts on an attempt's answer.
-func (op *operation) take(a *attempt, reply Reply, from *connection) {
+func (op *operation) take(a *attempt, reply Reply) {
 	c, got, now := op.client, &reply.Reply, time.Now()
-	i := slices.Index(op.open, a)
-	if op.finished || i < 0 {
-		return
-	}
 	held := op.group.session
-	if c.absorb(op.group, a, got, from); !a.watching && got.Level == Causal && op.group.session != held {
+	if c.absorb(op.group, a, got); !a.watching && got.Level == Causal && op.group.session != held {
 		defer op.group.renewWatches(a.link)
 	}
-	op.noteSaved(a, got)
 	op.group.line.stops.noteAnswer(a, got)
 	if a.watching && got.Err == nil {
 		op.takeResult(a, reply)
 		return
 	}
-	op.open = slices.Delete(op.open, i, i+1)
+	op.close(a)
 	if got.Err != nil {
 		op.refused(a, &reply)
 		return
@@ -371,11 +354,22 @@ func (op *operation) take(a *attempt, reply Reply, from *connection) {
 			c.suspect(r)
 		}
 	}
-	if got.Saved == SavedLocal {
-		c.keep(op, a, got, from)
-	}
-	op.group.handover.noteAnswer(&reply)
 	op.finish(reply, nil)
+}
+
+func (op *operation) close(a *attempt) {
+	op.open = slices.DeleteFunc(op.open, func(other *attempt) bool { return other == a })
+}
+
+// dropAnswer has the call made again where the rest of its session is. A write counts once, however often it has run.
+func (op *operation) dropAnswer(a *attempt, got *call.Reply) {
+	if a.watching {
+		op.unsubscribe()
+	}
+	op.close(a)
+	op.maybe = op.maybe || got.Saved != 0 || got.Err != nil && got.Err.MaybeApplied
+	op.failedAt = a.link
+	op.setback(nil, call.Errorf(SessionBehind, "%s has answered from the other side of a cut", a.link.label()))
 }
 
 // refused goes on after an attempt has ended in an error.
@@ -396,7 +390,11 @@ func (op *operation) refused(a *attempt, reply *Reply) {
 		op.rejoin()
 	case err.Code == OutOfTurn:
 		op.park(a)
-	case err.Code == SessionLost && op.recoverSession(a, reply.Session):
+	case err.Code == SessionLost && op.recoverSession(a, reply.Session), op.leavesIfBehind(err):
+		op.try()
+	case err.Code == StaleID && op.outbids(err.StampMs):
+		op.lastError = err
+		op.breakLine(a)
 		op.try()
 	case err.RetryAfter > 0:
 		op.comeBack(reply, err)
@@ -432,8 +430,6 @@ func (op *operation) setback(reply *Reply, err *Error) {
 func (op *operation) curable(err *Error) bool {
 	web := op.client.pool.web
 	switch err.Code {
-	case Overloaded, NoQuorum, Stale, SessionBehind, Timeout, Unavailable:
-		return true
 	case Unauthenticated:
 		return web.tokens.source != nil
 	case BadRequest, RequestExpired:
@@ -444,7 +440,12 @@ func (op *operation) curable(err *Error) bool {
 			return true
 		}
 	}
-	return false
+	return passing(err.Code)
+}
+
+// passing reports whether the same request may fare better later or elsewhere.
+func passing(code Code) bool {
+	return slices.Contains([]Code{Overloaded, NoQuorum, Stale, SessionBehind, Timeout, Unavailable}, code)
 }
 
 func (op *operation) abandon() {
@@ -466,7 +467,7 @@ func (op *operation) failWith(last *Reply, cause *Error) {
 		reply = *last
 	}
 	maybe := op.doubtful() || op.reused && cause.Code != Conflict
-	reply.Err = &Error{Code: cause.Code, Detail: cause.Detail, RetryAfter: cause.RetryAfter, MaybeApplied: op.push == nil && maybe}
+	reply.Err = &Error{Code: cause.Code, Detail: cause.Detail, RetryAfter: cause.RetryAfter, StampMs: cause.StampMs, MaybeApplied: op.push == nil && maybe}
 	op.finish(reply, reply.Err)
 }
 

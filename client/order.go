@@ -21,7 +21,6 @@ const (
 //
 // Each is sent at once and names the one before, and the group refuses it unless that has run. It is then parked, and goes
 // again when that one has. A write that ends with its outcome unknown keeps its place, given up, until the group has settled it.
-// A local answer counts only at the head of the line, so the writes that a Client keeps come before all that are in it.
 type line struct {
 	last      *operation
 	wanted    int          // those not given up
@@ -32,7 +31,6 @@ type line struct {
 	held      *operation   // the first to wait although the call before it was under way
 	lastError *Error       // of any in the line
 	latest    uint64       // the serial of the last to join
-	saved     string       // covers the causal writes that were saved while others waited here, whose sessions lack them
 	stops     stops
 }
 
@@ -42,10 +40,10 @@ type place struct {
 	nonce          uint64     // zero if it is in no line
 	sending        uint64     // of its last attempt
 	lender         *operation // the later write whose method a call-off goes under
-	early          func()     // takes a local answer that has come before the call's turn
 	parked         bool
 	givenUp        bool
 	callOff        bool // it is given up, and asks only to be fenced off
+	borrows        bool // it is called off with no argument, under a later write's method
 	sentInLine     bool // an attempt has gone with its place, and so could write
 	sentAsWrite    bool // an attempt has said that the client knows it for one
 	asRead         bool // it has none, and so must not run as a write
@@ -56,12 +54,6 @@ func (op *operation) join() { op.takePlace(op.client.pool.methods.writes(&op.req
 
 func (op *operation) takePlace(writes, known bool) {
 	l := &op.group.line
-	if c := op.client; c.full(op.group) {
-		if op.asRead = true; writes { // one that isn't known yet goes as a read, and comes back if it is none
-			op.fail(call.Errorf(Overloaded, "%d writes are still saved only at a cut-off site", c.unsaved))
-		}
-		return
-	}
 	if op.asRead = known && !writes; op.asRead || op.request.Unordered {
 		return
 	}
@@ -110,10 +102,6 @@ func (op *operation) awaitsTurn() bool {
 		op.parked = false
 		return false
 	}
-	if op.group.handover.has(op.request.ID) { // it needs the token of the one before
-		op.parked = true
-		return true
-	}
 	if op.parked && (before.parked || len(before.open) == 0 || before.sending <= l.brokenAt) {
 		return true
 	}
@@ -147,21 +135,8 @@ func (op *operation) release() {
 	if op == nil || op.finished || op.client.closing {
 		return
 	}
-	if take := op.early; take != nil && op.before == nil {
-		op.early = nil
-		take()
-	}
-	if op.parked && !op.finished && !op.awaitsTurn() {
+	if op.parked && !op.awaitsTurn() {
 		op.try()
-	}
-}
-
-// noteSaved has the writes that are under way follow one that was saved, should they have to be sent again.
-func (op *operation) noteSaved(a *attempt, reply *call.Reply) {
-	l := &op.group.line
-	ran := reply.Saved == SavedYes || op.callOff && reply.Err != nil && reply.Err.Code == Conflict
-	if ran && reply.Level == Causal && (op.behind != nil || op.resend != nil && l.last != nil) {
-		l.saved = merge(l.saved, a.request.Session, reply.Session)
 	}
 }
 
@@ -172,9 +147,8 @@ func (op *operation) rejoin() {
 		op.fail(call.Errorf(OutOfTurn, "a deploy has turned %q into a write, and a later write has been started meanwhile", op.request.Method))
 		return
 	}
-	if op.takePlace(true, true); !op.finished {
-		op.try()
-	}
+	op.takePlace(true, true)
+	op.try()
 }
 
 // fresh reports whether no write can have the call's ID, so that a copy may answer it as a read.
@@ -184,14 +158,18 @@ func (op *operation) fresh() bool {
 
 // park takes in that an attempt was out of turn.
 func (op *operation) park(a *attempt) {
-	l := &op.group.line
-	if a.sending > l.brokenAt {
+	op.breakLine(a)
+	op.parked = true
+	op.client.settle(&op.group.line)
+	op.release()
+}
+
+// breakLine notes that an attempt was a write and has not run, so that those sent behind it will be refused.
+func (op *operation) breakLine(a *attempt) {
+	if l := &op.group.line; a.sending > l.brokenAt {
 		l.brokenAt, l.allowed = l.sendings, l.sendings+firstWindow
 	}
 	op.client.pool.methods.learn(&op.request, true)
-	op.parked = true
-	op.client.settle(l)
-	op.release()
 }
 
 // leave takes a call that has ended out of its line, unless it may still take effect.
@@ -205,12 +183,13 @@ func (op *operation) leave(end *call.Reply) {
 	} else {
 		l.wanted--
 	}
-	if end.Err != nil {
+	stub := op.standIn(end)
+	if end.Err != nil && (stub == nil || stub.callOff) {
 		op.noteFailure(end.Err)
 	}
 	before, behind := op.before, op.behind
 	op.before, op.behind = nil, nil
-	if stub := op.standIn(end); stub != nil {
+	if stub != nil {
 		l.link(before, stub)
 		l.link(stub, behind)
 		l.givenUp = append(l.givenUp, stub)
@@ -219,7 +198,7 @@ func (op *operation) leave(end *call.Reply) {
 		return
 	}
 	if l.link(before, behind); l.last == nil {
-		l.lastError, l.allowed, l.saved = nil, 0, ""
+		l.lastError, l.allowed = nil, 0
 	} else if l.allowed != 0 {
 		l.allowed += 2
 	}

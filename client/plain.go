@@ -53,7 +53,7 @@ func (l *link) post(ctx context.Context, a *attempt, req call.Request, ahead <-c
 func (l *link) poll(ctx context.Context, a *attempt, req call.Request) {
 	defer a.abort()
 	if req.Resumed { // a read under an ID that may have been used goes to the owner
-		req.ID = l.pool.web.clock.newID()
+		req.ID = tickAt(l.pool.web.clock.now()).id()
 	}
 	for {
 		reply := l.pool.web.call(ctx, l.url, &req)

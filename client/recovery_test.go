@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -18,9 +17,6 @@ func TestRecoveryOnARealCluster(t *testing.T) {
 	c := up(t)
 	c.story(t, "calls and watches outlast a change of address", addressChanges)
 	c.story(t, "the third entry serves while a domain is cut off", domainIsCutOff)
-	c.story(t, "closing saves what it can, and reports the rest", closingFlushes)
-	c.story(t, "closing saves through another entry while the site is cut off", closingLeavesTheSite)
-	c.story(t, "kept writes make a lost session whole", keptWritesRepairASession)
 	c.story(t, "a client goes on in a cluster that was restored", clusterIsRestored)
 }
 
@@ -77,99 +73,6 @@ func domainIsCutOff(c *city) {
 		if reply := c.must(p, add); reply.Entry != "e3" {
 			c.Errorf("answered by %s", reply.Entry)
 		}
-	}
-}
-
-// cutOffWith gives clients whose site is open, and then cut off. They reach it through a relay.
-func (c *city) cutOffWith(group, site string, clients int) (players []*client.Client, way *relay) {
-	way = newRelay(c, c.Node(site).URL)
-	c.Create("r1", group, "causal")
-	c.Move(group, "r1")
-	for range clients {
-		p := c.backend()
-		p.SetEntries(client.Entry{Name: site, URL: way.URL})
-		c.until(site+" is a site", func() bool { return c.must(p, to(group, "count", countIt)).Node == site })
-		players = append(players, p)
-	}
-	c.Fault("partition", site)
-	return players, way
-}
-
-func closingFlushes(c *city) {
-	players, _ := c.cutOffWith("kv/closed", "e1", 2)
-	add := to("kv/closed", "add", addOne)
-	stranded, lucky := players[0], players[1]
-	c.must(lucky, add)
-	id := c.must(stranded, add).ID
-	unsaved, _ := errors.AsType[*client.UnsavedError](stranded.Close())
-	if unsaved == nil || len(unsaved.Writes) != 1 || unsaved.Writes[0].ID != id {
-		c.Fatalf("closing reported %v", unsaved)
-	}
-	c.Fault("kill", "e1")
-	lucky.SetEntries(c.entries("e3")...)
-	if err := lucky.Close(); err != nil {
-		c.Error(err)
-	}
-	c.Fault("wipe", "e1")
-	c.Fault("heal")
-	c.Fault("start", "e1")
-	other := c.backend("e3")
-	c.must(other, unsaved.Writes[0])
-	c.until("both writes count", func() bool { return number(c.must(other, to("kv/closed", "count", countIt)), "count") == 2 })
-}
-
-func closingLeavesTheSite(c *city) {
-	players, _ := c.cutOffWith("kv/left", "e2", 1)
-	p := players[0]
-	defer c.Fault("heal")
-	for range 3 {
-		c.must(p, to("kv/left", "add", addOne))
-	}
-	p.SetEntries(c.entries("r1")...)
-	if err := p.Close(); err != nil {
-		c.Fatal(err)
-	}
-	if got := number(c.must(c.backend("r1"), to("kv/left", "count", countIt)), "count"); got != 3 {
-		c.Errorf("%d of 3 writes were saved", got)
-	}
-}
-
-func keptWritesRepairASession(c *city) {
-	players, way := c.cutOffWith("kv/lost", "e2", 4)
-	add, count := to("kv/lost", "add", addOne), to("kv/lost", "count", countIt)
-	first, second, reader, watcher := players[0], players[1], players[2], players[3]
-	c.must(first, add)
-	c.must(second, add) // which has seen the first's write
-	c.must(reader, count)
-	c.must(watcher, count)
-	c.Fault("kill", "e2")
-	c.Fault("wipe", "e2")
-	c.Fault("heal")
-	// They keep their writes, but can't send them until it is known that the site's are gone.
-	way.leadTo("")
-	c.Fault("start", "e2")
-
-	reader.SetEntries(c.entries("e3")...)
-	c.refused(reader, count, client.SessionLost)
-	c.must(reader, count)
-
-	watcher.SetEntries(c.entries("e3")...)
-	for reply, err := range watcher.Watch(c.Context(), count) {
-		if err != nil || !reply.SessionLost {
-			c.Errorf("a watch that goes on without what it had seen gave %+v, %v", reply, err)
-		}
-		break
-	}
-
-	second.SetEntries(c.entries("e3")...)
-	c.refused(second, count, client.SessionLost)
-	if got := number(c.must(second, count), "count"); got != 1 {
-		c.Errorf("a writer that had seen a lost write reads %d, without its own", got)
-	}
-
-	first.SetEntries(c.entries("e3")...)
-	if got := number(c.must(first, count), "count"); got != 2 {
-		c.Errorf("a writer whose own write was lost reads %d", got)
 	}
 }
 

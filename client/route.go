@@ -94,6 +94,18 @@ func (c *Client) condition(r *route) condition {
 	return fit
 }
 
+func (c *Client) conditionOf(l *link) condition {
+	if r := c.routeTo(l); r != nil {
+		return c.condition(r)
+	}
+	return fit
+}
+
+// hasStandby reports whether an entry besides this one is connected, or may soon be.
+func (c *Client) hasStandby(r *route) bool {
+	return !c.pool.plain && slices.ContainsFunc(c.routes, func(other *route) bool { return other != r && c.condition(other) != unreached })
+}
+
 // SetEntries moves the Client to another cell. It goes on using its last entry until the new one is connected.
 func (c *Client) SetEntries(entries ...Entry) { c.setEntries(entries, true) }
 
@@ -107,7 +119,8 @@ func (c *Client) setEntries(entries []Entry, chosen bool) {
 		c.finder.overruled = chosen
 	}
 	old := c.routes
-	c.travelled = c.travelled || len(old) > 0 && len(entries) > 0 && old[0].url != strings.TrimSuffix(entries[0].URL, "/")
+	moved := len(old) > 0 && len(entries) > 0 && old[0].url != strings.TrimSuffix(entries[0].URL, "/")
+	c.travelled = c.travelled || moved
 	c.routes = make([]*route, 0, len(entries)+1)
 	for _, e := range entries {
 		at := address{e.Name, strings.TrimSuffix(e.URL, "/")}
@@ -127,7 +140,9 @@ func (c *Client) setEntries(entries []Entry, chosen bool) {
 			c.detach(r)
 		}
 	}
-	c.steer()
+	if c.steer(); moved {
+		c.leaveSites()
+	}
 }
 
 // Entry names the entry that calls go to now.
@@ -143,7 +158,7 @@ func (c *Client) Entry() string {
 // needs reports whether an entry must be held even if it is no longer near: it is home, or it alone has what the Client has seen of a group.
 func (c *Client) needs(r *route) bool {
 	for _, g := range c.groups {
-		if g.tied && g.site == r.link && r.link != nil && (g.unsaved != nil || c.elapsed()-g.used < recentUse) {
+		if g.tied && g.site == r.link && r.link != nil && c.elapsed()-g.used < recentUse {
 			return true
 		}
 	}

@@ -9,34 +9,34 @@ import (
 
 // standIn gives the call that keeps this one's place, if an attempt could yet land behind a later write.
 //
-// In a causal group it is the same write again, since a site may have shown that to others. Otherwise, or if the write is
-// now barred, it is a call-off: that has no argument, never runs, and is answered once no attempt of the write can.
+// In a causal group it is the same write again, so that a cut-off site can settle it too: a stamped write is applied, and the owner
+// fences any other. Otherwise it is a call-off, which never runs, and is answered once no attempt of the write can.
+// So is a write whose session has lost what it had seen. Only that keeps its argument, by which a site can tell that it is stamped.
 func (op *operation) standIn(end *call.Reply) *operation {
-	mayCallOff := op.group.ownerRunsWrites()
-	stub := &operation{request: op.request, mintedAt: op.mintedAt, serial: op.serial, losses: op.losses, done: func(Reply, error) {}, maybe: true, finished: true}
-	stub.place = place{nonce: op.nonce, givenUp: true, callOff: op.callOff || mayCallOff}
+	stub := &operation{request: op.request, mintedAt: op.mintedAt, raise: op.raise, reused: op.reused, serial: op.serial, losses: op.losses, done: func(Reply, error) {}, maybe: true, finished: true}
+	stub.place = place{nonce: op.nonce, givenUp: true, callOff: op.callOff, borrows: op.borrows || op.group.ownerRunsWrites()}
 	switch writes, known := op.client.pool.methods.writes(&op.request); {
 	case op.client.closing, end.Saved != 0:
 		return nil
-	case op.givenUp && end.Err != nil && (barred(end.Err) || end.Err.Code == SessionLost):
+	case op.givenUp && barred(end.Err):
+		stub.borrows = true
+	case op.givenUp && end.Err != nil && end.Err.Code == SessionLost:
 		stub.callOff = true
 	case op.givenUp:
 		if end.Err == nil || !op.curable(end.Err) {
 			return nil
 		}
-	case mayCallOff && end.Err != nil && end.Err.Code == RequestExpired:
+	case op.group.ownerRunsWrites() && end.Err != nil && end.Err.Code == RequestExpired:
 		return nil
 	case known && !writes && !op.sentAsWrite:
 		return nil
 	case !op.unsettled(end.Err):
 		return nil
 	case known && !writes: // one attempt has met code that reads, and another may have met code that writes
-		stub.callOff = true
-	case !op.doubtful(): // only another Client's run is in doubt, and the caller expects no further one
-		stub.callOff = true
+		stub.borrows = true
 	}
-	if stub.callOff {
-		stub.request.Argument = nil
+	if stub.borrows {
+		stub.callOff, stub.request.Argument = true, nil
 	}
 	stub.request.Timeout, stub.request.Once = withTimeToCarry(call.DefaultTimeout, &stub.request), false
 	return stub
@@ -44,16 +44,22 @@ func (op *operation) standIn(end *call.Reply) *operation {
 
 // unsettled reports whether a run under the call's ID may still take effect.
 func (op *operation) unsettled(err *Error) bool {
-	return op.doubtful() && op.sentInLine || op.mayRepeatLocalWrite() && err != nil && err.Code != Conflict
+	switch {
+	case op.doubtful() && op.sentInLine:
+		return true
+	case err == nil || err.Code == Conflict || err.Code == FunctionError:
+		return false
+	}
+	return op.reused && err.Code == StaleID || op.mayRepeatLocalWrite()
 }
 
-// mayRepeatLocalWrite reports whether a site may hold another Client's run under this call's ID. Such an ID is older than the session that came with it.
+// mayRepeatLocalWrite reports whether a site may hold an earlier Client's run under this call's ID, which no stop would reach.
 func (op *operation) mayRepeatLocalWrite() bool {
-	if !op.reused || op.group.ownerRunsWrites() || op.group.addedAt.IsZero() {
+	if !op.reused || !op.group.causal || op.group.ownerRunsWrites() {
 		return false
 	}
 	made, dated := schema.TimeOfID(op.request.ID)
-	return !dated || !made.After(op.group.addedAt)
+	return dated && made.UnixMilli() <= op.group.takenOverMs
 }
 
 // barred reports whether a call's method is gone, or is no longer the caller's to call.
@@ -77,7 +83,7 @@ func (c *Client) settle(l *line) {
 		return
 	}
 	for _, op := range slices.Clone(l.givenUp) {
-		if op.client == nil && (!op.callOff || op.borrowMethod(&c.pool.methods)) {
+		if op.client == nil && (!op.borrows || op.borrowMethod(&c.pool.methods)) {
 			if op.finished = false; c.enlist(op) {
 				op.try()
 			}

@@ -46,8 +46,12 @@ func TestAWriteThatCannotBeSentAgainIsCalledOff(t *testing.T) {
 			p, id, next := r.doubted(call.Causal)
 			later := begin(p, put("new"))
 			r.answer(next("old"), refusal(code, call.Causal))
-			off := next("")
-			if calls := r.a.Received(); off.ID != id || off.Method != "put" || off.Session != "" || !off.Order.CallOff || len(calls) != 4 {
+			method, argument := "put", ""
+			if code == call.SessionLost {
+				method, argument = "mine", "old"
+			}
+			off := next(argument)
+			if calls := r.a.Received(); off.ID != id || off.Method != method || off.Session != "" || !off.Order.CallOff || len(calls) != 4 {
 				r.Fatalf("after %s the entry got %+v", code, calls)
 			}
 			r.answer(off, call.Reply{Level: call.Causal})

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -45,86 +44,6 @@ func TestALargeArgumentIsNotHedgedWhileItMayBeOnItsWay(t *testing.T) {
 	if got := len(r.b.Received()); got != 1 {
 		t.Errorf("%d calls were hedged", got)
 	}
-}
-
-func TestAPassOverKeptWritesGoesOnWhereItStopped(t *testing.T) {
-	bothWays(t, func(r *rig) {
-		saves(r.a, call.SavedLocal)
-		p := r.player(r.a)
-		for i := range 5 {
-			r.call(p, put(fmt.Sprint(i)))
-		}
-		r.b.Script(func(req call.Request, done func(call.Reply)) {
-			if len(r.b.Calls)%3 == 0 {
-				refuse(call.Overloaded, false)(req, done)
-			} else {
-				done(causal(call.SavedLocal, "b"+string(req.Argument)))
-			}
-		})
-		p.SetEntries(entries(r.b)...)
-		r.a.Stop()
-		r.call(p, put("last"))
-		for _, c := range r.b.Received() {
-			if string(c.Argument) == "2" && !strings.Contains(c.Session, "b1") && !strings.Contains(c.Session, "~b2") {
-				r.Errorf("a write is sent again without the one before: %q", c.Session)
-			}
-		}
-		saves(r.b, call.SavedYes)
-	})
-}
-
-func TestReconnectionsLeaveRoomForTheNextSitesReceipt(t *testing.T) {
-	r := start(t, client.Config{})
-	way := newRelay(t, r.a.URL)
-	saves(r.a, call.SavedLocal)
-	saves(r.b, call.SavedLocal)
-	p, get := r.pool.NewClient(client.Options{Entries: []client.Entry{{URL: way.URL}}}), read("g")
-	get.Argument = []byte("read")
-	r.call(p, put("1"))
-	for _, n := range []*apitest.Node{r.a, r.a, r.a, r.a, r.a, r.a, r.a, r.a, r.b, r.c} {
-		n.Script(func(req call.Request, done func(call.Reply)) {
-			reply := call.Reply{Level: call.Causal, Node: n.Name, Session: n.Name}
-			if req.Method == "put" {
-				reply.Saved = call.SavedLocal
-			}
-			done(reply)
-		})
-		way.leadTo(n.URL)
-		r.call(p, get)
-	}
-	if got := r.c.Received()[0].Session; !strings.HasSuffix(got, "~b") {
-		t.Errorf("the third site is sent %q", got)
-	}
-	saves(r.c, call.SavedYes)
-}
-
-func TestAClientThatKeepsAllTheWritesItMayStillReads(t *testing.T) {
-	r := start(t, client.Config{})
-	r.a.Script(func(req call.Request, done func(call.Reply)) {
-		switch {
-		case req.Method == "get":
-			done(causal(0, "a"))
-		case req.Order.Read:
-			refuse(call.OutOfTurn, false)(req, done)
-		default:
-			done(causal(call.SavedLocal, "a"))
-		}
-	})
-	p, unknown := r.player(r.a), put("")
-	for range 1024 {
-		r.call(p, put(""))
-	}
-	unknown.Method = "mine"
-	for _, write := range []client.Request{put(""), unknown} {
-		if err := (<-begin(p, write)).Err; err == nil || err.Code != call.Overloaded || err.MaybeApplied {
-			t.Errorf("%s gave %+v", write.Method, err)
-		}
-	}
-	r.call(p, read("g"))
-	if r.firstResultOf(p) != "a" {
-		t.Error("a watch was refused")
-	}
-	saves(r.a, call.SavedYes)
 }
 
 func TestOneLostSessionFailsOneCall(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 )
 
 // Entry a is cut off while it has a read, and b answers another meanwhile. Neither has the state that the other's answer rests on.
@@ -25,23 +24,20 @@ func TestCallsThatOverlapAsACutBeginsLeaveASessionThatSomeEntryServes(t *testing
 	once := read("g")
 	once.Once = true
 	held := make(chan func(), 1)
-	r.a.Script(func(req call.Request, done func(call.Reply)) { held <- func() { side("inside", "outside")(req, done) } })
-	r.b.Script(side("outside", "inside"))
+	r.a.Script(func(req call.Request, done func(call.Reply)) {
+		held <- func() { side("inside.sheet", "outside")(req, done) }
+	})
+	r.b.Script(side("outside", "inside.sheet"))
 	first := begin(p, once)
 	answer := <-held
-	r.a.Script(side("inside", "outside"))
+	r.a.Script(side("inside.sheet", "outside"))
 	r.a.API.Health("a", false)
 	r.awaitEntry(p, r.b)
 	second := begin(p, once)
 	r.Turn(answer)
 	<-first
 	<-second
-	knownbug.Shows(t, "overlapping-calls-split-a-session", func() (err error) {
-		for range 4 {
-			if err = errOf(<-begin(p, once)); err == nil {
-				break
-			}
-		}
-		return err
-	})
+	if err := errOf(<-begin(p, read("g"))); err != nil {
+		t.Error(err)
+	}
 }

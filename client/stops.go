@@ -16,7 +16,7 @@ type stops map[string]uint64
 // noteFailure is for a write that won't be sent, or won't be again.
 func (op *operation) noteFailure(err *Error) {
 	writes, known := op.client.pool.methods.writes(&op.request)
-	stopped := err.Code == Conflict || err.Code == FunctionError && op.group.ownerRunsWrites()
+	stopped := err.Code == Conflict || err.Code == StaleID || err.Code == FunctionError && op.group.ownerRunsWrites()
 	if !op.reused || op.request.Unordered || known && !writes || stopped {
 		return
 	}

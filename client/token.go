@@ -16,8 +16,10 @@ const renewPause = time.Second
 
 // roams reports whether a token is a player's or a game server's. Any other may be the admin's, which goes only where it is sent.
 func roams(token string) bool {
-	return strings.Count(token, ".") == 2 || strings.HasPrefix(token, "server_")
+	return isJWT(token) || strings.HasPrefix(token, "server_")
 }
+
+func isJWT(token string) bool { return strings.Count(token, ".") == 2 }
 
 // expiryOf gives the end of a JWT, or zero.
 func expiryOf(token string) time.Time {
@@ -62,6 +64,12 @@ func (t *tokens) get(ctx context.Context) (string, *Error) {
 		return "", call.Errorf(Unauthenticated, "the token source gave no token: %v", t.failure)
 	}
 	return t.current, nil
+}
+
+func (t *tokens) arePlayers() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return isJWT(t.current)
 }
 
 // refused says that the current token is no good.

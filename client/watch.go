@@ -61,7 +61,7 @@ func (op *operation) takeResult(a *attempt, reply Reply) {
 	}
 	if op.failures = 0; !a.outrun || op.chasing {
 		reply.SessionLost = a.losses > op.losses
-		op.losses, op.repaired, op.resumed = a.losses, false, true
+		op.losses, op.resumed = a.losses, true
 		op.group.told = max(op.group.told, a.losses)
 		op.push(reply)
 	}

@@ -158,10 +158,13 @@ func (w *web) call(ctx context.Context, base string, req *call.Request) (reply c
 	if req.Bulk {
 		header.Set(schema.Bulk, "1")
 	}
+	if req.Raise {
+		header.Set(schema.Raise, "1")
+	}
 	if req.Session != "" {
 		header.Set(schema.Session, req.Session)
 	}
-	header.Set(schema.SentMs, strconv.FormatInt(w.clock.latest().UnixMilli(), 10))
+	header.Set(schema.SentMs, strconv.FormatInt(w.clock.sentAlone().UnixMilli(), 10))
 	if req.Order.Nonce != 0 || req.Order.Read {
 		header.Set(schema.Order, record.FormatOrder(req.Order))
 	}

@@ -117,7 +117,7 @@ func (c *city) moveTo(p *phone, node string) {
 	p.awaitEntry(node)
 }
 
-// kv makes a new group of the sample of that name, which declares local writes.
+// kv makes a new group of the sample of that name. A cut-off site takes puts of its keys that begin with "local/".
 func (c *city) kv(level client.Level) group {
 	g := group{"kv", rand.Text()}
 	localtest.Eventually(c, func() error { return c.admin.Create(c.Context(), g[0], g[1], level) })

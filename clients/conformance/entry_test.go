@@ -24,8 +24,7 @@ type stage struct {
 	a, b, c *entry
 	expired atomic.Bool // a client's first token has, for requests over HTTP
 
-	mu   sync.Mutex // held while a script runs
-	skew time.Duration
+	mu sync.Mutex // held while a script runs
 }
 
 type entry struct {
@@ -37,6 +36,7 @@ type entry struct {
 	script     func(*attempt)
 	attempts   []*attempt
 	pings      int
+	skew       time.Duration // of its time
 	approaches []record.Record
 	sockets    []*websocket.Conn
 	notices    []record.Record // for each new socket
@@ -104,7 +104,9 @@ func (e *entry) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if r.URL.Path != record.Path {
-		_ = json.NewEncoder(w).Encode(map[string]any{"entries": []any{map[string]string{"name": e.name, "url": e.url}}, "names": []string{"minted"}})
+		var now int64
+		e.stage.locked(func() { now = e.now() })
+		_ = json.NewEncoder(w).Encode(map[string]any{"time": now, "entries": []any{map[string]string{"name": e.name, "url": e.url}}, "names": []string{"minted"}})
 		return
 	}
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{record.Subprotocol}})
@@ -129,8 +131,10 @@ func (e *entry) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func (e *entry) now() int64 { return time.Now().Add(e.skew).UnixMilli() }
+
 func (e *entry) hear(socket *websocket.Conn, r record.Record) {
-	now := time.Now().Add(e.stage.skew).UnixMilli()
+	now := e.now()
 	switch r.Type {
 	case record.Auth:
 		e.sockets = append(e.sockets, socket)
@@ -221,11 +225,19 @@ func (a *attempt) reply(reply call.Reply) {
 	a.tag = 0
 }
 
+// sheet ends the tokens of a cut-off site.
+const sheet = ".sheet"
+
 // answer gives the entry's name as the result, and that with the argument as the session token. Only "get" and "look" are reads.
 func (a *attempt) answer(level call.Level, saved call.Saved) {
 	reply := call.Reply{Level: level, Result: []byte(a.entry.name), Session: a.entry.name + string(a.Argument)}
+	if saved == call.SavedLocal {
+		reply.Session += sheet
+	}
 	switch {
-	case a.Method == "get" || a.Method == "look" || a.Order.CallOff:
+	case flushes(a) && saved == call.SavedLocal:
+		a.refuse(call.NoQuorum)
+	case a.Method == "get" || a.Method == "look" || flushes(a) || a.Order.CallOff:
 		a.reply(reply)
 	case a.Order.Read:
 		a.refuse(call.OutOfTurn)

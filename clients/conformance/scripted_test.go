@@ -35,31 +35,40 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("one read fails though a watch heard of the loss first", func(s *stage) { callIsTold(s, "get") })
 		tell("one write fails though a watch heard of the loss first", func(s *stage) { callIsTold(s, "put") })
 		tell("a given-up write is called off though a watch heard of the loss first", givenUpAfterLoss)
-		tell("a local write is not sent ahead of an earlier one", localKeepsItsTurn)
-		tell("a kept write follows one that was saved beside it", keptFollowsSaved)
-		tell("kept writes go again in order, with their receipts", receipts)
-		tell("a client that keeps all it may still reads", fullClient)
-		tell("a flush tries the standby, and names every refused write", flushing)
-		tell("a kept write follows one that was refused when sent again", refusedKeptWrite)
-		tell("a repeat that fails is settled before the next write", failedRepeat)
-		tell("a repeat that no owner has answered is settled too", unservedRepeat)
+		tell("a repeat that fails is stopped by the next write", failedRepeat)
+		tell("a repeat that no owner has answered is stopped too", unservedRepeat)
 		tell("a write stops the repeats before it, however many have failed", manyFailedRepeats)
 		tell("a write carries no long ID among its stops", longFailedRepeat)
-		tell("a session that is stored after a flush fits its site, and others", storedSessionFitsItsSite)
-		tell("the repeat of a client's first call is settled too", repeatOfAFirstCall)
 		tell("a write in doubt is called off once its session is lost", doubtfulWriteMeetsALoss)
-		tell("an ID that only looks like a UUIDv7 counts as old", repeatUnderAnIDLikeAUUID)
-		tell("repeats go on behind one that is refused", repeatBehindARefusedOne)
 		tell("a refused write under a new ID holds up no other", refusalOfANewID)
 		tell("a group stays with its cut-off site from the next cell", siteIsKeptInTheNextCell)
-		tell("a flush leaves a session that the cut-off site serves", flushKeepsTheSite)
-		tell("a flush leaves a session that other sites serve", flushLetsThePlayerLeave)
-		tell("a flush leaves a session that outlasts its site's disk", flushOutlastsTheSitesDisk)
+		tell("a local write is never sent again", nothingIsSentAgain)
+		tell("answers from both sides of a cut leave a session that one side serves", answersFromBothSides)
+		tell("a flush waits until the session names no sheet", flushWaitsForTheSheet)
+		tell("a flush tells of a lost sheet", func(s *stage) { flushTellsOfALoss(s, sheetIsGone, false) })
+		tell("a flush tells of a lost sheet though a call heard first", func(s *stage) { flushTellsOfALoss(s, sheetIsGone, true) })
+		tell("a flush tells of a deleted group", func(s *stage) { flushTellsOfALoss(s, refuse(call.NotFound), false) })
+		tell("closing reports a session that another client can flush", closingReportsTheSession)
+		tell("a session may be given up in the next cell", func(s *stage) { sessionIsGivenUp(s, func(p *phone) { s.moveTo(p, s.b, s.a) }) })
+		tell("a session may be given up when its site is out of reach", func(s *stage) {
+			sessionIsGivenUp(s, func(p *phone) { s.a.stop(); s.b.gets("the watch", anything) })
+		})
+		tell("the unanswered write of a given-up session is called off", unansweredWriteOfAGivenUpSession)
+		tell("a late answer ties no player to the cell that it has left", lateAnswerTiesNoPlayerToItsOldCell)
+		tell("IDs rise, also past the program's own", idsRise)
+		tell("a player's stale write goes on, in its turn, under a higher ID", func(s *stage) { staleID(s, s.attachPlayer(s.a), false) })
+		tell("a server's stale write goes on, in its turn, and asks to be raised", func(s *stage) { staleID(s, s.attach(s.a), true) })
+		tell("a stale write that may have run keeps its ID, and is settled", staleIDInDoubt)
+		tell("a raised write is settled as one", raisedWriteIsSettledAsRaised)
+		tell("writes go on at a cut-off site behind one that was lost", updateLostAsTheCutBegins)
+		tell("they go on behind the failed repeat of an earlier client's write", repeatOfAnEarlierClientsWrite)
 		tell("a watch finds the cut-off site of an added session", watchFindsTheSiteOfAnAddedSession)
 		tell("one loss fails one call, though others ran beside it", lossBesideOtherCalls)
 		tell("a flush sounds a socket that leaves it waiting", flushSoundsItsSocket)
 		tell("refused watches are tried again at one pace", refusedWatches)
 		tell("an entry that was frozen doesn't take a call's time back", entryThatWasFrozen)
+		tell("a new client sends no time until two nodes have told it", firstEntryWasFrozen)
+		tell("the device's date stands in for a second node, if there is none", ownDateStandsInForAStandby)
 		tell("a given-up write that is now refused is called off", callOff)
 		tell("given-up calls hold up no method that is new", manyGivenUp)
 		tell("a read that has become a write keeps its order", readBecomesWrite)
@@ -75,7 +84,7 @@ func (a *attempt) carries(token string) bool {
 }
 
 func retriesKeepTheirID(s *stage) {
-	s.locked(func() { s.skew = 48 * time.Hour })
+	s.locked(func() { s.a.skew = 48 * time.Hour })
 	passing := []call.Code{call.NoQuorum, call.Stale, call.Timeout, call.SessionBehind, call.Overloaded}
 	s.a.plays(func(a *attempt) {
 		if n := len(s.a.attempts) - 1; a.Method == "put" && n <= len(passing) {
@@ -348,7 +357,7 @@ func givenUpAfterLoss(s *stage) {
 	watchHearsOfLoss(s, p)
 	p.start(g, "put", "new").fails("session_lost")
 	p.call(g, "put", "newer")
-	equal(s, "repeats without what the write had seen", len(s.a.got(func(a *attempt) bool { return a.is("old") && !a.carries("aseen") })), 0)
+	equal(s, "repeats without what the write had seen", len(s.a.got(func(a *attempt) bool { return a.is("old") && !a.carries("aseen") && !a.Order.CallOff })), 0)
 }
 
 // inTurn answers a write only after those that it names.
@@ -364,104 +373,12 @@ func inTurn(script func(*attempt)) func(*attempt) {
 	}
 }
 
-func localKeepsItsTurn(s *stage) {
-	s.a.plays(func(a *attempt) {
-		if !a.is("1") {
-			keep(a)
-		}
-	})
-	s.b.plays(inTurn(save))
-	p := s.attach(s.a)
-	first, second := p.start(g, "put", "1"), p.start(g, "put", "2")
-	s.a.gets("the second write", with("2"))
-	p.call(other, "get", "") // answers come in order, so the local one has been heard
-	s.a.stop()
-	s.moveTo(p, s.b)
-	first.must()
-	second.must()
-	p.do("flush")
-	equal(s, "the first write to run", string(s.b.gets("a write", func(a *attempt) bool { return len(a.Order.After) == 0 }).Argument), "1")
-}
-
-func keptFollowsSaved(s *stage) {
-	s.b.plays(save)
-	p := s.attach(s.a)
-	first, second := p.start(g, "put", "1"), p.start(g, "put", "2")
-	s.a.gets("the second write", with("2"))
-	s.a.plays(func(a *attempt) {
-		a.answer(call.Causal, map[bool]call.Saved{true: call.SavedYes, false: call.SavedLocal}[a.is("1")])
-	})
-	first.must()
-	second.must()
-	s.a.stop()
-	s.moveTo(p, s.b)
-	p.do("flush")
-	kept := s.b.gets("the kept write", with("2"))
-	equal(s, "it follows the first, with its receipt: "+kept.Session, kept.carries("a1") && kept.carries("~a2") && !kept.carries("a2"), true)
-}
-
-func receipts(s *stage) {
-	s.a.plays(keep)
-	p := s.attach(s.a)
-	for _, argument := range []string{"1", "2", "3"} {
-		p.call(g, "put", argument)
-	}
-	for range 8 { // as many receipts as count
-		s.a.hangUp()
-		p.call(g, "get", "")
-	}
-	s.a.stop()
-	s.b.plays(func(a *attempt) {
-		if len(s.b.attempts)%3 == 0 { // a pass that began anew each time would never end
-			a.refuse(call.Overloaded)
-		} else {
-			keep(a)
-		}
-	})
-	s.moveTo(p, s.b)
-	p.call(g, "get", "")
-	third := s.b.gets("the third write", with("3"))
-	equal(s, "it follows the second, with a's receipt: "+third.Session, third.carries("b2") && third.carries("~a3"), true)
-
-	s.b.stop()
-	s.c.plays(save)
-	s.moveTo(p, s.c)
-	p.do("flush")
-	first := s.c.gets("a write", anything)
-	equal(s, "the first write has both receipts: "+first.Session, first.carries("~a1") && first.carries("~b1"), true)
-}
-
-func fullClient(s *stage) {
-	s.a.plays(keep)
-	p := s.attach(s.a)
-	for range 1024 {
-		p.call(g, "put", "")
-	}
-	for _, method := range []string{"put", "unknown"} {
-		equal(s, "applied", p.start(g, method, "").fails("overloaded").applied, "no")
-	}
-	p.call(g, "get", "")
-	p.watch(g, "get", "").shows("a")
-}
-
-func flushing(s *stage) {
-	s.a.plays(keep)
-	p := s.attach(s.a)
-	ids := []string{p.call(g, "put", "1").id, p.call(g, "put", "2").id, p.call(other, "put", "3").id}
-	s.b.plays(refuse(call.FunctionError))
-	s.moveTo(p, s.a, s.b)
-	refusal := p.send("flush").fails("function_error")
-	for _, id := range ids {
-		equal(s, refusal.detail+" names "+id, strings.Contains(refusal.detail, id), true)
-	}
-}
-
 func callOff(s *stage) {
 	for _, code := range []call.Code{call.SessionLost, call.Forbidden, call.NotFound} {
 		e := s.newEntry("a")
 		e.plays(inTurn(func(a *attempt) {
 			switch {
-			case a.Method != "mine":
+			case a.Method != "mine" || a.Order.CallOff:
 				save(a)
 			case a.Order.GivenUp:
 				a.refuse(code)
@@ -472,7 +389,11 @@ func callOff(s *stage) {
 		old := giveUp(p, g, "mine", "old")
 		p.start(g, "put", "new")
 		off := e.gets("a call-off", func(a *attempt) bool { return a.Order.CallOff })
-		equal(s, "the call-off", [4]string{off.ID, off.Method, off.Session, string(off.Argument)}, [4]string{old.id, "put"})
+		want := [4]string{old.id, "put"}
+		if code == call.SessionLost {
+			want = [4]string{old.id, "mine", "", "old"}
+		}
+		equal(s, "the call-off", [4]string{off.ID, off.Method, off.Session, string(off.Argument)}, want)
 	}
 }
 

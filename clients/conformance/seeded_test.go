@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -58,13 +57,16 @@ func seededJourney(c *city, seed uint64) {
 		reader.addSession(j.group, j.phone.session(j.group))
 		reader.call(j.group, "put", putting("end")) // which follows all that this site holds
 		for leg := range legs {
-			equal(c, fmt.Sprint("the key of leg ", leg, " at ", node), reader.call(j.group, "get", fmt.Sprintf(`{"key":"%d"}`, leg)).text, value("last"))
+			equal(c, fmt.Sprint("the key of leg ", leg, " at ", node), reader.call(j.group, "get", fmt.Sprintf(`{"key":%q}`, keyOfLeg(leg))).text, value("last"))
 		}
 	}
 }
 
+// A cut-off site takes the writes of most legs, and only the owner those of the others.
+func keyOfLeg(leg int) string { return fmt.Sprint([]string{"local/", "local/", ""}[leg%3], leg) }
+
 func (j *journey) travel(leg int) {
-	j.key, j.writes = strconv.Itoa(leg), nil
+	j.key, j.writes = keyOfLeg(leg), nil
 	j.awaitSite(j.entries[0], j.group, j.phone)
 	if j.IntN(4) > 0 {
 		j.Fault("partition", j.entries[0])
@@ -127,25 +129,17 @@ func (j *journey) deploy() {
 	}
 }
 
-// restartTheApp repeats the writes that were left unsaved, and those after them that may not have run.
+// restartTheApp hands the session over, and repeats the writes that may not have run.
 func (j *journey) restartTheApp() {
-	unsaved, next := j.phone.send("close").must(), j.adapter.start(j, j.Token)
+	j.phone.do("close")
+	next := j.adapter.start(j, j.Token)
 	next.connect(j.Node("r1").URL).must()
 	j.setEntries(next, j.radio, j.entries[0])
-	if len(unsaved) == 0 {
-		next.addSession(j.group, j.phone.session(j.group))
-	}
-	for write := range slices.Chunk(unsaved, 2) {
-		next.addSession(j.group, write[1])
-	}
+	next.addSession(j.group, j.phone.session(j.group))
 	j.phone = next
 	for _, w := range j.writes {
-		ended, id := w.call.wait(), w.call.outcome.id
-		if ended.code == "" {
-			id = w.call.reply().id
-		}
-		if ended.applied == "unknown" || slices.Contains(unsaved, id) {
-			w.call = next.startWith(j.group, "put", w.argument, j.patience(), id)
+		if ended := w.call.wait(); ended.applied == "unknown" {
+			w.call = next.startWith(j.group, "put", w.argument, j.patience(), ended.id)
 		}
 	}
 }

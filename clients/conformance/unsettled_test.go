@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -9,52 +10,25 @@ import (
 	"tagalong/internal/session"
 )
 
-// The first site may still commit a write that the next one refuses.
-func refusedKeptWrite(s *stage) {
-	for _, code := range []call.Code{call.FunctionError, call.Forbidden, call.NotFound, call.RequestExpired} {
-		site, next := s.newEntry("a"), s.newEntry("b")
-		p := s.attach(site)
-		first, second := p.start(g, "put", "1"), p.start(g, "put", "2")
-		site.gets("the second write", with("2"))
-		site.plays(keep)
-		first.must()
-		second.must()
-		site.stop()
-		next.plays(func(a *attempt) {
-			if a.is("1") {
-				a.refuse(code)
-			} else {
-				save(a)
-			}
-		})
-		s.moveTo(p, next)
-		p.send("flush").fails(string(code))
-		kept := next.gets("the second write", with("2"))
-		equal(s, "it follows the first site's run of the refused write: "+kept.Session, kept.carries("a1"), true)
-	}
-}
-
-// A site that is cut off may hold the run of another client's call under the same ID.
+// Another client's attempt under the same ID may still be on its way.
 func failedRepeat(s *stage) {
 	for _, code := range []call.Code{call.FunctionError, call.Forbidden, call.RequestExpired, call.SessionLost} {
 		e := s.newEntry("a")
 		p := refusing(s, e, code)
-		p.addSession(g, "handed")
 		equal(s, "applied", p.startWith(g, "put", "refused", timeout, "repeat").fails(string(code)).applied, "unknown")
 		p.call(g, "put", "new")
-		settling := e.got(givenUp)
-		equal(s, "the repeat was settled", len(settling) > 0 && settling[0].ID == "repeat", true)
-		equal(s, "it was called off after "+string(code), settling[0].Order.CallOff || code == call.RequestExpired, true) // which can't run
+		settled := code == call.RequestExpired && len(e.got(givenUp)) > 0 // which says that this attempt may have run too
+		equal(s, "it is stopped after "+string(code), settled || slices.Contains(e.stopsOf("new"), "repeat"), true)
 	}
 }
 
-// Settling waits for every site, so a program that makes its own IDs must not pay it for each refusal.
+// Settling costs a round trip, which a program that makes its own IDs must not pay for each refusal.
 func refusalOfANewID(s *stage) {
-	p := refusing(s, s.a, call.FunctionError)
-	p.startWith(g, "put", "refused", timeout, "mine").fails("function_error")
+	p := refusing(s, s.a, call.Forbidden)
+	p.startWith(g, "put", "refused", timeout, "mine").fails("forbidden")
 	p.addSession(g, "stored")
 	time.Sleep(100 * time.Millisecond)
-	p.startWith(g, "put", "refused", timeout, uuid.Must(uuid.NewV7()).String()).fails("function_error")
+	p.startWith(g, "put", "refused", timeout, uuid.Must(uuid.NewV7()).String()).fails("forbidden")
 	p.call(g, "put", "new")
 	if len(s.a.got(with("refused"))) == 2 { // an attempt that a busy machine has lost is rightly settled
 		equal(s, "attempts to settle", len(s.a.got(givenUp)), 0)

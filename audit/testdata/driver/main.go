@@ -79,7 +79,7 @@ func main() {
 		case "close":
 			o := outcome{Tag: c.Tag}
 			if unsaved, ok := errors.AsType[*client.UnsavedError](player.Close()); ok {
-				o.Unsaved = len(unsaved.Writes)
+				o.Unsaved = len(unsaved.Groups)
 			}
 			tell(o)
 		case "flood":

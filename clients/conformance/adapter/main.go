@@ -55,6 +55,9 @@ func (a *adapter) obey(t tag, verb string, o []string) {
 	case "follow":
 		a.Follow(o[0], o[1])
 		t.print("ok")
+	case "give-up-when-behind":
+		a.GiveUpWhenBehind(o[0], o[1])
+		t.print("ok")
 	case "call":
 		req := request(o)
 		req.Timeout, req.ID = time.Duration(number(o[4]))*time.Millisecond, o[5]
@@ -106,8 +109,8 @@ func (a *adapter) watch(ctx context.Context, t tag, req client.Request) {
 func (a *adapter) close(t tag) {
 	var fields []string
 	if unsaved, ok := errors.AsType[*client.UnsavedError](a.Close()); ok {
-		for i, write := range unsaved.Writes {
-			fields = append(fields, write.ID, unsaved.Sessions[i])
+		for _, g := range unsaved.Groups {
+			fields = append(fields, g.Function, g.Group, g.Session)
 		}
 	}
 	t.print("ok", fields...)

@@ -9,6 +9,9 @@ namespace Tagalong
     /// <summary>One call: tried again, and at a second entry, under one request ID until it is answered or its time is up.</summary>
     internal sealed class Call : Operation
     {
+        /// <summary>Runs no code, and is answered once its session's local writes are saved.</summary>
+        public const string FlushMethod = "$flush";
+
         private const double LongestAttemptMs = 60_000;
         /// <summary>Time past the deadline for an entry's own account of it to arrive, which may say that nothing was applied.</summary>
         private const double GraceMs = 250;
@@ -38,6 +41,8 @@ namespace Tagalong
         /// <summary>Of its session, before it began.</summary>
         private int losses;
         private bool hedged;
+        /// <summary>It asks the owner for a stamp above its keys'.</summary>
+        private bool raise;
         /// <summary>It has no place, and so must not run as a write.</summary>
         private bool asRead;
         /// <summary>An attempt has gone with its place, and so could write.</summary>
@@ -64,10 +69,13 @@ namespace Tagalong
         {
             get
             {
-                if (id == "") (id, mintedAtOffset) = (Context.Clock.NewId(), Context.Clock.OffsetMs);
+                if (id == "") (id, mintedAtOffset) = (Past.Ids.Next(Context.Clock.Now), Context.Clock.OffsetMs);
+                PassOwnId();
                 return id;
             }
         }
+
+        public override bool Flushes => Method == FlushMethod;
 
         public bool UnderWay => open.Count > 0;
 
@@ -80,15 +88,17 @@ namespace Tagalong
 
         private bool GivenUp => place?.GivenUp == true;
 
-        /// <summary>A site may hold another client's run under this call's ID. Such an ID is older than the session that came with it.</summary>
-        private bool MayRepeatLocalWrite => !Fresh && !Past.OwnerRunsWrites && Clock.TimeOf(id) <= Past.AddedAt;
-
-        /// <summary>It needs the token of the call before it.</summary>
-        public bool HandedOver => Past.Handover.Has(id);
+        /// <summary>A site may hold an earlier client's run under this call's ID, which no stop would reach.</summary>
+        private bool MayRepeatLocalWrite => !Fresh && Past.Causal && !Past.OwnerRunsWrites && RisingIds.TimeOf(id) <= Past.TakenOverAt;
 
         public async Task<T> Run<T>(Func<Delivery, T> wrap, CancellationToken token)
         {
-            if (HandedOver) Writes = true;
+            var (delivery, error) = await Begin(token);
+            return error == null ? wrap(delivery!) : throw error.For(token);
+        }
+
+        public Task<(Delivery?, TagalongException?)> Begin(CancellationToken token)
+        {
             // Even a refusal is work for the node. But a repeat needs its place in the line.
             if (began < Past.PausedUntil && !MayRepeatLocalWrite)
             {
@@ -97,12 +107,9 @@ namespace Tagalong
                 Deadline = RetryAt = began + HeldBackMs;
                 NoteFailure(LastError);
             }
-            else if (Join(Writes) is { } refusal) (LastError, Deadline) = (refusal, began);
+            else Join(Writes);
             Start(token);
-            var (delivery, error) = await outcome.Task;
-            if (error == null) return wrap(delivery!);
-            if (error.Code == ErrorCode.Cancelled && token.IsCancellationRequested) throw new OperationCanceledException(error.Message, error, token);
-            throw error;
+            return outcome.Task;
         }
 
         public override void Step()
@@ -138,27 +145,28 @@ namespace Tagalong
         {
             if (Finished) return;
             Finish();
-            if (place != null && !GivenUp) NoteFailure(error);
-            if (GivenUp && !Context.Closing && (error.Barred || error.Code == ErrorCode.SessionLost))
+            var barred = GivenUp && error.Barred;
+            var mustNotRun = barred || (GivenUp && error.Code == ErrorCode.SessionLost);
+            if (place != null && !Context.Closing && (mustNotRun || CouldLandLater(error)))
             {
-                place!.CallOff = true;
-                if (error.Barred) lender?.Fail(error);
-                GiveUp();
+                if (barred) lender?.Fail(error);
+                place.Borrows |= barred;
+                place.CallOff |= mustNotRun;
+                GiveUp(error);
             }
-            else if (place != null && CouldLandLater(error))
+            else if (place != null)
             {
-                // If only another client's run is in doubt, the caller expects no further one.
-                place.CallOff |= doubtful == 0 && !GivenUp;
-                GiveUp();
+                NoteFailure(error);
+                place.Leave();
             }
-            else place?.Leave();
             var maybeApplied = doubtful > 0 || (!Fresh && error.Code != ErrorCode.Conflict);
-            outcome.SetResult((null, new(error.Code, error.Detail, maybeApplied, Fresh && attempts == 0 ? null : id, error.RetryAfter)));
+            outcome.SetResult((null, new(error.Code, error.Detail, maybeApplied, (Fresh && attempts == 0) || id == "" ? null : id, error.RetryAfter)));
         }
 
         protected override void Finish()
         {
             base.Finish();
+            PassOwnId();
             Past.Dismiss(this);
             if (LastError?.Code != ErrorCode.Overloaded) Context.Budget.Earn();
         }
@@ -171,13 +179,16 @@ namespace Tagalong
             return true;
         }
 
-        /// <summary>Gives the refusal of a write that the client has no room to keep. A call that isn't known then goes as a read.</summary>
-        private TagalongException? Join(bool? writes)
+        private void Join(bool? writes)
         {
-            var refusal = Context.RefuseWrite(Past);
-            asRead = writes == false || refusal != null;
+            asRead = writes == false;
             if (!asRead && !unordered) place = Past.Line.Join(this, mayRead: writes != true);
-            return writes == true ? refusal : null;
+        }
+
+        /// <summary>Not at the call's start, since earlier calls may have yet to make their IDs.</summary>
+        private void PassOwnId()
+        {
+            if (!Fresh) Past.Ids.PassId(id, Context.Clock.Now);
         }
 
         /// <summary>Another entry is tried if all that have the call are out or unusually silent, or it is overdue.</summary>
@@ -220,8 +231,7 @@ namespace Tagalong
         {
             var askedAt = open[link] = Now;
             link.Attempts++;
-            var obstacle = await BringKeptWrites(link, connection);
-            var answer = Finished ? null : obstacle != null ? Answer.Of(obstacle) : await Send(link, connection);
+            var answer = await Send(link, connection);
             link.Attempts--;
             open.Remove(link);
             if (Finished) return;
@@ -237,19 +247,21 @@ namespace Tagalong
         /// <summary>Gives no answer if another attempt is due, with no pause.</summary>
         private async Task<Answer?> Send(Link link, Connection connection)
         {
-            // A watch has taken the loss out of the session, so no entry would tell this call.
+            // A loss has been taken out of the session, so no entry would tell this call.
             // A given-up write ends after any loss, since it would run without what it had seen.
             if ((Past.LossesFailed < Past.Losses || (GivenUp && losses < Past.Losses)) && place?.CallOff != true) return FailForLoss(new(ErrorCode.SessionLost, "a write that this session made or saw is gone"));
             var (sending, order) = place?.Send() ?? default;
-            var mendings = Past.Mendings;
             // A call-off changes nothing, so no past need hold it up.
-            var session = place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.Handover.SessionFor(Id, Past.SessionAt(link, Past.Seen));
+            var session = place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.Seen;
+            var sent = Past.Depart(link, connection, session);
             var request = new Request(Past.Name, Method, argument, session)
             {
                 Id = Id,
                 // A copy may answer a read only if no write can have its ID.
                 FreshId = Fresh && (asRead || (doubtful == 0 && !GivenUp)),
                 Order = order,
+                Raise = raise,
+                SentMs = SentAt(link),
                 AsRead = asRead || (place != null && order == null),
                 TimeoutMs = Math.Clamp(Deadline - Now, 1, LongestAttemptMs),
             };
@@ -258,14 +270,14 @@ namespace Tagalong
             attempts++;
             doubtful++;
             var answer = await connection.Call(request);
-            if (!Finished && answer.Saved == Saved.Local && place != null) await place.Head();
             if (Finished) return answer;
-            Past.Absorb(request, answer, link, connection, place == null ? new(Serial) : new(place.Serial, place.Follows, place.CallOff));
-            if (answer.Saved != Saved.None) Past.Handover.NoteSaved(Id, answer.Session);
+            answer = Past.Screen(sent, answer);
+            if (!Flushes) Past.Judge(link, answer);
+            Past.Absorb(sent, answer, byCall: true);
             if (order != null) Past.Line.Stops.NoteAnswer(sending, order, answer);
             if (answer.Error is not { } error) return answer;
             if (ChangedNothing(error)) doubtful--;
-            if (error.Code == ErrorCode.OutOfTurn)
+            if (error.Code == ErrorCode.OutOfTurn || (error.Code == ErrorCode.StaleId && Outbids(answer)))
             {
                 Writes = true;
                 if (asRead) return Rejoin();
@@ -274,12 +286,25 @@ namespace Tagalong
             }
             if (answer.SessionLost)
             {
-                if (Past.Handover.Mend(Id, answer.Session)) return null;
-                if (MayRepair(request.Session, mendings) || (!GivenUp && Past.Forgives(request.Session, answer))) return null;
+                if (Past.IsMendedSince(sent) || (!GivenUp && Past.Forgives(request.Session, answer))) return null;
                 if (!GivenUp) Past.Rewind(request.Session, answer);
                 return FailForLoss(error);
             }
+            if (open.Count == 1 && !Flushes && Past.LeavesIfBehind(answer)) return null;
             return await DropMisdatedId(error, connection) ? null : answer;
+        }
+
+        /// <summary>
+        /// Takes in that a key has a higher stamp than the call's ID, and reports whether the call can go on under a new one. A player gets
+        /// above the stamp by its ID. Any other caller asks the owner to raise the write, so that players can't drag its IDs ahead.
+        /// </summary>
+        private bool Outbids(Answer stale)
+        {
+            var player = Context.Tokens.ArePlayers;
+            if (player) Past.Ids.PassStamp(stale.StampMs);
+            if (!Fresh || doubtful > 0 || GivenUp) return false;
+            (id, raise, LastError) = ("", !player, stale.Error);
+            return true;
         }
 
         private Answer FailForLoss(TagalongException error)
@@ -322,7 +347,7 @@ namespace Tagalong
             {
                 return Answer.Of(new(ErrorCode.OutOfTurn, $"a deploy has turned \"{Method}\" into a write, and a later write has been started meanwhile"));
             }
-            if (Join(writes: true) is { } refusal) Fail(refusal);
+            Join(writes: true);
             return null;
         }
 
@@ -340,42 +365,49 @@ namespace Tagalong
             return true;
         }
 
-        private bool IsUnsettled(TagalongException error) => (doubtful > 0 && sentInLine) || (MayRepeatLocalWrite && error.Code != ErrorCode.Conflict);
+        private bool IsUnsettled(TagalongException error)
+        {
+            var repeats = MayRepeatLocalWrite || (!Fresh && error.Code == ErrorCode.StaleId);
+            return (doubtful > 0 && sentInLine) || (repeats && error.Code is not (ErrorCode.Conflict or ErrorCode.FunctionError));
+        }
 
         /// <summary>For a write that won't be sent, or won't be again.</summary>
         private void NoteFailure(TagalongException error)
         {
-            var stopped = error.Code == ErrorCode.Conflict || (error.Code == ErrorCode.FunctionError && Past.OwnerRunsWrites);
+            var stopped = error.Code is ErrorCode.Conflict or ErrorCode.StaleId || (error.Code == ErrorCode.FunctionError && Past.OwnerRunsWrites);
             if (!Fresh && !unordered && Writes != false && !stopped) Past.Line.Stops.Add(id, Past.Line.Sendings);
         }
 
         private bool CouldLandLater(TagalongException error)
         {
-            if (Context.Closing) return false;
             if (GivenUp) return Context.Tokens.Curable(error);
             var tooOld = error.Code == ErrorCode.RequestExpired && Past.OwnerRunsWrites;
             return IsUnsettled(error) && !tooOld && (sentAsWrite || Writes != false);
         }
 
-        private void GiveUp()
+        private void GiveUp(TagalongException? error = null)
         {
             if (place is not { } held) return;
-            held.CallOff |= Past.OwnerRunsWrites || Writes == false;
+            held.Borrows |= Past.OwnerRunsWrites || Writes == false;
+            held.CallOff |= held.Borrows;
+            if (error != null && held.CallOff) NoteFailure(error);
             held.GiveUp(() => Settle(held));
         }
 
         /// <summary>
         /// Sends the call again as given up, so that the group either shows that it has run or sees that it never will.
-        /// In a causal group that is the same write, since a site may have shown it to others. Otherwise, or if the write is
-        /// now barred, it is a call-off: that has no argument, and never runs.
+        ///
+        /// In a causal group that is the same write, so that a cut-off site can settle it too: a stamped write is applied, and the owner
+        /// fences any other. Otherwise it is a call-off, which never runs. So is a write whose session has lost what it had seen.
+        /// Only that keeps its argument, by which a site can tell that it is stamped.
         /// </summary>
         private void Settle(Place held)
         {
-            var later = held.CallOff ? held.Lender : null;
+            var later = held.Borrows ? held.Lender : null;
             var (method, bytes) = later == null ? (Method, argument) : (later.Method, Array.Empty<byte>());
             var options = new CallOptions { Id = id };
             options.Timeout += TimeSpan.FromMilliseconds(Connection.CarryMs(bytes.Length));
-            held.Holder = new Call(Context, Past, method, bytes, options) { place = held, lender = later, losses = losses, Fresh = Fresh };
+            held.Holder = new Call(Context, Past, method, bytes, options) { place = held, lender = later, losses = losses, raise = raise, Fresh = Fresh };
             held.Holder.Start(default);
         }
     }

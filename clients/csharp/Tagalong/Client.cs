@@ -16,7 +16,7 @@ namespace Tagalong
         private readonly Context context;
         private readonly Finder finder;
         private readonly Approaches approaches;
-        private readonly Saver saver;
+        private readonly Flusher flusher;
         private readonly IJson? json;
         private readonly Dictionary<(string, string), Names> names = new();
         private IDisposable? tending;
@@ -24,7 +24,7 @@ namespace Tagalong
         private Client(ClientOptions options)
         {
             context = new Context(options);
-            (finder, approaches, saver, json) = (new(context, options.Urls), new(context), new(context), options.Json);
+            (finder, approaches, flusher, json) = (new(context, options.Urls), new(context), new(context), options.Json);
             context.Routes.Changed += approaches.EntriesChanged;
             context.Routes.Changed += () => context.Operations.ToList().ForEach(operation => operation.Step());
             context.Tokens.Renewed += token => context.Routes.Links.ToList().ForEach(link => link.Authenticate(token));
@@ -37,8 +37,8 @@ namespace Tagalong
             return context.Routes.Home?.Connection?.Node;
         });
 
-        /// <summary>How many writes are so far held only by a cut-off site and this client.</summary>
-        public int Unsaved => context.Loop.Run(() => context.Unsaved);
+        /// <summary>Counts the groups in which the player has made or seen a local write, and has yet to hear that it is saved.</summary>
+        public int Unsaved => context.Loop.Run(() => context.Unsaved.Count);
 
         /// <summary>The cluster's clock.</summary>
         public DateTimeOffset Now => DateTimeOffset.FromUnixTimeMilliseconds((long)context.Loop.Run(() => context.Clock.Now));
@@ -92,30 +92,27 @@ namespace Tagalong
             return spare;
         });
 
-        /// <summary>Waits until no write is unsaved. Throws if any was refused for good when sent again, and names them all.</summary>
+        /// <summary>
+        /// Waits until the local writes that the player has made or seen so far are saved.
+        /// Throws session_lost, and names the groups, if any has been lost or given up since the last flush.
+        /// </summary>
         public Task FlushAsync(CancellationToken cancellationToken = default) => context.Loop.Run(async () =>
         {
-            await saver.Saved(cancellationToken);
-            if (saver.TakeRefusal() is { } refusal) throw refusal;
-            if (context.Unsaved == 0) return;
-            var unsaved = new TagalongException(ErrorCode.Cancelled, $"{context.Unsaved} writes are saved only at a cut-off site", maybeApplied: true);
-            throw cancellationToken.IsCancellationRequested ? new OperationCanceledException(unsaved.Message, unsaved, cancellationToken) : (Exception)unsaved;
+            var failure = await flusher.FlushAll(cancellationToken);
+            if ((flusher.TakeLosses() ?? failure) is { } error) throw error.For(cancellationToken);
         });
 
-        /// <summary>Fails the calls in flight, ends the watches, and tries for up to 3 s to save what is unsaved. It never throws.</summary>
+        /// <summary>Fails the calls in flight, ends the watches, and flushes for up to 3 s. It never throws.</summary>
         public Task<Closed> CloseAsync() => context.Loop.Run(async () =>
         {
             context.Closing = true;
+            foreach (var operation in context.Operations.Where(operation => !operation.Flushes).ToList()) operation.Fail(TagalongException.Closed());
+            if (context.Unsaved.Count > 0) await context.Loop.AtMost(CloseWithinMs, flusher.FlushAll(default));
+            context.Closed = true;
             foreach (var operation in context.Operations.ToList()) operation.Fail(TagalongException.Closed());
-            if (context.Unsaved > 0) await context.Loop.AtMost(CloseWithinMs, saver.Saved(default));
             tending?.Dispose();
             context.Routes.Close();
-            saver.Stop();
-            foreach (var past in context.Pasts.Values) past.TakeInResent();
-            var unsaved = context.Pasts.Values.SelectMany(
-                past => past.Kept.Writes,
-                (past, write) => new UnsavedWrite(write.Request with { Session = past.Kept.SessionOf(write) }));
-            return new Closed(unsaved.ToList(), saver.TakeRefusal());
+            return new Closed(context.Unsaved.ConvertAll(past => new UnsavedGroup(past.Name, past.Seen)), flusher.TakeLosses());
         });
 
         /// <summary>Closes the client. Only <see cref="CloseAsync"/> tells what was left unsaved.</summary>
@@ -127,7 +124,6 @@ namespace Tagalong
             context.Tokens.RenewIfDue(context.Clock.Now);
             foreach (var connection in context.Routes.Connections) connection.KeepAlive();
             if (approaches.ReminderDue || !context.Routes.Unheeded) context.Routes.Steer();
-            saver.Resend();
             if (approaches.ReminderDue) approaches.Remind(arriving: false);
             finder.SearchAgainIfLost();
             foreach (var spare in names.Values) spare.Tend();

@@ -2,41 +2,30 @@ using System.Collections.Generic;
 
 namespace Tagalong
 {
-    /// <summary>What a client could not save before it closed.</summary>
+    /// <summary>What a client knew of its local writes when it closed.</summary>
     public sealed class Closed
     {
-        internal Closed(IReadOnlyList<UnsavedWrite> unsaved, TagalongException? refusal) => (Unsaved, Refusal) = (unsaved, refusal);
+        internal Closed(IReadOnlyList<UnsavedGroup> unsaved, TagalongException? refusal) => (Unsaved, Refusal) = (unsaved, refusal);
 
-        /// <summary>In order. They are lost if their site's disk is.</summary>
-        public IReadOnlyList<UnsavedWrite> Unsaved { get; }
+        /// <summary>The groups whose local writes were not known to be saved.</summary>
+        public IReadOnlyList<UnsavedGroup> Unsaved { get; }
 
-        /// <summary>Names each write that was refused for good when sent again, and that no flush has reported.</summary>
+        /// <summary>The session_lost that no flush has reported.</summary>
         public TagalongException? Refusal { get; }
     }
 
-    /// <summary>A write that only a cut-off site held. To make sure of it, call it again under its ID through another client.</summary>
-    public sealed class UnsavedWrite
+    /// <summary>A group with local writes, which its site saves when the cut heals.</summary>
+    public sealed class UnsavedGroup
     {
-        private readonly Request request;
-
-        internal UnsavedWrite(Request request) => this.request = request;
+        internal UnsavedGroup(GroupName name, string session) => (Function, Group, Session) = (name.Function, name.Group, session);
 
         /// <summary>Its function's name.</summary>
-        public string Function => request.Name.Function;
+        public string Function { get; }
 
-        /// <summary>Its group's name.</summary>
-        public string Group => request.Name.Group;
+        /// <summary>Its own name.</summary>
+        public string Group { get; }
 
-        /// <summary>Its method's name.</summary>
-        public string Method => request.Method;
-
-        /// <summary>As it was sent.</summary>
-        public byte[] Argument => request.Argument;
-
-        /// <summary>Its request ID.</summary>
-        public string Id => request.Id;
-
-        /// <summary>What it had seen. Add it to the other client's session, or an earlier write may land later.</summary>
-        public string Session => request.Session;
+        /// <summary>To learn whether they are saved, add this to another client's session, and flush.</summary>
+        public string Session { get; }
     }
 }

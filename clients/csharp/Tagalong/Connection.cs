@@ -193,7 +193,7 @@ namespace Tagalong
                 return;
             }
             pending[tag] = (hear, request.Argument.Length);
-            Send(Records.Ask(type, tag, request, context.Clock.Latest));
+            Send(Records.Ask(type, tag, request));
         }
 
         private Task SendPing()
@@ -241,14 +241,14 @@ namespace Tagalong
             {
                 case Records.Welcome:
                     var (name, time, expires) = (r.Text(), r.Number(), r.Number());
-                    context.Clock.Set(time, authenticatedOn);
+                    context.Clock.Set(name, time, authenticatedOn);
                     if (expires != 0) context.Tokens.ExpiresAt(expires, time);
                     Node = name;
                     changed();
                     break;
                 case Records.Pong when pings.Remove(r.Number(), out var ping):
                     ping.Answered.SetResult(true);
-                    context.Clock.Set(r.Number(), ping.Date);
+                    context.Clock.Set(Node, r.Number(), ping.Date);
                     restMs = r.Done ? 0 : Math.Min(r.Number(), MaxRestMs);
                     break;
                 case Records.Health:

@@ -1,3 +1,4 @@
+using System;
 using System.Collections.Generic;
 using System.Linq;
 
@@ -6,8 +7,6 @@ namespace Tagalong
     /// <summary>The parts of one client, which all run in its loop.</summary>
     internal sealed class Context
     {
-        private const int MaxUnsaved = 1024;
-
         public Context(ClientOptions options)
         {
             Loop = new Loop(options.Platform);
@@ -33,15 +32,16 @@ namespace Tagalong
         /// <summary>Counts operations.</summary>
         public long Started { get; set; }
 
+        /// <summary>Only a flush still makes calls.</summary>
         public bool Closing { get; set; }
 
-        public int Unsaved => Pasts.Values.Sum(past => past.Kept.Writes.Count);
+        public bool Closed { get; set; }
+
+        public List<Past> Unsaved => Pasts.Values.Where(past => past.Unsaved).ToList();
+
+        /// <summary>By the later of the clocks that an ID may have.</summary>
+        public double LatestDate => Math.Max(Loop.Date, Clock.Now);
 
         public Past PastOf(GroupName name) => Pasts.TryGetValue(name, out var past) ? past : Pasts[name] = new Past(this, name);
-
-        /// <summary>Gives an error if the client has no room to keep another write to the group.</summary>
-        public TagalongException? RefuseWrite(Past past) => past.Kept.Writes.Count > 0 && Unsaved >= MaxUnsaved
-            ? new(ErrorCode.Overloaded, $"{MaxUnsaved} writes are still saved only at a cut-off site")
-            : null;
     }
 }

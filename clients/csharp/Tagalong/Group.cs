@@ -26,7 +26,7 @@ namespace Tagalong
             (this.context, this.approaches, this.json, name) = (context, approaches, json, new(CheckName("function", function), CheckName("group", group)));
 
         /// <summary>What this player has seen of the group, to hand to another client or to keep across a restart.</summary>
-        public string Session => context.Loop.Run(() => Past.Stored);
+        public string Session => context.Loop.Run(() => Past.Seen);
 
         private Past Past => context.PastOf(name);
 
@@ -66,9 +66,15 @@ namespace Tagalong
             context.Loop.Run(() =>
             {
                 Past.Add(session ?? "");
-                Past.AddedAt = Math.Max(context.Loop.Date, context.Clock.Now);
+                Past.TakenOverAt = context.LatestDate;
             });
         }
+
+        /// <summary>
+        /// Lets the player go on in a causal group at once after leaving a cut-off site. Its session then goes without the local writes
+        /// that it made or saw there, and the program is told as for session_lost. Otherwise the group's calls stay with that site.
+        /// </summary>
+        public void GiveUpWhenBehind() => context.Loop.Run(() => Past.GivesUp = true);
 
         internal static string CheckName(string what, string text) => SizeOf($"the {what}'s name", text) <= MaxNameBytes
             ? text

@@ -1,6 +1,5 @@
 using System;
 using System.Collections.Generic;
-using System.Linq;
 
 namespace Tagalong
 {
@@ -9,7 +8,6 @@ namespace Tagalong
     ///
     /// Each is sent at once and names the one before, and the group refuses it unless that has run. It is then parked, and goes
     /// again when that one has. A write that ends with its outcome unknown keeps its place, given up, until the group has settled it.
-    /// A local answer counts only at the head of the line, so the writes that a client keeps come before all that are in it.
     /// </summary>
     internal sealed class Line
     {
@@ -35,8 +33,6 @@ namespace Tagalong
         /// <summary>Those that wait although the call before them is under way.</summary>
         public HashSet<Place> Held { get; } = new();
 
-        public HashSet<Place> Sent { get; } = new();
-
         /// <summary>The serial of the last call to join.</summary>
         public long Latest { get; private set; }
 
@@ -51,12 +47,6 @@ namespace Tagalong
             Wanted++;
             Settle();
             return place;
-        }
-
-        /// <summary>Has the later writes that are under way follow one that was saved, should they have to be sent again.</summary>
-        public void NoteSaved(long serial, string carried, string token)
-        {
-            foreach (var place in Sent.Where(place => place.Serial > serial)) place.Follows = Session.Advance(place.Follows, carried, token);
         }
 
         /// <summary>Sends the given-up calls again, marked so, if any call waits behind them.</summary>

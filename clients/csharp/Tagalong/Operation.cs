@@ -1,6 +1,5 @@
 using System;
 using System.Threading;
-using System.Threading.Tasks;
 
 namespace Tagalong
 {
@@ -19,6 +18,9 @@ namespace Tagalong
 
         public long Serial { get; }
 
+        /// <summary>Every entry refuses a flush during a cut, so that says nothing of the entry.</summary>
+        public virtual bool Flushes => false;
+
         protected Context Context { get; }
         protected Past Past { get; }
         protected Routes Routes => Context.Routes;
@@ -29,9 +31,6 @@ namespace Tagalong
         protected int Failures { get; set; }
         protected Link? FailedAt { get; set; }
         protected TagalongException? LastError { get; set; }
-
-        /// <summary>The group's kept writes have been sent again for it, since its session was lost.</summary>
-        protected bool Repaired { get; set; }
 
         public int CompareTo(Operation? other) => Serial.CompareTo(other?.Serial ?? 0);
 
@@ -50,7 +49,7 @@ namespace Tagalong
             Context.Lifeline.ExpectAnswers();
             registration = token.Register(() => Context.Loop.Post(Cancel));
             if (token.IsCancellationRequested) Cancel();
-            else if (Context.Closing) Fail(TagalongException.Closed());
+            else if (Flushes ? Context.Closed : Context.Closing) Fail(TagalongException.Closed());
             else Step();
         }
 
@@ -99,35 +98,19 @@ namespace Tagalong
         /// <summary>Notes that an entry has failed the operation, or has kept it waiting to the end.</summary>
         protected void Blame(Link link)
         {
+            if (Flushes) return;
             Past.Detour.Note(link);
             Routes.Suspect(new[] { link });
         }
 
-        /// <summary>Reports whether a lost session is worth another attempt: it may lack only writes that the client has kept.</summary>
-        protected bool MayRepair(string carried, int mendingsThen)
-        {
-            if (Past.TakeInResent()) return true;
-            if (Past.Kept.Writes.Count == 0 || Repaired) return Past.Mendings != mendingsThen && Past.Seen != carried;
-            Past.Kept.Doubt();
-            Repaired = true;
-            return true;
-        }
+        /// <summary>The time that an attempt at an entry says it was sent at.</summary>
+        protected double SentAt(Link link) => Context.Clock.SentAt(() => Routes.HasStandby(link));
 
         /// <summary>Ends the operation if every entry refuses the client for good. Reports whether it has ended, now or before.</summary>
         protected bool EndsIfShutOut()
         {
             if (!Finished && Routes.Failure is { } failure && !Context.Tokens.Curable(failure)) Fail(failure);
             return Finished;
-        }
-
-        /// <summary>An attempt must see the player's own writes, so it follows the kept ones to its entry.</summary>
-        protected async Task<TagalongException?> BringKeptWrites(Link link, Connection connection)
-        {
-            while (!Finished && !Past.Kept.AreHeldBy(connection))
-            {
-                if (await Past.Kept.Resend(link, connection) is { } error) return new(error.Code, error.Detail); // this operation was not sent
-            }
-            return null;
         }
     }
 }

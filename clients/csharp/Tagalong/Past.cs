@@ -3,8 +3,8 @@ using System.Linq;
 
 namespace Tagalong
 {
-    /// <summary>The call that an answer is for.</summary>
-    internal sealed record Origin(long Serial, string Follows = "", bool CallOff = false);
+    /// <summary>Where an attempt went, and how its group stood then. A watch's session is the last that it has brought.</summary>
+    internal sealed record Departure(Link Link, Connection Connection, string Session, int Mendings, int Leavings);
 
     /// <summary>What a client has seen of one group, and what it has under way there.</summary>
     internal sealed class Past
@@ -19,42 +19,41 @@ namespace Tagalong
         /// <summary>The entry that gave a causal group's last token.</summary>
         private Link? site;
         private bool tied;
-        /// <summary>
-        /// The tokens of local writes that another entry has saved. The player wasn't shown those answers,
-        /// and its cut-off site lacks the state that they name. So only other entries are sent them.
-        /// </summary>
-        private string resent = "";
-        /// <summary>Since those have come with an added session.</summary>
-        private bool guessesSite;
+        /// <summary>Times that it has stopped waiting for its site.</summary>
+        private int leavings;
+        /// <summary>Times that lost writes were taken out of the session, whether or not they had been told before.</summary>
+        private int mendings;
         /// <summary>The tokens that were held when a loss was last told, and that the failed call lacked.</summary>
         private HashSet<string> besideLoss = new();
         private Consistency? level;
 
-        public Past(Context context, GroupName name) => (Name, Detour, Kept) = (name, new Detour(context.Loop), new KeptWrites(this, context.Tokens));
+        public Past(Context context, GroupName name) => (Name, Detour, TakenOverAt) = (name, new Detour(context.Loop), context.LatestDate);
 
         public GroupName Name { get; }
         public Line Line { get; } = new();
         public Detour Detour { get; }
-        public Handover Handover { get; } = new();
-        public KeptWrites Kept { get; }
+        public RisingIds Ids { get; } = new();
         public List<Watch> Watches { get; } = new();
         public string Seen { get; private set; } = "";
         public bool Causal { get; private set; }
         public bool Followed { get; set; }
+
+        /// <summary>It may go on without its local writes, once their site is left behind.</summary>
+        public bool GivesUp { get; set; }
+
+        /// <summary>Local writes were lost or given up, and no flush has said so.</summary>
+        public bool Unflushed { get; set; }
 
         /// <summary>Calls and watches under way.</summary>
         public int Users { get; set; }
 
         public double UsedAt { get; set; } = double.NegativeInfinity;
 
-        /// <summary>Of the last added session, by the later of the clocks that an ID may have.</summary>
-        public double AddedAt { get; set; } = double.NegativeInfinity;
+        /// <summary>When the client first met the group, or was last given a session. A predecessor's IDs are older.</summary>
+        public double TakenOverAt { get; set; }
 
         /// <summary>An overloaded node has asked for no calls before then.</summary>
         public double PausedUntil { get; set; } = double.NegativeInfinity;
-
-        /// <summary>Of the session: passes over the kept writes that have ended, and losses that were told.</summary>
-        public int Mendings { get; set; }
 
         /// <summary>Times that the session has gone on without a lost write.</summary>
         public int Losses { get; private set; }
@@ -71,32 +70,13 @@ namespace Tagalong
         /// <summary>The tie holds although that entry is called silent: it has answered since, or another has been behind.</summary>
         public bool Insists { get; private set; }
 
+        /// <summary>Whether it is known to have no site that could take a write.</summary>
         public bool OwnerRunsWrites => level is Consistency.Strict or Consistency.Bounded;
 
-        /// <summary>The session as a text. A token that was set aside is in it twice, once as a receipt, which an entry passes over.</summary>
-        public string Stored => Session.Join(Session.Receipts(Session.Tokens(resent)), SessionAt(null, Seen));
+        /// <summary>Whether the session has made or seen a write that only a cut-off site may hold.</summary>
+        public bool Unsaved => Session.NamesSheet(Seen);
 
-        /// <summary>Gives what an attempt at an entry carries for a session.</summary>
-        public string SessionAt(Link? link, string session) => (link != null && link == site) || resent == "" ? session : Session.Join(session, resent);
-
-        /// <summary>Keeps the token of a kept write that another entry than its site has saved, and reports whether it did.</summary>
-        public bool SetsAside(Request request, Answer answer, Link link, long serial)
-        {
-            if (answer.Saved != Saved.Yes || !tied || link == site) return false;
-            resent = Session.Advance(resent, request.Session, answer.Session);
-            Line.NoteSaved(serial, request.Session, answer.Session);
-            return true;
-        }
-
-        /// <summary>For when the site is left, is back in touch, or has lost its disk. Reports whether the session has gained by it.</summary>
-        public bool TakeInResent()
-        {
-            if (resent == "") return false;
-            foreach (var write in Kept.Writes) write.Request = write.Request with { Session = SessionAt(null, write.Request.Session) };
-            (Seen, resent) = (SessionAt(null, Seen), "");
-            Mendings++;
-            return true;
-        }
+        public Departure Depart(Link link, Connection connection, string session) => new(link, connection, session, mendings, leavings);
 
         /// <summary>Reports whether a call may be sent. If not, it is stepped when its turn comes.</summary>
         public bool Admit(Operation call)
@@ -114,53 +94,85 @@ namespace Tagalong
             while (queued.Min is { } next && Admit(next)) next.StepSoon();
         }
 
-        /// <summary>Takes in what an answer says about the group. A watch's has no origin.</summary>
-        public void Absorb(Request request, Answer answer, Link link, Connection connection, Origin? origin)
+        /// <summary>
+        /// Gives an error in place of an answer that could leave a session which no entry serves until a cut heals, or which the player
+        /// has left behind. The first needs two calls that overlap, and are answered on both sides of the cut.
+        /// </summary>
+        public Answer Screen(Departure sent, Answer answer)
+        {
+            if (answer.Session == "" || answer.SessionLost) return answer;
+            var overtaken = site != null && site != sent.Link && Seen != sent.Session;
+            var strands = Session.NamesSheet(answer.Session) ? overtaken || sent.Leavings != leavings : overtaken && Unsaved;
+            if (!strands) return answer;
+            var maybeApplied = answer.Error?.MaybeApplied ?? answer.Saved != Saved.None;
+            return Answer.Of(new(ErrorCode.SessionBehind, $"{sent.Link.Label} has answered from the other side of a cut", maybeApplied));
+        }
+
+        /// <summary>Learns from an answer whether its entry serves the group.</summary>
+        public void Judge(Link link, Answer answer)
         {
             if (!answer.FromEntry) return;
-            var code = answer.Error?.Code;
-            level = answer.Level ?? level;
-            // The entry is tried the other way: without the tokens that were set aside, or with them.
-            if (code == ErrorCode.SessionBehind && guessesSite && request.Session == SessionAt(link, Seen)) site = link == site ? null : link;
-            if (code == ErrorCode.SessionBehind) Detour.Note(link);
+            if (answer.Error?.Code == ErrorCode.SessionBehind) Detour.Note(link);
             else if (answer.Error?.Unserved != true) Detour.End();
+        }
+
+        /// <summary>Takes in what an answer says about the group.</summary>
+        public void Absorb(Departure sent, Answer answer, bool byCall)
+        {
+            if (!answer.FromEntry) return;
+            var (code, link, held) = (answer.Error?.Code, sent.Link, Seen);
+            level = answer.Level ?? level;
             if (code == ErrorCode.SessionBehind) (tied, Insists) = (true, true);
             if (answer.Session == "" || code is ErrorCode.SessionBehind or ErrorCode.SessionLost) return;
-            var (held, local) = (Seen, answer.Saved == Saved.Local);
-            var ties = local || connection.CutOff || link.Accused;
-            if (!ties || link != site) TakeInResent();
             // A strict group's token is only a route.
-            if (answer.Level == Consistency.Strict) Seen = answer.Session;
-            // A write that is still where it was shows the player nothing, but its new token covers what others have written there since.
-            else if (!local || !Kept.RestsOn(request.Id, connection)) Seen = Session.Advance(Seen, request.Session, answer.Session);
+            Seen = answer.Level == Consistency.Strict ? answer.Session : Session.Advance(held, sent.Session, answer.Session);
             if (answer.Level != Consistency.Causal) return;
-            if (origin != null && Seen != held) RenewWatches(link);
-            (Causal, site, tied, Insists, guessesSite) = (true, link, ties, link.Accused, false);
-            if (origin == null) return;
-            if (local) Kept.Keep(request, answer, connection, origin);
-            else if (answer.Saved == Saved.Yes || (code == ErrorCode.Conflict && origin.CallOff)) Line.NoteSaved(origin.Serial, request.Session, answer.Session);
+            tied = Unsaved || ((sent.Connection.CutOff || link.Accused) && sent.Leavings == leavings);
+            (Causal, site, Insists) = (true, link, link.Accused);
+            if (byCall && Seen != held) RenewWatches(link);
         }
 
         /// <summary>Makes later calls, and later results of watches, see all that a session stands for.</summary>
         public void Add(string session)
         {
-            var tokens = Handover.Take(session);
-            var receipts = tokens.Where(token => token[0] == '~').ToList();
-            var setAside = Seen == "" ? string.Join(",", receipts.Select(receipt => receipt.Substring(1)).Intersect(tokens)) : "";
-            var (held, joined) = (Seen, Session.Join(Seen, string.Join(",", tokens.Except(receipts).Except(Session.Tokens(setAside)))));
+            var (held, joined) = (Seen, Session.Join(Seen, session));
             if (joined.Length > MaxAddedBytes) throw new TagalongException(ErrorCode.TooLarge, "too many sessions have been added: call the group, which merges them");
             (Seen, Causal) = (joined, true);
-            if (setAside != "") (resent, guessesSite) = (Session.Join(resent, setAside), true);
             if (joined.Length != held.Length) RenewWatches(null);
         }
+
+        /// <summary>Follows a change of cell.</summary>
+        public void MoveTo(Link entry)
+        {
+            if (GivesUp && site != entry) LeaveSite();
+        }
+
+        /// <summary>Gives the session up, if the program allows, after an entry was found behind it. Reports whether it did.</summary>
+        public bool LeavesIfBehind(Answer answer)
+        {
+            var leaves = answer.FromEntry && answer.Error?.Code == ErrorCode.SessionBehind && GivesUp && Unsaved;
+            if (leaves) LeaveSite();
+            return leaves;
+        }
+
+        /// <summary>Stops waiting for the entry that the group is tied to.</summary>
+        public void LeaveSite()
+        {
+            var held = tied || Unsaved;
+            (tied, site) = (false, null);
+            leavings++;
+            if (Unsaved) GoOnWith(Session.WithoutSheets(Seen));
+            if (held) RenewWatches(null);
+        }
+
+        /// <summary>Whether an attempt's session has since lost writes, so that its session_lost is no news.</summary>
+        public bool IsMendedSince(Departure sent) => sent.Mendings != mendings && sent.Session != Seen;
 
         /// <summary>Goes on without the writes that an entry has said are gone.</summary>
         public void Rewind(string carried, Answer lost)
         {
             besideLoss = new(Session.Tokens(Session.Advance(Seen, $"{carried},{lost.Session}", "")));
-            Seen = Session.Advance(Seen, carried, lost.Session);
-            Mendings++;
-            Losses++;
+            GoOnWith(Session.Advance(Seen, carried, lost.Session));
         }
 
         /// <summary>Goes on in silence if a token from before the last loss has met that loss again, and reports whether it did.</summary>
@@ -169,12 +181,20 @@ namespace Tagalong
             if (!besideLoss.Overlaps(Session.Tokens(carried))) return false;
             besideLoss.ExceptWith(Session.Tokens(carried));
             Seen = Session.Advance(Seen, carried, lost.Session);
-            Mendings++;
+            mendings++;
             return true;
         }
 
         /// <summary>Notes that a call fails for the losses so far.</summary>
         public void NoteFailed() => LossesFailed = LossesTold = Losses;
+
+        private void GoOnWith(string remains)
+        {
+            Unflushed |= Unsaved;
+            Seen = remains;
+            mendings++;
+            Losses++;
+        }
 
         /// <summary>An entry holds a watch only to the session that it began with, and to what that entry has shown since.</summary>
         private void RenewWatches(Link? shownBy)

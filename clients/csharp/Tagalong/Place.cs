@@ -1,7 +1,6 @@
 using System;
 using System.Collections.Generic;
 using System.Linq;
-using System.Threading.Tasks;
 
 namespace Tagalong
 {
@@ -18,10 +17,9 @@ namespace Tagalong
         private readonly Line line;
         private readonly ulong nonce;
         private Place? before, behind;
-        private bool parked, left;
+        private bool parked;
         /// <summary>The number of its last attempt.</summary>
         private long sending;
-        private TaskCompletionSource<bool>? atHead;
         /// <summary>Sends it again as given up, unless that is under way.</summary>
         private Action? resend;
 
@@ -41,8 +39,8 @@ namespace Tagalong
         /// <summary>It is given up, and asks only to be fenced off.</summary>
         public bool CallOff { get; set; }
 
-        /// <summary>The tokens of earlier writes that were saved after this one was sent, and so aren't in its session.</summary>
-        public string Follows { get; set; } = "";
+        /// <summary>It is called off with no argument, under a later write's method.</summary>
+        public bool Borrows { get; set; }
 
         /// <summary>Whether a later write has been refused for want of this one.</summary>
         public bool Overtaken => behind != null && sending <= line.BrokenAt;
@@ -64,13 +62,9 @@ namespace Tagalong
         /// <summary>Only a known write may wait, or have given-up calls settled. Sent as a read, this one is answered or found to be a write.</summary>
         private bool GoesAsRead => Holder.Writes != true && !GivenUp && (line.GivenUp.Count >= MaxGivenUp || Named().Count > MaxAfter);
 
-        /// <summary>Ends when no call is before this one, or it has left.</summary>
-        public Task Head() => before == null || left ? Task.CompletedTask : (atHead ??= Loop.Promise<bool>()).Task;
-
         /// <summary>Whether an attempt must wait, because it would only be refused. The holder is stepped when that may have changed.</summary>
         public bool AwaitsTurn()
         {
-            if (before != null && Holder.HandedOver) return parked = true;
             var waiting = before != null && parked;
             if (waiting && (before!.parked || !before.Holder.UnderWay || before.sending <= line.BrokenAt)) return true;
             // If calls went on behind given-up ones, an outage would pile those up.
@@ -84,14 +78,13 @@ namespace Tagalong
         public (long Sending, Order? Order) Send()
         {
             sending = ++line.Sendings;
-            line.Sent.Add(this);
             behind?.Release();
             var after = Named().Select(place => (place.Holder.Id, place.nonce)).ToList();
             var firm = GivenUp || before != null || behind != null;
             return (sending, GoesAsRead ? null : new Order(nonce, firm, Holder.Writes != true, GivenUp, CallOff, after, line.Stops.Ids));
         }
 
-        /// <summary>Takes in that an attempt was out of turn.</summary>
+        /// <summary>Takes in that an attempt was a write and has not run.</summary>
         public void Park(long refused)
         {
             if (refused > line.BrokenAt) (line.BrokenAt, line.Allowed) = (line.Sendings, line.Sendings + FirstWindow);
@@ -113,7 +106,7 @@ namespace Tagalong
 
         public void Settle()
         {
-            if (resend is not { } sendAgain || (CallOff && Lender == null)) return;
+            if (resend is not { } sendAgain || (Borrows && Lender == null)) return;
             resend = null;
             sendAgain();
         }
@@ -121,9 +114,7 @@ namespace Tagalong
         public void Leave()
         {
             if (!line.GivenUp.Remove(this)) line.Wanted--;
-            line.Sent.Remove(this);
-            (left, resend) = (true, null);
-            atHead?.TrySetResult(true);
+            resend = null;
             if (before != null) before.behind = behind;
             if (behind != null) behind.before = before;
             else line.Last = before;
@@ -136,7 +127,6 @@ namespace Tagalong
 
         private void Release()
         {
-            if (before == null) atHead?.TrySetResult(true);
             if (parked) Holder.StepSoon();
         }
 

@@ -21,6 +21,10 @@ namespace Tagalong
         public Order? Order { get; init; }
         /// <summary>Has a call with no order refused if its method writes.</summary>
         public bool AsRead { get; init; }
+        /// <summary>Asks the owner for a stamp above those of the write's keys.</summary>
+        public bool Raise { get; init; }
+        /// <summary>On the cluster's clock.</summary>
+        public double SentMs { get; init; }
     }
 
     /// <summary>A Result, an Error, or the client's own word that neither will come.</summary>
@@ -40,6 +44,8 @@ namespace Tagalong
         public ulong FunctionVersion { get; init; }
         public string Node { get; init; } = "";
         public byte[] Bytes { get; init; } = Array.Empty<byte>();
+        /// <summary>After stale_id, the date of the stamp that is higher.</summary>
+        public double StampMs { get; init; }
 
         public bool SessionLost => FromEntry && Error?.Code == ErrorCode.SessionLost;
 
@@ -64,19 +70,21 @@ namespace Tagalong
 
         public static byte[] Ping(ulong tag) => new RecordWriter().Number(tag).As(7);
 
-        public static byte[] Ask(byte type, ulong tag, Request r, double sentMs)
+        public static byte[] Ask(byte type, ulong tag, Request r)
         {
             var w = new RecordWriter().Number(tag).Number((ulong)Math.Ceiling(r.TimeoutMs))
                 .Text(r.Name.Function).Text(r.Name.Group).Text(r.Method).Text(r.Id).Text(r.Session).Bytes(r.Argument)
-                .Flag(r.FreshId).Number((ulong)Math.Max(sentMs, 0)).Flag(r.Resumed);
-            if (r.Order is not { } order) return w.Number(0).Flag(r.AsRead).As(type);
-            w.Number(order.Nonce).Number((order.Firm ? 1u : 0) + (order.Unsure ? 2u : 0)).Number(order.CallOff ? 2u : order.GivenUp ? 1u : 0);
-            w.Number((ulong)order.After.Count);
-            foreach (var (id, nonce) in order.After) w.Text(id).Number(nonce);
-            // They come after "bulk" and "timed".
-            if (order.Stops.Count > 0) w.Flag(false).Flag(false).Number((ulong)order.Stops.Count);
-            foreach (var id in order.Stops) w.Text(id);
-            return w.As(type);
+                .Flag(r.FreshId).Number((ulong)r.SentMs).Flag(r.Resumed);
+            if (r.Order is { } order) WriteOrder(w, order);
+            else w.Number(0).Flag(r.AsRead);
+            if (!r.Raise && r.Order?.Stops.Count is null or 0) return w.As(type);
+            w.Flag(false).Flag(false); // "bulk" and "timed"
+            if (r.Order?.Stops is { } stops)
+            {
+                w.Number((ulong)stops.Count);
+                foreach (var id in stops) w.Text(id);
+            }
+            return w.Flag(r.Raise).As(type);
         }
 
         public static Answer ReadResult(RecordReader r) => new()
@@ -98,8 +106,18 @@ namespace Tagalong
         {
             var (maybeApplied, code, detail, session, _, level) = (r.Flag(), r.Text(), r.Text(), r.Text(), r.Text(), ReadLevel(r));
             var (path, _, _) = ((Detours)r.Number(), r.Number(), r.Number()); // with the epoch and the version
-            var retryAfter = TimeSpan.FromMilliseconds(r.Done ? 0 : Math.Min(r.Number(), int.MaxValue));
-            return new() { FromEntry = true, Level = level, Session = session, Path = path, Error = new(code, detail, maybeApplied, null, retryAfter) };
+            var retryAfter = TimeSpan.FromMilliseconds(Math.Min(Optional(), int.MaxValue));
+            for (var i = 0; i < 4; i++) Optional(); // the timing
+            return new() { FromEntry = true, Level = level, Session = session, Path = path, StampMs = Optional(), Error = new(code, detail, maybeApplied, null, retryAfter) };
+
+            ulong Optional() => r.Done ? 0 : r.Number();
+        }
+
+        private static void WriteOrder(RecordWriter w, Order order)
+        {
+            w.Number(order.Nonce).Number((order.Firm ? 1u : 0) + (order.Unsure ? 2u : 0)).Number(order.CallOff ? 2u : order.GivenUp ? 1u : 0);
+            w.Number((ulong)order.After.Count);
+            foreach (var (id, nonce) in order.After) w.Text(id).Number(nonce);
         }
 
         private static Consistency? ReadLevel(RecordReader r) => r.Number() is >= 1 and <= 3 and var level ? (Consistency)level : null;

@@ -21,7 +21,7 @@ namespace Tagalong
         None,
         /// <summary>It survives the loss of any one disk.</summary>
         Yes,
-        /// <summary>A cut-off site holds it alone. The client keeps it, and sends it again until it is saved.</summary>
+        /// <summary>It shows at a cut-off site, and is saved when the cut heals.</summary>
         Local,
     }
 

@@ -69,11 +69,15 @@ namespace Tagalong
         public void Set(IEnumerable<Entry> entries)
         {
             if (closed) return;
-            var known = Links.ToList();
+            var (known, before) = (Links.ToList(), listed.FirstOrDefault());
             listed = entries.GroupBy(entry => entry.Url).Select(same => known.Find(link => link.Url == same.Key) ?? new Link(context, same.Last())).ToList();
             leaving = known.Except(listed).Where(link => link.Attached).ToList();
+            if (before != null && listed.Count > 0 && listed[0] != before) context.Pasts.Values.ToList().ForEach(past => past.MoveTo(listed[0]));
             Steer();
         }
+
+        /// <summary>Whether an entry besides this one is connected, or may soon be.</summary>
+        public bool HasStandby(Link link) => listed.Any(other => other != link && ConditionOf(other) != Condition.Unreached);
 
         public void Close()
         {
@@ -144,7 +148,7 @@ namespace Tagalong
 
         /// <summary>Whether an entry alone holds what the client has lately seen of some group.</summary>
         private bool IsSite(Link link) =>
-            context.Pasts.Values.Any(past => past.TiedTo == link && (past.Users + past.Kept.Writes.Count > 0 || Now - past.UsedAt < Approaches.RecentUseMs));
+            context.Pasts.Values.Any(past => past.TiedTo == link && (past.Users > 0 || Now - past.UsedAt < Approaches.RecentUseMs));
 
         /// <summary>Holds each entry in order, until two are not known to be out; three, if either is suspect or both are diverting.</summary>
         private List<Link> AttachEnough()

@@ -1,5 +1,4 @@
 using System;
-using System.Collections.Generic;
 using System.Linq;
 
 namespace Tagalong
@@ -13,9 +12,11 @@ namespace Tagalong
 
         public static string Join(string held, string added) => Advance(held, "", added);
 
-        public static string Receipts(IEnumerable<string> tokens) => string.Join(",", tokens.Select(token => $"~{token}"));
+        /// <summary>Whether any of the tokens stands for writes that only a cut-off site may hold.</summary>
+        public static bool NamesSheet(string session) => session.Contains('.');
 
-        public static string ReceiptsIn(string session) => string.Join(",", Tokens(session).Where(token => token[0] == '~'));
+        /// <summary>Gives tokens that demand only what has been saved.</summary>
+        public static string WithoutSheets(string session) => string.Join(",", Tokens(session).Select(token => token.Split('.')[0]).Distinct());
 
         public static string[] Tokens(string session) => session.Split(',', StringSplitOptions.RemoveEmptyEntries);
     }

@@ -1,4 +1,5 @@
 using System;
+using System.Threading;
 
 namespace Tagalong
 {
@@ -32,6 +33,10 @@ namespace Tagalong
         /// <summary>The call's method is gone, or is no longer the caller's to call.</summary>
         internal bool Barred => Code is ErrorCode.Forbidden or ErrorCode.NotFound;
 
+        /// <summary>Gives what to throw at a caller, which expects its own cancellation as such.</summary>
+        internal Exception For(CancellationToken token) =>
+            Code == ErrorCode.Cancelled && token.IsCancellationRequested ? new OperationCanceledException(Message, this, token) : this;
+
         internal static TagalongException Closed() => new(ErrorCode.Cancelled, "the client was closed");
     }
 
@@ -44,6 +49,7 @@ namespace Tagalong
         public const string Forbidden = "forbidden";
         public const string NotFound = "not_found";
         public const string Conflict = "conflict";
+        public const string StaleId = "stale_id";
         public const string OutOfTurn = "out_of_turn";
         public const string RequestExpired = "request_expired";
         public const string SessionLost = "session_lost";

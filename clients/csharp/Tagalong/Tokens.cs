@@ -30,6 +30,9 @@ namespace Tagalong
 
         public event Action<string>? Renewed;
 
+        /// <summary>A player's token is a JWT.</summary>
+        public bool ArePlayers => current.Split('.').Length == 3;
+
         /// <summary>Whether another attempt may fare better, perhaps with another token.</summary>
         public bool Curable(TagalongException error) => error.Passing || (error.Code == ErrorCode.Unauthenticated && source != null);
 

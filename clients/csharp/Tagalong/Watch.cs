@@ -96,28 +96,33 @@ namespace Tagalong
             current = null;
         }
 
-        private async void Subscribe(Link link, Connection connection)
+        private void Subscribe(Link link, Connection connection)
         {
             Unsubscribe();
             var at = current = new Subscription(link, connection) { DueAt = Now + FirstResultWithinMs };
-            if (await BringKeptWrites(link, connection) is { } obstacle) Stumble(obstacle);
-            if (current != at) return;
-            var request = new Request(Past.Name, method, argument, Past.SessionAt(link, Past.Seen)) { Resumed = last != null };
-            var (mendings, lossesThen) = (Past.Mendings, Past.Losses);
+            var request = new Request(Past.Name, method, argument, Past.Seen) { Resumed = last != null, SentMs = SentAt(link) };
+            var (sent, lossesThen) = (Past.Depart(link, connection, Past.Seen), Past.Losses);
             attempts++;
-            at.Stop = connection.Watch(request, answer =>
+            at.Stop = connection.Watch(request, got =>
             {
-                Past.Absorb(request, answer, link, connection, null);
+                var answer = Past.Screen(sent, got);
+                if (!ReferenceEquals(answer, got)) at.Stop?.Invoke();
+                Past.Judge(link, answer);
+                Past.Absorb(sent, answer, byCall: false);
                 if (answer.SessionLost && current == at)
                 {
-                    if (!MayRepair(request.Session, mendings)) Past.Rewind(request.Session, answer);
+                    if (!Past.IsMendedSince(sent)) Past.Rewind(sent.Session, answer);
                     current = null;
                     Step();
                 }
-                else if (answer.Error != null) Stumble(answer.Error);
+                else if (answer.Error != null)
+                {
+                    Stumble(answer.Error);
+                    Past.LeavesIfBehind(answer);
+                }
                 else
                 {
-                    (request, at.DueAt) = (request with { Session = answer.Session }, null); // which the next result's token covers
+                    (sent, at.DueAt) = (sent with { Session = answer.Session }, null); // which the next result's token covers
                     Routes.Trust(link, answer);
                     Take(answer, at, lossesThen);
                 }
@@ -154,7 +159,7 @@ namespace Tagalong
         private void Push(Answer result, Link link, int lossesThen)
         {
             var (rewound, same) = (lossesThen > losses, last != null && last.AsSpan().SequenceEqual(result.Bytes));
-            (Failures, FailedAt, Repaired, last, losses) = (0, fullAt, false, result.Bytes.ToArray(), lossesThen);
+            (Failures, FailedAt, last, losses) = (0, fullAt, result.Bytes.ToArray(), lossesThen);
             Past.LossesTold = Math.Max(Past.LossesTold, losses);
             if (same && !rewound) return;
             unread = new Delivery(result, "", link.Label, attempts, rewound || unread?.SessionLost == true);

@@ -58,6 +58,9 @@ internal static class Adapter
             case "follow":
                 Group().Follow();
                 break;
+            case "give-up-when-behind":
+                Group().GiveUpWhenBehind();
+                break;
             case "call":
                 var options = new CallOptions { Timeout = TimeSpan.FromMilliseconds(Number(o[4])), Id = o[5] };
                 var reply = await Group().CallAsync(o[2], Encoding.UTF8.GetBytes(o[3]), options);
@@ -83,7 +86,7 @@ internal static class Adapter
                 await client.FlushAsync();
                 break;
             case "close":
-                return (await client.CloseAsync()).Unsaved.SelectMany(write => new[] { write.Id, write.Session }).ToArray();
+                return (await client.CloseAsync()).Unsaved.SelectMany(left => new[] { left.Function, left.Group, left.Session }).ToArray();
             default:
                 throw new ArgumentException($"there is no command {verb}");
         }

@@ -1,6 +1,6 @@
-import { timeOfId } from "./clock.js";
 import { type Connection, carryMs } from "./connection.js";
-import { isSessionLost, TagalongError } from "./error.js";
+import { isSessionLost, Refusal, TagalongError } from "./error.js";
+import { timeOfId } from "./ids.js";
 import type { Holder, Place } from "./line.js";
 import type { Link } from "./link.js";
 import { type Context, Operation } from "./operation.js";
@@ -37,6 +37,9 @@ const clockJumpMs = 10_000;
 /** A group remembers a request ID for at least this long. */
 const rememberedMs = 60_000;
 
+/** Runs no code, and is answered once its session's local writes are saved. */
+export const flushMethod = "$flush";
+
 /** An attempt's end that calls for another, with no pause. */
 const again = Symbol();
 
@@ -61,6 +64,8 @@ export class Call<T> extends Operation implements Holder {
   #mintedAtOffset: number | undefined;
   #attempts = 0;
   #hedged = false;
+  /** It asks the owner for a stamp above its keys'. */
+  #raise = false;
   /** It has no place, and so must not run as a write. */
   #asRead = false;
   /** An attempt has gone with its place, and so could write. */
@@ -94,7 +99,8 @@ export class Call<T> extends Operation implements Holder {
   /** Made only when an attempt needs it, by when an entry has told the time. */
   get id(): string {
     const { clock } = this.context;
-    if (!this.#id) [this.#id, this.#mintedAtOffset] = [clock.newId(), clock.offsetMs];
+    if (!this.#id) [this.#id, this.#mintedAtOffset] = [this.past.ids.next(clock.now()), clock.offsetMs];
+    this.#passOwnId();
     return this.#id;
   }
 
@@ -106,18 +112,24 @@ export class Call<T> extends Operation implements Holder {
     return this.context.writes.get(this.#kind) === true;
   }
 
-  /** A site may hold another client's run under this call's ID. Such an ID is older than the session that came with it. */
-  get #mayRepeatLocalWrite(): boolean {
-    return !this.fresh && !this.past.ownerRunsWrites && timeOfId(this.#id) <= this.past.addedAt;
+  /** Every entry refuses a flush during a cut, so that says nothing of the entry. */
+  get flushes(): boolean {
+    return this.method === flushMethod;
   }
 
-  get handedOver(): boolean {
-    return this.past.handover.has(this.#id);
+  /** A site may hold an earlier client's run under this call's ID, which no stop would reach. */
+  get #mayRepeatLocalWrite(): boolean {
+    const { causal, ownerRunsWrites, takenOverAt } = this.past;
+    return !this.fresh && causal && !ownerRunsWrites && (timeOfId(this.#id) ?? Infinity) <= takenOverAt;
+  }
+
+  /** Not at the call's start, since earlier calls may have yet to make their IDs. */
+  #passOwnId(): void {
+    if (!this.fresh) this.past.ids.passId(this.#id, this.context.clock.now());
   }
 
   override start(): void {
     const { pausedUntil } = this.past;
-    if (this.handedOver) this.context.writes.set(this.#kind, true);
     const writes = this.context.writes.get(this.#kind);
     // Even a refusal is work for the node. But a repeat needs its place in the line.
     if (!this.#place && this.#began < pausedUntil && !this.#mayRepeatLocalWrite) {
@@ -125,19 +137,13 @@ export class Call<T> extends Operation implements Holder {
       this.lastError = new TagalongError("overloaded", detail, "no", undefined, Math.ceil(pausedUntil - this.#began));
       this.deadline = this.retryAt = this.#began + heldBackMs;
       this.#noteFailure(this.lastError);
-    } else if (!this.#place) {
-      const refusal = this.#join(writes);
-      if (refusal) [this.lastError, this.deadline] = [refusal, this.#began];
-    }
+    } else if (!this.#place) this.#join(writes);
     super.start();
   }
 
-  /** Gives the refusal of a write that the client has no room to keep. A call that isn't known then goes as a read. */
-  #join(writes: boolean | undefined): TagalongError | undefined {
-    const refusal = this.context.refuseWrite(this.past);
-    this.#asRead = writes === false || refusal !== undefined;
+  #join(writes: boolean | undefined): void {
+    this.#asRead = writes === false;
     if (!this.#asRead && !this.#unordered) this.#place = this.past.line.join(this, this.#serial, !writes);
-    return writes ? refusal : undefined;
   }
 
   /** Takes in that a deploy has turned the call into a write. */
@@ -146,8 +152,7 @@ export class Call<T> extends Operation implements Holder {
       const detail = `a deploy has turned "${this.method}" into a write, and a later write has been started meanwhile`;
       return new TagalongError("out_of_turn", detail);
     }
-    const refusal = this.#join(true);
-    if (refusal) this.fail(refusal);
+    this.#join(true);
     return again;
   }
 
@@ -216,6 +221,10 @@ export class Call<T> extends Operation implements Holder {
     return this.#hedged;
   }
 
+  protected override blame(link: Link): void {
+    if (!this.flushes) super.blame(link);
+  }
+
   protected override outlastsRefusal(): boolean {
     const { budget } = this.context;
     if (this.#place?.givenUp || this.underWay) return true;
@@ -242,11 +251,10 @@ export class Call<T> extends Operation implements Holder {
     const askedAt = performance.now();
     this.#open.set(link, askedAt);
     link.attempts++;
-    const obstacle = this.past.isHeldBy(connection) ? undefined : await this.bringUnsaved(link, connection);
-    const answer = this.finished ? undefined : (obstacle ?? (await this.#send(link, connection)));
+    const answer = await this.#send(link, connection);
     link.attempts--;
     this.#open.delete(link);
-    if (this.finished || !answer) return;
+    if (this.finished) return;
     if (answer === again) {
       this.step();
       return;
@@ -273,13 +281,15 @@ export class Call<T> extends Operation implements Holder {
   }
 
   async #send(link: Link, connection: Connection): Promise<Answer | typeof again> {
-    // A watch has taken the loss out of the session, so no entry would tell this call.
+    // A loss has been taken out of the session, so no entry would tell this call.
     // A given-up write ends after any loss, since it would run without what it had seen.
     const heeded = this.#place?.givenUp ? Math.min(this.#losses, this.past.lossesFailed) : this.past.lossesFailed;
     if (heeded < this.past.losses && !this.#place?.callOff) {
       return this.#failForLoss(new TagalongError("session_lost", "a write that this session made or saw is gone"));
     }
-    const [sending, mendings] = [this.#place?.send(), this.past.mendings];
+    // A call-off changes nothing, so no past need hold it up.
+    const session = this.#place?.callOff && !this.past.ownerRunsWrites ? "" : this.past.session;
+    const [sending, sent] = [this.#place?.send(), this.past.depart(link, connection, session)];
     const request = {
       ...this.past.name,
       method: this.method,
@@ -288,11 +298,9 @@ export class Call<T> extends Operation implements Holder {
       // A copy may answer a read only if no write can have its ID.
       freshId: this.fresh && (this.#asRead || (this.#doubtful === 0 && !this.#place?.givenUp)),
       order: this.#asRead ? ("read" as const) : sending?.order,
-      // A call-off changes nothing, so no past need hold it up.
-      session:
-        this.#place?.callOff && !this.past.ownerRunsWrites
-          ? ""
-          : this.past.handover.sessionFor(this.id, this.past.sessionAt(link)),
+      session,
+      raise: this.#raise,
+      sentMs: this.sentAt(link),
       timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
     };
     if (typeof request.order === "object") {
@@ -301,15 +309,13 @@ export class Call<T> extends Operation implements Holder {
     }
     this.#attempts++;
     this.#doubtful++;
-    const answer = await connection.call(request);
-    if (!this.finished && !(answer instanceof TagalongError) && answer.saved === "local") await this.#place?.head();
-    if (this.finished) return answer;
-    this.past.absorb(request, answer, link, connection, this.#place ?? { serial: this.#serial });
+    const got = await connection.call(request);
+    if (this.finished) return got;
+    const answer = this.past.screen(sent, got);
+    if (!this.flushes) this.past.judge(link, answer);
+    this.past.absorb(sent, answer, "call");
     sending?.noteAnswer(answer);
-    if (!(answer instanceof TagalongError)) {
-      if (answer.saved) this.past.handover.noteSaved(this.id, answer.session);
-      return answer;
-    }
+    if (!(answer instanceof TagalongError)) return answer;
     if (this.#changedNothing(answer)) this.#doubtful--;
     if (answer.code === "out_of_turn") {
       this.context.writes.set(this.#kind, true);
@@ -318,12 +324,30 @@ export class Call<T> extends Operation implements Holder {
       return again;
     }
     if (isSessionLost(answer)) {
-      if (this.past.handover.mend(this.id, answer.session) || this.mayRepair(request.session, mendings)) return again;
+      if (this.past.isMendedSince(sent)) return again;
       if (!this.#place?.givenUp && this.past.forgives(request.session, answer)) return again;
       if (!this.#place?.givenUp) this.past.rewind(request.session, answer);
       return this.#failForLoss(answer);
     }
+    if (answer instanceof Refusal && answer.code === "stale_id" && this.#outbids(answer)) {
+      this.context.writes.set(this.#kind, true);
+      sending?.park();
+      return again;
+    }
+    if (this.#open.size === 1 && !this.flushes && this.past.leavesIfBehind(answer)) return again;
     return (await this.#dropMisdatedId(answer, connection)) ? again : answer;
+  }
+
+  /**
+   * Takes in that a key has a higher stamp than the call's ID, and reports whether the call can go on under a new one. A player gets
+   * above the stamp by its ID. Any other caller asks the owner to raise the write, so that players can't drag its IDs ahead.
+   */
+  #outbids(refusal: Refusal): boolean {
+    const player = this.context.tokens.arePlayers;
+    if (player) this.past.ids.passStamp(refusal.stampMs);
+    if (!this.fresh || this.#doubtful > 0 || this.#place?.givenUp) return false;
+    [this.#id, this.#raise, this.lastError] = ["", !player, refusal];
+    return true;
   }
 
   #failForLoss(error: TagalongError): TagalongError {
@@ -352,6 +376,7 @@ export class Call<T> extends Operation implements Holder {
 
   protected override finish(): void {
     super.finish();
+    this.#passOwnId();
     this.past.dismiss(this);
     if (this.lastError?.code !== "overloaded") this.context.budget.earn();
   }
@@ -360,17 +385,18 @@ export class Call<T> extends Operation implements Holder {
     if (this.finished) return;
     const place = this.#place;
     this.finish();
-    if (place && !place.givenUp) this.#noteFailure(error);
-    if (place?.givenUp && !this.context.closing && (isBarred(error) || error.code === "session_lost")) {
-      place.callOff = true;
-      if (isBarred(error)) this.#lender?.fail(error);
-      this.#giveUp();
-    } else if (place && this.#couldLandLater(error)) {
-      // If only another client's run is in doubt, the caller expects no further one.
-      place.callOff ||= this.#doubtful === 0 && !place.givenUp;
-      this.#giveUp();
-    } else place?.leave();
-    const id = this.fresh && this.#attempts === 0 ? undefined : this.#id;
+    const barred = place?.givenUp === true && isBarred(error);
+    const mustNotRun = barred || (place?.givenUp === true && error.code === "session_lost");
+    if (place && !this.context.closing && (mustNotRun || this.#couldLandLater(error))) {
+      if (barred) this.#lender?.fail(error);
+      place.borrows ||= barred;
+      place.callOff ||= mustNotRun;
+      this.#giveUp(error);
+    } else if (place) {
+      this.#noteFailure(error);
+      place.leave();
+    }
+    const id = (this.fresh && this.#attempts === 0) || !this.#id ? undefined : this.#id;
     const doubtful = this.#doubtful > 0 || (!this.fresh && error.code !== "conflict");
     this.reject(new TagalongError(error.code, error.detail, doubtful ? "unknown" : "no", id, error.retryAfterMs));
   }
@@ -378,40 +404,44 @@ export class Call<T> extends Operation implements Holder {
   /** For a write that won't be sent, or won't be again. */
   #noteFailure({ code }: TagalongError): void {
     const { line, ownerRunsWrites } = this.past;
-    const stopped = code === "conflict" || (code === "function_error" && ownerRunsWrites);
+    const stopped = code === "conflict" || code === "stale_id" || (code === "function_error" && ownerRunsWrites);
     if (this.fresh || this.#unordered || this.context.writes.get(this.#kind) === false || stopped) return;
     line.stops.add(this.#id, line.sendings);
   }
 
   #couldLandLater(error: TagalongError): boolean {
-    const { closing, tokens, writes } = this.context;
-    if (closing) return false;
+    const { tokens, writes } = this.context;
     if (this.#place?.givenUp) return tokens.curable(error);
-    const unsettled =
-      (this.#doubtful > 0 && this.#sentInLine) || (this.#mayRepeatLocalWrite && error.code !== "conflict");
+    const neverRan = error.code === "conflict" || error.code === "function_error";
+    const repeats = this.#mayRepeatLocalWrite || (!this.fresh && error.code === "stale_id");
+    const unsettled = (this.#doubtful > 0 && this.#sentInLine) || (repeats && !neverRan);
     const tooOld = error.code === "request_expired" && this.past.ownerRunsWrites;
     return unsettled && !tooOld && (this.#sentAsWrite || writes.get(this.#kind) !== false);
   }
 
-  #giveUp(): void {
+  #giveUp(error?: TagalongError): void {
     const place = this.#place;
     if (!place) return;
-    place.callOff ||= this.past.ownerRunsWrites || this.context.writes.get(this.#kind) === false;
+    place.borrows ||= this.past.ownerRunsWrites || this.context.writes.get(this.#kind) === false;
+    place.callOff ||= place.borrows;
+    if (error && place.callOff) this.#noteFailure(error);
     place.giveUp(() => this.#settle(place));
   }
 
   /**
    * Sends the call again as given up, so that the group either shows that it has run or sees that it never will.
-   * In a causal group that is the same write, since a site may have shown it to others. Otherwise, or if the write is
-   * now barred, it is a call-off: that has no argument, and never runs.
+   *
+   * In a causal group that is the same write, so that a cut-off site can settle it too: a stamped write is applied, and the owner
+   * fences any other. Otherwise it is a call-off, which never runs. So is a write whose session has lost what it had seen.
+   * Only that keeps its argument, by which a site can tell that it is stamped.
    */
   #settle(place: Place): void {
-    const [unheard, lender] = [() => {}, place.callOff ? place.lender : undefined];
+    const [unheard, lender] = [() => {}, place.borrows ? place.lender : undefined];
     const [method, argument] = lender ? [lender.method, new Uint8Array()] : [this.method, this.argument];
     const options = { id: this.#id, timeoutMs: defaultTimeoutMs + carryMs(argument) };
     const stub = new Call(this.context, this.past, method, argument, options, unheard, unheard);
     [stub.#place, stub.#serial, stub.#lender, stub.fresh] = [place, this.#serial, lender, this.fresh];
-    [place.holder, stub.#losses] = [stub, this.#losses];
+    [place.holder, stub.#losses, stub.#raise] = [stub, this.#losses, this.#raise];
     stub.start();
   }
 }

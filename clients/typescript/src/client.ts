@@ -5,6 +5,7 @@ import { Clock } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { TagalongError } from "./error.js";
 import { Finder, type Position } from "./finder.js";
+import { flushAll, takeLosses } from "./flush.js";
 import { Lifeline } from "./lifeline.js";
 import type { Entry, Link } from "./link.js";
 import { type Names, SpareNames } from "./names.js";
@@ -26,20 +27,16 @@ export interface ConnectOptions {
   readonly position?: Position;
 }
 
-/** A write that only a cut-off site held. To make sure of it, call it again under its ID through another client. */
-export interface UnsavedWrite extends GroupName {
-  readonly method: string;
-  readonly argument: Uint8Array;
-  readonly id: string;
-  /** What it had seen. Add it to the other client's session, or an earlier write may land later. */
+/** A group whose local writes were not known to be saved when their client closed. Its site saves them when the cut heals. */
+export interface UnsavedGroup extends GroupName {
+  /** To learn whether it has, add this to another client's session, and flush. */
   readonly session: string;
 }
 
-/** What a client could not save before it closed. */
+/** What a client knew of its local writes when it closed. */
 export interface Closed {
-  /** In order. They are lost if their site's disk is. */
-  readonly unsaved: readonly UnsavedWrite[];
-  /** Names each that was refused for good when sent again, and that `flush` has not reported. */
+  readonly unsaved: readonly UnsavedGroup[];
+  /** The `session_lost` that `flush` has yet to report. */
   readonly refusal: TagalongError | undefined;
 }
 
@@ -60,6 +57,11 @@ export interface Group {
   session(): string;
   /** Makes later calls see all that a session stands for. Throws after some 10,000 with no call in between. */
   addSession(session: string): void;
+  /**
+   * Lets the player go on in a causal group at once after leaving a cut-off site. Its session then goes without the local writes
+   * that it made or saw there, and the program is told as for `session_lost`. Otherwise the group's calls stay with that site.
+   */
+  giveUpWhenBehind(): void;
 }
 
 const tendEveryMs = 1000;
@@ -67,7 +69,6 @@ const remindEveryMs = 60_000;
 // An entry is told of the groups that are followed or were used this lately, up to this many.
 const recentUseMs = 5 * 60_000;
 const maxApproaches = 32;
-const maxUnsaved = 1024;
 const closeWithinMs = 3000;
 
 /** One player's session with a cluster: a socket to its entry, another to a standby, and what it has seen of each group. */
@@ -76,9 +77,7 @@ export class Client {
   readonly #finder: Finder;
   readonly #pasts = new Map<string, Past>();
   readonly #names = new Map<string, SpareNames>();
-  readonly #flushes = new Set<() => void>();
   #tending: ReturnType<typeof setInterval> | undefined;
-  #closed = false;
   #arrivedAt: Connection | undefined;
   #unannounced: string | undefined;
   #remindedAt = 0;
@@ -86,9 +85,12 @@ export class Client {
   private constructor({ urls, token }: ConnectOptions) {
     const shared = { clock: new Clock(), tokens: new Tokens(token), allowance: new Allowance() };
     const idle = () => this.#context.operations.size === 0;
-    const inUse = (past: Past) => past.users + past.unsaved.length > 0 || performance.now() - past.usedAt < recentUseMs;
+    const inUse = (past: Past) => past.users > 0 || performance.now() - past.usedAt < recentUseMs;
     const sites = () => [...this.#pasts.values()].filter(inUse).map((past) => past.tiedTo);
-    const routes = new Routes(shared, () => this.#entriesChanged(), idle, sites);
+    const moved = (entry: Link) => {
+      for (const past of this.#pasts.values()) past.moveTo(entry);
+    };
+    const routes = new Routes(shared, () => this.#entriesChanged(), idle, sites, moved);
     this.#context = {
       ...shared,
       routes,
@@ -98,10 +100,7 @@ export class Client {
       budget: new Budget(),
       watchQueue: new WatchQueue(),
       closing: false,
-      refuseWrite: (past) =>
-        past.unsaved.length > 0 && this.unsaved >= maxUnsaved
-          ? new TagalongError("overloaded", `${maxUnsaved} writes are still saved only at a cut-off site`)
-          : undefined,
+      closed: false,
     };
     this.#finder = new Finder(shared, routes, urls);
     shared.tokens.onRenewed = (renewed) => {
@@ -123,9 +122,9 @@ export class Client {
     return this.#context.routes.home?.connection?.node;
   }
 
-  /** The writes that are so far held only by a cut-off site and this client. */
+  /** Counts the groups in which the player has made or seen a local write, and has yet to hear that it is saved. */
   get unsaved(): number {
-    return [...this.#pasts.values()].reduce((sum, past) => sum + past.unsaved.length, 0);
+    return [...this.#pasts.values()].filter((past) => past.unsaved).length;
   }
 
   /** The cluster's clock, in Unix milliseconds. */
@@ -160,10 +159,13 @@ export class Client {
       forget: () => {
         Object.assign(this.#past(name), { followed: false, usedAt: -Infinity });
       },
-      session: () => this.#past(name).stored,
+      session: () => this.#past(name).session,
       addSession: (session) => {
         this.#past(name).add(session);
-        this.#past(name).addedAt = Math.max(Date.now(), this.now());
+        this.#past(name).takenOverAt = Math.max(Date.now(), this.now());
+      },
+      giveUpWhenBehind: () => {
+        this.#past(name).givesUp = true;
       },
     };
   }
@@ -192,55 +194,33 @@ export class Client {
     this.#finder.use(entries);
   }
 
-  /** Waits until no write is unsaved. Rejects if any was refused for good when sent again, and names them all. */
+  /**
+   * Waits until the local writes that the player has made or seen so far are saved.
+   * Rejects with `session_lost`, and names the groups, if any has been lost or given up since the last flush.
+   */
   async flush(signal?: AbortSignal): Promise<void> {
-    await this.#awaitSaved(signal);
-    const [refusal, unsaved] = [this.#takeRefusal(), this.unsaved];
-    if (refusal) throw refusal;
-    if (unsaved > 0)
-      throw new TagalongError("cancelled", `${unsaved} writes are saved only at a cut-off site`, "unknown");
+    const failure = await flushAll(this.#context, this.#pasts.values(), signal);
+    const error = takeLosses(this.#pasts.values()) ?? failure;
+    if (error) throw error;
   }
 
-  /** Fails the calls in flight, ends the watches, and tries for up to 3 s to save what is unsaved. It never rejects. */
+  /** Fails the calls in flight, ends the watches, and flushes for up to 3 s. It never rejects. */
   async close(): Promise<Closed> {
     this.#context.closing = true;
+    for (const operation of this.#context.operations) {
+      if (!(operation instanceof Call && operation.flushes)) operation.cancel("the client was closed");
+    }
+    if (this.unsaved > 0) await flushAll(this.#context, this.#pasts.values(), AbortSignal.timeout(closeWithinMs));
+    this.#context.closed = true;
     for (const operation of this.#context.operations) operation.cancel("the client was closed");
-    if (this.unsaved > 0) await this.#awaitSaved(AbortSignal.timeout(closeWithinMs));
-    this.#closed = true;
     clearInterval(this.#tending);
     this.#context.lifeline.stop();
     this.#context.routes.close();
-    for (const check of this.#flushes) check();
-    for (const past of this.#pasts.values()) past.takeInResent();
-    const unsaved = [...this.#pasts.values()].flatMap((past) =>
-      past.unsaved.map((write) => {
-        const { method, argument, id } = write.request;
-        return { ...past.name, method, argument, id, session: past.sessionOf(write) };
-      }),
-    );
-    return { unsaved, refusal: this.#takeRefusal() };
-  }
-
-  /** Gives one error for all the writes that are yet to be reported, with the code and the ID of the first. */
-  #takeRefusal(): TagalongError | undefined {
-    const all = [...this.#pasts.values()].flatMap((past) => past.refusals.splice(0));
-    const detail = all.map((refusal) => refusal.detail).join("\n");
-    return all[0] && new TagalongError(all[0].code, detail, "unknown", all[0].id);
-  }
-
-  #awaitSaved(signal: AbortSignal | undefined): Promise<void> {
-    return new Promise((resolve) => {
-      const check = () => {
-        if (this.unsaved > 0 && !this.#closed && !signal?.aborted) return;
-        this.#flushes.delete(check);
-        signal?.removeEventListener("abort", check);
-        resolve();
-      };
-      this.#flushes.add(check);
-      signal?.addEventListener("abort", check);
-      check();
-      this.#resendUnsaved();
-    });
+    const unsaved = [...this.#pasts.values()].filter((past) => past.unsaved);
+    return {
+      unsaved: unsaved.map(({ name, session }) => ({ ...name, session })),
+      refusal: takeLosses(this.#pasts.values()),
+    };
   }
 
   async *#watch<T>(name: GroupName, method: string, argument: Uint8Array, options: WatchOptions) {
@@ -250,7 +230,7 @@ export class Client {
 
   #past(name: GroupName): Past {
     const key = JSON.stringify([name.function, name.group]);
-    const past = this.#pasts.get(key) ?? new Past(name, this.#context.tokens);
+    const past = this.#pasts.get(key) ?? new Past(name, Math.max(Date.now(), this.now()));
     this.#pasts.set(key, past);
     return past;
   }
@@ -273,30 +253,9 @@ export class Client {
     for (const link of routes.links) link.connection?.keepAlive();
     const reminderDue = () => performance.now() - this.#remindedAt >= remindEveryMs;
     if (reminderDue() || !routes.unheeded) routes.steer();
-    this.#resendUnsaved();
     if (reminderDue()) this.#remind(false);
     this.#finder.searchAgainIfLost();
     for (const names of this.#names.values()) names.tend();
-  }
-
-  #resendUnsaved(): void {
-    const checkFlushes = () => {
-      for (const check of this.#flushes) check();
-    };
-    for (const past of this.#pasts.values()) {
-      const link = past.unsaved.length > 0 ? this.#pickForPass(past) : undefined;
-      if (!link?.connection) continue;
-      this.#context.lifeline.expectAnswers(this.#context);
-      void past.resend(link, link.connection).then(checkFlushes);
-    }
-    checkFlushes();
-  }
-
-  /** Usually leaves unsaved writes at their site. In a flush it takes the entries in turn, since another may save them. */
-  #pickForPass({ tiedTo, insists, triedAt }: Past): Link | undefined {
-    const { routes } = this.#context;
-    const other = this.#flushes.size > 0 ? routes.pick({ except: new Set([triedAt ?? tiedTo]) }) : undefined;
-    return other?.connection ? other : routes.pick({ tiedTo, insists });
   }
 
   /** Tells the entry which groups to expect calls for, and drops what is no longer needed. A causal token is a promise, so it stays. */
@@ -305,8 +264,8 @@ export class Client {
     this.#remindedAt = now;
     const idle = (past: Past) => (past.followed || past.users > 0 ? 0 : now - past.usedAt);
     for (const [key, past] of this.#pasts) {
-      if (!past.causal && !past.line.last && past.line.stops.ids.length === 0 && idle(past) > 2 * recentUseMs)
-        this.#pasts.delete(key);
+      const needed = past.causal || past.givesUp || past.line.last || past.line.stops.ids.length > 0;
+      if (!needed && idle(past) > 2 * recentUseMs) this.#pasts.delete(key);
     }
     const recent = [...this.#pasts.values()].filter((past) => idle(past) < recentUseMs);
     this.#approach(recent.sort((a, b) => idle(a) - idle(b)).slice(0, maxApproaches), arriving);

@@ -1,8 +1,9 @@
-import { v7, validate, version } from "uuid";
-
 const stepMs = 1000;
 /** The longest bound that a function may have. */
 const leadLastsMs = 3_600_000;
+
+/** Sent by a client that can't vouch for any time. Zero would have the entry go by the request ID's date. */
+const noTime = 1;
 
 const bootedAt = () => Date.now() - performance.now();
 
@@ -13,34 +14,36 @@ export class Clock {
   #bootedAt = bootedAt();
   /** The latest time that an entry has told, and when. */
   #lead = { time: -Infinity, at: 0 };
+  /** The first node to tell the time. */
+  #teller = "";
+  /** Another has told it too. */
+  #witnessed = false;
 
   /** The device has slept since an entry last told the time, or its date has been set. Only an entry can say which. */
   get doubted(): boolean {
     return Math.abs(bootedAt() - this.#bootedAt) > stepMs;
   }
 
-  set(clusterTime: number): void {
+  set(node: string, clusterTime: number): void {
+    this.#teller ||= node;
+    this.#witnessed ||= node !== this.#teller;
     [this.offsetMs, this.#bootedAt] = [clusterTime - Date.now(), bootedAt()];
     const [at, lead] = [performance.now(), this.#lead];
     const sinceMs = at - lead.at;
     if (clusterTime > lead.time + sinceMs - stepMs || sinceMs > leadLastsMs) this.#lead = { time: clusterTime, at };
   }
 
-  /** The time that a call says it was sent at. That shows an entry that it has been frozen, so such an entry must not set it back. */
-  latest(): number {
-    return Math.max(this.now(), Math.floor(this.#lead.time + performance.now() - this.#lead.at));
+  /**
+   * The time that a call says it was sent at. That shows an entry that it has been frozen, so such an entry must not set it back,
+   * and one node's word won't do. For a client with no second node to hear, the device's own date stands in.
+   */
+  sentAt(hasStandby: () => boolean): number {
+    const latest = Math.max(this.now(), Math.floor(this.#lead.time + performance.now() - this.#lead.at));
+    const vouched = this.#witnessed || (!hasStandby() && Math.abs(Date.now() - latest) <= stepMs);
+    return vouched ? Math.max(latest, noTime) : noTime;
   }
 
   now(): number {
     return Date.now() + this.offsetMs;
   }
-
-  newId(): string {
-    return v7({ msecs: this.now() });
-  }
-}
-
-/** Gives zero for any ID but a UUIDv7. */
-export function timeOfId(id: string): number {
-  return validate(id) && version(id) === 7 ? Number.parseInt(id.slice(0, 8) + id.slice(9, 13), 16) : 0;
 }

@@ -218,7 +218,7 @@ export class Connection {
       queueMicrotask(() => hear(refusal));
     } else {
       this.#pending.set(tag, { hear, bytes: request.argument.length });
-      this.send(encode(tag, { ...request, sentMs: Math.max(this.shared.clock.latest(), 0) }));
+      this.send(encode(tag, request));
     }
     return tag;
   }
@@ -270,13 +270,13 @@ export class Connection {
     this.#lastHeard = record.type;
     switch (record.type) {
       case "welcome":
-        clock.set(record.time);
+        clock.set(record.node, record.time);
         if (record.expires) tokens.expiresAt(record.expires, record.time);
         this.node = record.node;
         this.changed();
         break;
       case "pong":
-        clock.set(record.time);
+        clock.set(this.node, record.time);
         this.#restMs = Math.min(record.restMs, maxRestMs);
         this.#pongs.get(record.tag)?.();
         this.#pongs.delete(record.tag);

@@ -7,6 +7,7 @@ export type ErrorCode =
   | "forbidden"
   | "not_found"
   | "conflict"
+  | "stale_id"
   | "out_of_turn"
   | "request_expired"
   | "session_lost"
@@ -50,6 +51,8 @@ export class Refusal extends TagalongError {
     retryAfterMs: number,
     /** Its path has `stopped`. */
     readonly stopped: boolean,
+    /** After `stale_id`, the date of the stamp that is higher. */
+    readonly stampMs: number,
   ) {
     super(code, detail, applied, undefined, retryAfterMs);
   }

@@ -1,6 +1,5 @@
 import type { TagalongError } from "./error.js";
 import type { Answer, Earlier, Order } from "./records.js";
-import { advance } from "./session.js";
 import { Stops } from "./stops.js";
 
 /** How many earlier calls one attempt may name. */
@@ -20,8 +19,6 @@ export interface Holder {
   readonly method: string;
   /** Its method is known to write. */
   readonly writes: boolean;
-  /** It needs the token of the call before it. */
-  readonly handedOver: boolean;
   fail(error: TagalongError): void;
   step(): void;
 }
@@ -31,7 +28,6 @@ export interface Holder {
  *
  * Each is sent at once and names the one before, and the group refuses it unless that has run. It is then parked, and goes
  * again when that one has. A write that ends with its outcome unknown keeps its place, given up, until the group has settled it.
- * A `local` answer counts only at the head of the line, so the writes that a client keeps come before all that are in it.
  */
 export class Line {
   last: Place | undefined;
@@ -48,8 +44,6 @@ export class Line {
   allowed = Infinity;
   /** Those that wait although the call before them is under way. */
   readonly held = new Set<Place>();
-  /** Those that have been sent. */
-  readonly sent = new Set<Place>();
   /** The serial of the last call to join. */
   latest = 0;
   /** Of any call in the line that goes on despite it. */
@@ -58,22 +52,17 @@ export class Line {
   /** A call that may be a read doesn't wait at first: writes may be out of service while it is not. */
   join(holder: Holder, serial: number, mayRead: boolean): Place {
     this.latest = serial;
-    this.last = new Place(this, holder, serial, !mayRead);
+    this.last = new Place(this, holder, !mayRead);
     this.wanted++;
     this.settle();
     return this.last;
-  }
-
-  /** Has the later writes that are under way follow one that was saved, should they have to be sent again. */
-  noteSaved(serial: number, carried: string, token: string): void {
-    for (const place of this.sent) if (place.serial > serial) place.follows = advance(place.follows, carried, token);
   }
 
   /** Sends the given-up calls again, marked so, if any call waits behind them. */
   settle(): void {
     for (const place of this.wanted > 0 ? [...this.givenUp.keys()] : []) {
       const resend = this.givenUp.get(place);
-      if (!resend || (place.callOff && !place.lender)) continue;
+      if (!resend || (place.borrows && !place.lender)) continue;
       this.givenUp.set(place, undefined);
       resend();
     }
@@ -84,20 +73,18 @@ export class Line {
 export class Place {
   /** It is given up, and asks only to be fenced off. */
   callOff = false;
-  /** The tokens of earlier writes that were saved after this one was sent, and so aren't in its session. */
-  follows = "";
+  /** It is called off with no argument, under a later write's method. */
+  borrows = false;
   readonly #nonce: number;
   #before: Place | undefined;
   #behind: Place | undefined;
   #parked: boolean;
   /** Of its last attempt. */
   #sending = 0;
-  readonly #awaitingHead: (() => void)[] = [];
 
   constructor(
     private readonly line: Line,
     public holder: Holder,
-    readonly serial: number,
     parked: boolean,
   ) {
     this.#nonce = holder.fresh ? 1 : 1 + Math.floor(Math.random() * 2 ** 48);
@@ -121,11 +108,6 @@ export class Place {
     return later?.holder;
   }
 
-  /** Ends when no call is before this one, or it has left. */
-  head(): Promise<void> | undefined {
-    return this.#before && new Promise((resolve) => this.#awaitingHead.push(resolve));
-  }
-
   /** Why it has had to wait, if it does. */
   get obstacle(): TagalongError | undefined {
     return this.#parked ? this.line.lastError : undefined;
@@ -140,10 +122,6 @@ export class Place {
   /** Whether an attempt must wait, because it would only be refused. The holder is stepped when that may have changed. */
   awaitsTurn(): boolean {
     const [line, before] = [this.line, this.#before];
-    if (before && this.holder.handedOver) {
-      this.#parked = true;
-      return true;
-    }
     const waiting = before !== undefined && this.#parked;
     if (waiting && (before.#parked || !before.holder.underWay || before.#sending <= line.brokenAt)) return true;
     // If calls went on behind given-up ones, an outage would pile those up.
@@ -153,12 +131,11 @@ export class Place {
     return this.#parked;
   }
 
-  /** Gives what an attempt says of its place, and ways to tell that it was answered or out of turn. */
+  /** Gives what an attempt says of its place, and ways to tell that it was answered, or was a write and has not run. */
   send(): { order: Order | "read"; noteAnswer(answer: Answer): void; park(): void } {
     const { line, givenUp, callOff } = this;
     const sending = ++line.sendings;
     this.#sending = sending;
-    line.sent.add(this);
     this.#behind?.release();
     const after = this.#named().map((place): Earlier => ({ id: place.holder.id, nonce: place.#nonce }));
     const firm = givenUp || !!(this.#before ?? this.#behind);
@@ -193,8 +170,6 @@ export class Place {
   leave(): void {
     const [line, before] = [this.line, this.#before];
     if (!line.givenUp.delete(this)) line.wanted--;
-    line.sent.delete(this);
-    this.#endWaitForHead();
     if (before) before.#behind = this.#behind;
     if (this.#behind) this.#behind.#before = before;
     else line.last = before;
@@ -205,12 +180,7 @@ export class Place {
   }
 
   private release(): void {
-    if (!this.#before) this.#endWaitForHead();
     if (this.#parked) queueMicrotask(() => this.holder.step());
-  }
-
-  #endWaitForHead(): void {
-    for (const resolve of this.#awaitingHead.splice(0)) resolve();
   }
 
   /** A call with its caller's ID may be a repeat, whose record says nothing of the calls before it, so those are named too. */

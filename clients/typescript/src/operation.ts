@@ -1,5 +1,5 @@
 import type { Budget } from "./budget.js";
-import type { Connection, Shared } from "./connection.js";
+import type { Shared } from "./connection.js";
 import { isUnserved } from "./detour.js";
 import { backoff, TagalongError } from "./error.js";
 import type { Lifeline } from "./lifeline.js";
@@ -20,9 +20,9 @@ export interface Context extends Shared {
   readonly lifeline: Lifeline;
   readonly budget: Budget;
   readonly watchQueue: WatchQueue;
+  /** Only a flush still makes calls. */
   closing: boolean;
-  /** Gives an error if the client has no room to keep another write to the group. */
-  refuseWrite(past: Past): TagalongError | undefined;
+  closed: boolean;
 }
 
 /**
@@ -36,8 +36,6 @@ export abstract class Operation {
   protected failedAt: Link | undefined;
   protected lastError: TagalongError | undefined;
   protected retryAt = 0;
-  /** The group's unsaved writes have been sent again for it, since its session was lost. */
-  protected repaired = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
   readonly #abort = () => this.cancel("its signal was aborted");
 
@@ -55,6 +53,7 @@ export abstract class Operation {
     this.context.lifeline.expectAnswers(this.context);
     this.signal?.addEventListener("abort", this.#abort);
     if (this.signal?.aborted) this.#abort();
+    else if (this.context.closed) this.cancel("the client was closed");
     else this.step();
   }
 
@@ -127,14 +126,9 @@ export abstract class Operation {
     return true;
   }
 
-  /** Reports whether a lost session is worth another attempt: it may lack only writes that the client has kept. */
-  protected mayRepair(carried: string, mendingsThen: number): boolean {
-    const { past } = this;
-    if (past.takeInResent()) return true;
-    if (past.unsaved.length === 0 || this.repaired) return past.mendings !== mendingsThen && past.session !== carried;
-    past.doubtUnsaved();
-    this.repaired = true;
-    return true;
+  /** The time that an attempt at an entry says it was sent at. */
+  protected sentAt(link: Link): number {
+    return this.context.clock.sentAt(() => this.context.routes.hasStandby(link));
   }
 
   /** Ends the operation if every entry refuses the client for good, and reports whether it did. */
@@ -142,14 +136,5 @@ export abstract class Operation {
     const { failure } = this.context.routes;
     if (failure && !this.context.tokens.curable(failure)) this.fail(failure);
     return this.finished;
-  }
-
-  /** An attempt must see the player's own writes, so it follows the unsaved ones to its entry. */
-  protected async bringUnsaved(link: Link, connection: Connection): Promise<TagalongError | undefined> {
-    while (!this.finished && !this.past.isHeldBy(connection)) {
-      const error = await this.past.resend(link, connection);
-      if (error) return new TagalongError(error.code, error.detail); // this operation was not sent
-    }
-    return;
   }
 }

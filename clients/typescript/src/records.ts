@@ -48,13 +48,15 @@ export interface Request extends GroupName {
   readonly resumed?: boolean;
   /** "read" has the call refused if a deploy has turned it into a write. */
   readonly order?: Order | "read" | undefined;
+  /** Asks the owner for a stamp above those of the write's keys. */
+  readonly raise?: boolean;
 }
 
 export interface Result {
   /** The result as the function gave it. */
   readonly bytes: Uint8Array;
   readonly consistency: Consistency;
-  /** Absent for a read. A `local` write is kept, and sent again until it is saved. */
+  /** Absent for a read. A `local` write shows at a cut-off site, and is saved when the cut heals. */
   readonly saved: "yes" | "local" | undefined;
   readonly path: readonly Detour[];
   /** This call gave birth to the group. */
@@ -116,23 +118,27 @@ export function join(chunks: Uint8Array[]): Uint8Array {
 
 function orderFields(order: Request["order"]): Field[] {
   if (!order || order === "read") return [0, order ? 1 : 0];
-  const { nonce, firm, unsure, givenUp, callOff, after, stops } = order;
+  const { nonce, firm, unsure, givenUp, callOff, after } = order;
   return [
     nonce,
     Number(firm) + 2 * Number(unsure),
     callOff ? 2 : Number(givenUp),
     after.length,
     ...after.flatMap(({ id, nonce }) => [id, nonce]),
-    // They come after "bulk" and "timed".
-    ...(stops.length > 0 ? [0, 0, stops.length, ...stops] : []),
   ];
+}
+
+/** These come after "bulk" and "timed", and the record may end before them. */
+function lastFields({ order, raise }: Request): Field[] {
+  const stops = typeof order === "object" ? [order.stops.length, ...order.stops] : [];
+  return raise || stops.length > 1 ? [0, 0, ...stops, raise ? 1 : 0] : [];
 }
 
 const request = (type: number) => (tag: number, r: Request) =>
   record(
     type,
     ...[tag, r.timeoutMs, r.function, r.group, r.method, r.id, r.session, r.argument],
-    ...[r.freshId ? 1 : 0, r.sentMs ?? 0, r.resumed ? 1 : 0, ...orderFields(r.order)],
+    ...[r.freshId ? 1 : 0, r.sentMs ?? 0, r.resumed ? 1 : 0, ...orderFields(r.order), ...lastFields(r)],
   );
 
 export const outgoing = {
@@ -217,7 +223,10 @@ function readError(r: Reader): TagalongError {
   const consistency = levels[r.number() - 1];
   const stopped = (r.number() & (1 << detours.indexOf("stopped"))) !== 0;
   for (let i = 0; i < 2; i++) r.bigint(); // the epoch and the version
-  return new Refusal(code, detail, applied, consistency, session, r.done ? 0 : r.number(), stopped);
+  const optional = () => (r.done ? 0 : r.number());
+  const retryAfterMs = optional();
+  for (let i = 0; i < 4; i++) optional(); // the timing
+  return new Refusal(code, detail, applied, consistency, session, retryAfterMs, stopped, optional());
 }
 
 /** Gives how many bytes of a stream are whole records, and how long it must grow before one more is. */

@@ -44,6 +44,8 @@ export class Routes {
     private readonly idle: () => boolean,
     /** Gives the entries that alone hold what the client has lately seen of some group. */
     private readonly sites: () => (Link | undefined)[],
+    /** Hears of the entry of each new cell. */
+    private readonly moved: (entry: Link) => void,
   ) {}
 
   get links(): Link[] {
@@ -84,6 +86,11 @@ export class Routes {
     return Math.min(Math.max(3 * this.#roundTripMs, soonestHedgeMs), latestHedgeMs);
   }
 
+  /** Whether an entry besides this one is connected, or may soon be. */
+  hasStandby(link: Link): boolean {
+    return this.#listed.some((other) => other !== link && this.condition(other) !== Condition.unreached);
+  }
+
   /** Learns from a result. A cut-off entry still serves causal groups, so those don't clear it. */
   trust(link: Link, { consistency }: Result): void {
     if (consistency === "causal") return;
@@ -97,12 +104,13 @@ export class Routes {
 
   set(entries: readonly Entry[]): void {
     if (this.#closed) return;
-    const known = this.links;
+    const [known, before] = [this.links, this.#listed[0]];
     const byUrl = new Map(entries.map((entry) => [entry.url, entry]));
     this.#listed = [...byUrl.values()].map(
       (entry) => known.find((link) => link.url === entry.url) ?? new Link(entry, this.shared, (by) => this.#hear(by)),
     );
     this.#leaving = known.filter((link) => link.attached && !byUrl.has(link.url));
+    if (before && this.#listed[0] && this.#listed[0] !== before) this.moved(this.#listed[0]);
     this.steer();
   }
 

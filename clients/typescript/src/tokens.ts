@@ -23,6 +23,11 @@ export class Tokens {
     else [this.#source, this.#dueAt] = [token, 0];
   }
 
+  /** A player's token is a JWT. */
+  get arePlayers(): boolean {
+    return this.#current.split(".").length === 3;
+  }
+
   /** Whether another attempt may fare better, perhaps with another token. */
   curable(error: TagalongError): boolean {
     return isPassing(error) || (error.code === "unauthenticated" && this.#source !== undefined);

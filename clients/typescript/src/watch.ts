@@ -81,7 +81,7 @@ export class Watch<T> extends Operation {
     }
     this.#leaveIfMute();
     const best = this.pick();
-    if (best?.connection && best.connection !== this.#at?.connection) void this.#subscribe(best, best.connection);
+    if (best?.connection && best.connection !== this.#at?.connection) this.#subscribe(best, best.connection);
   }
 
   /** Subscribes again, with the present session, once it has had a result. */
@@ -106,7 +106,7 @@ export class Watch<T> extends Operation {
     this.blame(at.link);
   }
 
-  async #subscribe(link: Link, connection: Connection): Promise<void> {
+  #subscribe(link: Link, connection: Connection): void {
     this.#at?.stop?.();
     const at: Subscription = { connection, link, dueAt: performance.now() + firstResultWithinMs };
     this.#at = at;
@@ -120,31 +120,33 @@ export class Watch<T> extends Operation {
       }
       this.setback(link, error);
     };
-    const obstacle = await this.bringUnsaved(link, connection);
-    if (obstacle) stumble(obstacle);
-    if (this.#at !== at) return;
     const { method, argument, past } = this;
     const request = {
       ...past.name,
       method,
       argument,
       id: "",
-      session: past.sessionAt(link),
+      session: past.session,
       timeoutMs: 0,
+      sentMs: this.sentAt(link),
       resumed: !!this.#last,
     };
-    const { mendings, losses } = past;
+    const [sent, losses] = [past.depart(link, connection), past.losses];
     this.#attempts++;
-    at.stop = connection.watch(request, (answer) => {
-      past.absorb(request, answer, link, connection);
+    at.stop = connection.watch(request, (got) => {
+      const answer = past.screen(sent, got);
+      if (answer !== got) at.stop?.();
+      past.judge(link, answer);
+      past.absorb(sent, answer, "watch");
       if (isSessionLost(answer) && this.#at === at) {
-        if (!this.mayRepair(request.session, mendings)) past.rewind(request.session, answer);
+        if (!past.isMendedSince(sent)) past.rewind(sent.session, answer);
         this.#at = undefined;
         this.step();
       } else if (answer instanceof TagalongError) {
         stumble(answer);
+        past.leavesIfBehind(answer);
       } else {
-        request.session = answer.session; // which the next result's token covers
+        sent.session = answer.session; // which the next result's token covers
         at.dueAt = Infinity;
         this.context.routes.trust(link, answer);
         this.#take(answer, at, losses);
@@ -167,7 +169,7 @@ export class Watch<T> extends Operation {
 
   #push(result: Result, link: Link, losses: number): void {
     const [last, rewound] = [this.#last?.bytes, losses > this.#losses];
-    [this.failures, this.failedAt, this.repaired] = [0, this.#fullAt, false];
+    [this.failures, this.failedAt] = [0, this.#fullAt];
     [this.#last, this.#losses] = [result, losses];
     this.past.lossesTold = Math.max(this.past.lossesTold, losses);
     if (!rewound && last?.length === result.bytes.length && last.every((byte, i) => byte === result.bytes[i])) return;

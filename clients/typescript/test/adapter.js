@@ -34,6 +34,9 @@ async function obey(tag, verb, operands) {
     case "follow":
       group().follow();
       break;
+    case "give-up-when-behind":
+      group().giveUpWhenBehind();
+      break;
     case "call": {
       const reply = await group().call(third, Buffer.from(argument), { timeoutMs: Number(timeoutMs), id });
       return [Buffer.from(reply.bytes).toString(), reply.entry, reply.saved ?? "none", reply.id];
@@ -60,7 +63,7 @@ async function obey(tag, verb, operands) {
       await client.flush();
       break;
     case "close":
-      return (await client.close()).unsaved.flatMap((write) => [write.id, write.session]);
+      return (await client.close()).unsaved.flatMap((left) => [left.function, left.group, left.session]);
     default:
       throw new Error(`there is no command ${verb}`);
   }

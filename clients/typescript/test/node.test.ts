@@ -238,50 +238,6 @@ describe("faults", () => {
     await expect.poll(() => client.entry).toBe(there);
     await cluster.run("fault", "resume", here);
   });
-
-  test("asking again at a cut-off site ties a player to no other's writes", async () => {
-    const client = await attachedTo(here);
-    const { group, name } = await kvAt("causal", client);
-    const other = (await attachedTo(here)).group("kv", name);
-    await expect.poll(async () => (await group.call("count", { key: "k" }, patient)).node).toBe(here);
-    await cluster.run("fault", "partition", here);
-    expect([(await add(group)).saved, (await add(other)).saved]).toEqual(["local", "local"]);
-    await expect(client.flush(AbortSignal.timeout(500))).rejects.toMatchObject({ code: "cancelled" });
-    await cluster.run("fault", "kill", here);
-    client.setEntries([cluster.node(there)]);
-    const seen = await count(group).catch((error) => error);
-    await cluster.run("fault", "heal");
-    await cluster.run("fault", "start", here);
-    expect(seen).toBe(1);
-  });
-
-  test.for(["keeps", "loses"])("local writes count once, in order, if their site %s its disk", async (fate) => {
-    const client = await attachedTo(here);
-    const { group, name } = await kvAt("causal", client);
-    await expect.poll(async () => (await group.call("count", { key: "k" }, patient)).node).toBe(here);
-    await cluster.run("fault", "partition", here);
-    for (const value of ["first", "second", "last"]) {
-      expect((await add(group)).saved).toBe("local");
-      await group.call("put", { key: "word", value }, patient);
-    }
-    expect(client.unsaved).toBe(6);
-    await expect(client.flush(AbortSignal.timeout(50))).rejects.toMatchObject({ code: "cancelled" });
-
-    await cluster.run("fault", "kill", here);
-    if (fate === "loses") await cluster.run("fault", "wipe", here);
-    client.setEntries([cluster.node(there)]);
-    const whole = { values: { word: "last" }, counts: { k: 3 } };
-    // Sending the writes again is enough: the new site doesn't wait for the old one.
-    expect((await group.call("dump", {}, patient)).value).toEqual(whole);
-    await client.flush();
-    await cluster.run("fault", "heal");
-    await cluster.run("fault", "start", here);
-
-    await cluster.settle();
-    const back = (await attachedTo(here)).group("kv", name);
-    back.addSession(group.session());
-    expect((await back.call("dump", {}, patient)).value).toEqual(whole);
-  });
 });
 
 describe("order", () => {
@@ -387,21 +343,6 @@ describe("trust", () => {
 describe("recovery", () => {
   afterEach(() => cluster.settle());
 
-  /** Gives players whose site is open, and then cut off. */
-  async function cutOffWith(players: number, url = cluster.node(here).url) {
-    const { name } = await kvAt("causal", await connect());
-    const join = async () => {
-      const client = await attachedAt({ name: here, url });
-      const group = client.group("kv", name);
-      await expect.poll(async () => (await group.call("count", { key: "k" }, patient)).node).toBe(here);
-      return { client, group, name };
-    };
-    const all = await Promise.all(Array.from({ length: players }, join));
-    await cluster.run("fault", "partition", here);
-    return all as [Player, Player, Player, Player];
-  }
-  type Player = { client: Client; group: Group; name: string };
-
   test("calls and watches outlast a change of address", async () => {
     const relays = await Promise.all([here, spare].map((name) => Relay.to(cluster.node(name).url)));
     const [caller, watcher] = [await connect(), await connect()];
@@ -419,48 +360,6 @@ describe("recovery", () => {
       await expect.poll(() => relays.map((relay) => relay.count >= 2 * want)).toEqual([true, true]);
       for (const relay of relays) relay.changeAddress();
     }
-  });
-
-  test("closing saves what it can, and reports the rest", async () => {
-    const [stranded, lucky] = await cutOffWith(2);
-    await add(lucky.group);
-    const { id } = await add(stranded.group);
-    const { unsaved } = await stranded.client.close();
-    await cluster.run("fault", "kill", here);
-    lucky.client.setEntries([cluster.node(there)]);
-    const closed = await lucky.client.close();
-    await cluster.run("fault", "wipe", here);
-    await cluster.run("fault", "heal");
-    await cluster.run("fault", "start", here);
-    expect([unsaved, closed.unsaved]).toMatchObject([[{ id, method: "add", group: lucky.name }], []]);
-    const other = (await attachedTo(there)).group("kv", lucky.name);
-    await expect.poll(() => count(other)).toBe(1);
-  });
-
-  test("kept writes make a lost session whole", async () => {
-    const radio = await Relay.to(cluster.node(here).url);
-    const players = await cutOffWith(4, radio.url);
-    const [first, second, reader, watcher] = players;
-    await add(first.group);
-    await add(second.group); // which has seen the first's write
-    await count(reader.group);
-    await count(watcher.group);
-    await cluster.run("fault", "kill", here);
-    await cluster.run("fault", "wipe", here);
-    await cluster.run("fault", "heal");
-    // They keep their writes, but can't send them until it is known that the site's are gone.
-    radio.leadTo("");
-    await cluster.run("fault", "start", here);
-    const next = async ({ client, group }: Player) => {
-      client.setEntries([cluster.node(there)]);
-      const read = () => count(group).catch((error) => error.code);
-      return [await read(), await read()];
-    };
-    expect(await next(reader)).toEqual(["session_lost", 0]);
-    watcher.client.setEntries([cluster.node(there)]);
-    expect((await watcher.group.watch("count", { key: "k" }).next()).value).toMatchObject({ sessionLost: true });
-    expect(await next(second)).toEqual(["session_lost", 1]);
-    expect(await next(first)).toEqual([2, 2]);
   });
 });
 

@@ -7,79 +7,6 @@ const call = (client: Client, method: string, argument: string, options: CallOpt
   client.group("f", group).call(method, Buffer.from(argument), { timeoutMs: 60_000, ...options });
 const put = (client: Client, argument: string, options?: CallOptions) => call(client, "put", argument, options);
 
-describe("kept writes", () => {
-  test("a local write is not sent ahead of an earlier one", async () => {
-    const [a, b] = [await Entry.start("a"), await Entry.start("b")];
-    const client = await attach([a]);
-    b.script = (attempt) => {
-      const inTurn = attempt.after.every((id) => b.received.some((earlier) => earlier.id === id));
-      if (inTurn) attempt.answer("causal", "yes", `b${attempt.argument}`);
-      else attempt.refuse("out_of_turn");
-    };
-    const writes = [put(client, "1"), put(client, "2")];
-    (await a.next("2")).answer("causal", "local", "a2");
-    // Answers come in order, so that one has been heard when this one has.
-    await Promise.all([call(client, "get", "", {}, "other"), a.next("").then((read) => read.answer("strict"))]);
-    client.setEntries([b]);
-    a.stop();
-    await Promise.all(writes);
-    await client.flush();
-    expect(b.received.find(({ after }) => after.length === 0)).toMatchObject({ argument: "1", session: "" });
-  });
-
-  test("a kept write follows one that was saved beside it", async () => {
-    const [a, b] = [await Entry.start("a"), await Entry.start("b")];
-    const client = await attach([a]);
-    b.saves("yes");
-    const writes = [put(client, "1"), put(client, "2")];
-    const [one, two] = [await a.next("1"), await a.next("2")];
-    one.answer("causal", "yes", "a1");
-    two.answer("causal", "local", "a2");
-    await Promise.all(writes);
-    client.setEntries([b]);
-    a.stop();
-    await client.flush();
-    expect(b.received[0]?.session).toBe("a1,~a2");
-  });
-
-  test("close tells what the unsaved writes must follow", async () => {
-    const a = await Entry.start("a");
-    const client = await attach([a]);
-    a.saves("yes");
-    await put(client, "1");
-    a.saves("local");
-    await put(client, "2");
-    expect((await client.close()).unsaved).toMatchObject([{ session: expect.stringMatching(/^(.+)=a1,\1=~a2,a1$/) }]);
-  });
-
-  test("a late local answer doesn't bring back a write that is saved", async () => {
-    const [a, b] = [await Entry.start("a"), await Entry.start("b")];
-    const client = await attach([a, b]);
-    a.saves("local");
-    b.script = () => {};
-    await put(client, "1");
-    a.script = undefined;
-    const late = await a.next("1");
-    b.saves("yes");
-    b.hangUp(); // which ends any pass that it has left unanswered
-    await client.flush();
-    late.answer("causal", "local", "late");
-    client.setEntries([a]);
-    await Promise.all([call(client, "get", "", {}, "other"), a.next("").then((read) => read.answer("strict"))]);
-    expect(client.unsaved).toBe(0);
-  });
-
-  test.for(["flush", "close"] as const)("%s names every write that may be lost", async (way) => {
-    const a = await Entry.start("a");
-    const client = await attach([a]);
-    a.saves("local");
-    const replies = [await put(client, "1"), await put(client, "2"), await call(client, "put", "3", {}, "other")];
-    a.script = (attempt) => attempt.refuse("function_error");
-    const error = way === "flush" ? await client.flush().catch((error) => error) : (await client.close()).refusal;
-    for (const { id } of replies) expect(error.detail).toContain(id);
-  });
-});
-
 describe("settling", () => {
   /** Gives a client whose call of "mine" has failed with an unknown outcome. */
   async function doubted(level: "strict" | "causal") {
@@ -110,8 +37,9 @@ describe("settling", () => {
       const { a, client, id } = await doubted("causal");
       const later = put(client, "new");
       (await a.next("old")).refuse(code);
-      const off = await a.next("");
-      expect([off, a.received.length]).toMatchObject([{ id, method: "put", session: "", givenUp: 2 }, 4]);
+      const [method, argument] = code === "session_lost" ? ["mine", "old"] : ["put", ""];
+      const off = await a.next(argument);
+      expect([off, a.received.length]).toMatchObject([{ id, method, session: "", givenUp: 2 }, 4]);
       off.answer("causal");
       (await a.next("new")).answer("causal", "yes");
       await later;

@@ -161,65 +161,6 @@ describe.for([1, 2])("a change of address with %i entries", (count) => {
   });
 });
 
-describe("kept writes", () => {
-  const site = (entry: Entry) => (attempt: Attempt) => {
-    if (attempt.method === "get") attempt.answer("causal", undefined, entry.name);
-    else if (attempt.asRead) attempt.refuse("out_of_turn");
-    else attempt.answer("causal", "local", entry.name + attempt.argument);
-  };
-
-  test("a pass goes on where it stopped", async () => {
-    const [a, b] = await three();
-    const client = await attach([a]);
-    a.saves("local");
-    for (const argument of "01234") await call(client, "put", argument);
-    b.script = (attempt) => (b.received.length % 3 ? site(b)(attempt) : attempt.refuse("overloaded"));
-    client.setEntries([b]);
-    a.stop();
-    await call(client, "get");
-    for (const { session } of b.received.filter(({ argument }) => argument === "2")) expect(session).toContain("b1");
-    b.saves("yes");
-  });
-
-  test("reconnections leave room for the next site's receipt", async () => {
-    const [a, b, c] = await three();
-    const client = await attach([a]);
-    for (const entry of [a, b, c]) entry.script = site(entry);
-    await call(client, "put", "1");
-    for (let i = 0; i < 8; i++) {
-      a.hangUp();
-      await call(client, "get");
-    }
-    for (const entry of [b, c]) {
-      client.setEntries([entry]);
-      await expect.poll(async () => (await call(client, "get")).entry).toBe(entry.name);
-    }
-    expect(c.received[0]?.session).toContain("~b1");
-    c.saves("yes");
-  });
-
-  test("a client that keeps all it may still reads", async () => {
-    const [a] = await three();
-    const client = await attach([a]);
-    a.script = site(a);
-    for (let i = 0; i < 1024; i++) await call(client, "put");
-    for (const method of ["put", "unknown"]) {
-      await expect(call(client, method)).rejects.toMatchObject({ code: "overloaded", applied: "no" });
-    }
-    await call(client, "get");
-    a.saves("yes");
-  });
-
-  test("a flush tries the standby", async () => {
-    const [a, b] = await three();
-    const client = await attach([a, b]);
-    a.saves("local");
-    await expect.poll(async () => (await call(client, "put")).entry).toBe("a");
-    b.saves("yes");
-    await client.flush(AbortSignal.timeout(30_000));
-  });
-});
-
 test("one lost session fails one call", async () => {
   const [a] = await three();
   const client = await attach([a]);

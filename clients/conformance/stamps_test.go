@@ -1,0 +1,170 @@
+package conformance
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
+
+// These are about request IDs, which stamp the writes that a cut-off site may take.
+
+// attachPlayer gives a client whose token looks like a JWT.
+func (s *stage) attachPlayer(e *entry) *phone {
+	p := s.adapter.start(s, "a.player's.token")
+	p.connect(e.url).must()
+	s.moveTo(p, e)
+	return p
+}
+
+// lastIDOf gives the highest UUIDv7 of a millisecond.
+func lastIDOf(t time.Time) string {
+	ms := t.UnixMilli()
+	return fmt.Sprintf("%08x-%04x-7fff-bfff-ffffffffffff", ms>>16, ms&0xffff)
+}
+
+func dateOf(id string) time.Time {
+	made, _ := schema.TimeOfID(id)
+	return made
+}
+
+func idsRise(s *stage) {
+	s.a.plays(save)
+	p := s.attach(s.a)
+	var writes []*command
+	for i := range 300 {
+		id := map[int]string{100: lastIDOf(time.Now().Add(8 * time.Second))}[i]
+		writes = append(writes, p.startWith(g, "put", "", timeout, id))
+	}
+	last := ""
+	for i, write := range writes {
+		id := write.reply().id
+		equal(s, fmt.Sprint("write ", i, " has ", id, ", above ", last), id > last && !dateOf(id).IsZero(), true)
+		last = id
+	}
+	p.startWith(g, "put", "", timeout, lastIDOf(time.Now().Add(time.Hour))).must()
+	next := p.call(g, "put", "").id
+	equal(s, next+" rises, and passes no ID that a node would refuse", next > last && time.Until(dateOf(next)) < time.Minute, true)
+}
+
+// stamped plays a key whose stamp has a date, and notes the writes that run.
+func stamped(stamp time.Time, ran *[]string) func(*attempt) {
+	done := map[string]bool{}
+	return func(a *attempt) {
+		switch {
+		case slices.ContainsFunc(a.Order.After, func(e call.Earlier) bool { return !done[e.ID] }):
+			a.refuse(call.OutOfTurn)
+		case !a.Raise && !a.Order.GivenUp && !dateOf(a.ID).After(stamp):
+			a.reply(call.Reply{Err: &call.Error{Code: call.StaleID, Detail: "scripted", StampMs: stamp.UnixMilli()}, Level: call.Causal})
+		default:
+			if !done[a.ID] {
+				*ran = append(*ran, string(a.Argument))
+			}
+			done[a.ID] = true
+			save(a)
+		}
+	}
+}
+
+func staleID(s *stage, p *phone, raises bool) {
+	writes := []*command{p.start(g, "put", "1"), p.start(g, "put", "2"), p.start(g, "put", "3")}
+	s.a.gets("the last write", with("3"))
+	var ran []string
+	stamp := time.Now().Add(9 * time.Second)
+	s.a.plays(stamped(stamp, &ran))
+	for _, write := range append(writes, p.start(g, "put", "4")) {
+		id := write.reply().id
+		equal(s, "it asked to be raised", s.a.gets("the last attempt", func(a *attempt) bool { return a.ID == id }).Raise, raises && !dateOf(id).After(stamp))
+	}
+	equal(s, "a first ID was raised", len(s.a.got(func(a *attempt) bool { return a.Raise && a.ID == s.a.attempts[0].ID })), 0)
+	equal(s, "some write was raised", len(s.a.got(func(a *attempt) bool { return a.Raise })) > 0, raises)
+	s.locked(func() { equal(s, "the writes that ran", fmt.Sprint(ran), "[1 2 3 4]") })
+}
+
+// Under a new ID, the write might count twice.
+func staleIDInDoubt(s *stage) {
+	for _, id := range []string{"", lastIDOf(time.Now())} {
+		e := s.newEntry("a")
+		var ran []string
+		play := stamped(time.Now().Add(time.Hour), &ran)
+		e.plays(func(a *attempt) {
+			if a.is("old") && a.FreshID {
+				a.reply(call.Reply{Err: &call.Error{Code: call.Timeout, MaybeApplied: true}})
+			} else {
+				play(a)
+			}
+		})
+		p := s.attach(e)
+		old := p.startWith(g, "put", "old", timeout, id).fails("stale_id")
+		equal(s, "applied", old.applied, "unknown")
+		p.call(g, "put", "new")
+		equal(s, "attempts under another ID", len(e.got(func(a *attempt) bool { return a.is("old") && a.ID != old.id })), 0)
+		s.locked(func() { equal(s, "it is settled before the next write", fmt.Sprint(ran), "[old new]") })
+	}
+}
+
+// Sent again without that mark, it would be a write that a cut-off site takes.
+func raisedWriteIsSettledAsRaised(s *stage) {
+	var ran []string
+	play := stamped(time.Now().Add(time.Hour), &ran)
+	s.a.plays(func(a *attempt) {
+		if a.is("old") && a.Raise && !givenUp(a) {
+			a.reply(call.Reply{Err: &call.Error{Code: call.FunctionError, MaybeApplied: true}})
+		} else {
+			play(a)
+		}
+	})
+	p := s.attach(s.a)
+	p.start(g, "put", "old").fails("function_error")
+	p.call(g, "put", "new")
+	equal(s, "it asks to be raised", s.a.gets("the given-up write", givenUp).Raise, true)
+}
+
+// cutOffSite takes writes in their turn, and nothing that only an owner can judge.
+func cutOffSite() func(*attempt) {
+	return inTurn(func(a *attempt) {
+		if len(a.Order.Stops) > 0 || a.Order.CallOff && len(a.Argument) == 0 {
+			a.refuse(call.NoQuorum)
+		} else {
+			keep(a)
+		}
+	})
+}
+
+func updateLostAsTheCutBegins(s *stage) {
+	s.a.plays(save)
+	p := s.attach(s.a)
+	p.call(g, "put", "start")
+	s.a.plays(ignore)
+	lost := giveUp(p, g, "put", "lost")
+	s.a.hangUp()
+	s.locked(func() { s.a.attempts = nil })
+	s.a.plays(cutOffSite())
+	equal(s, "saved", p.call(g, "put", "next").saved, "local")
+	settling := s.a.gets("the given-up write", func(a *attempt) bool { return a.ID == lost.id })
+	equal(s, "it is the same write, given up", settling.is("lost") && givenUp(settling) && !settling.Order.CallOff, true)
+	for _, next := range s.a.got(with("next")) {
+		equal(s, "the next follows it", len(next.Order.After) > 0 || next.carries("alost"+sheet), true)
+	}
+}
+
+// The first client's attempt may be on a sheet, where no stop reaches it.
+func repeatOfAnEarlierClientsWrite(s *stage) {
+	id := lastIDOf(time.Now().Add(-time.Second))
+	site := cutOffSite()
+	s.a.plays(func(a *attempt) {
+		if a.is("old") && !givenUp(a) {
+			a.refuse(call.Overloaded)
+		} else {
+			site(a)
+		}
+	})
+	p := s.attach(s.a)
+	p.addSession(g, "handed")
+	equal(s, "applied", p.startWith(g, "put", "old", time.Second, id).fails("overloaded", "timeout").applied, "unknown")
+	equal(s, "saved", p.call(g, "put", "new").saved, "local")
+	settling := s.a.gets("the given-up write", givenUp)
+	equal(s, "it is the same write", settling.ID == id && settling.is("old") && !settling.Order.CallOff, true)
+}
