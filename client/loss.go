@@ -76,10 +76,11 @@ func (op *operation) recoverSession(a *attempt, remains string) bool {
 func (g *group) noteFailed() { g.failed, g.told = g.losses, g.losses }
 
 // failsForLoss ends a call if a loss has been taken out of the session, so that no entry would tell it.
-// A given-up write ends after any loss, since it would run without what it had seen.
+// A write that may have run ends after any loss, since it would run again without what it had seen.
 func (op *operation) failsForLoss() bool {
 	g := op.group
-	if g.failed == g.losses && (!op.givenUp || op.losses == g.losses) || op.push != nil || op.callOff {
+	orphaned := op.losses != g.losses && op.nonce != 0 && op.doubtful()
+	if g.failed == g.losses && !orphaned || op.push != nil || op.callOff {
 		return false
 	}
 	if !op.givenUp { // whose successor will be told

@@ -54,6 +54,7 @@ func TestWithScriptedEntries(t *testing.T) {
 			sessionIsGivenUp(s, func(p *phone) { s.a.stop(); s.b.gets("the watch", anything) })
 		})
 		tell("the unanswered write of a given-up session is called off", unansweredWriteOfAGivenUpSession)
+		tell("a write in doubt is not tried again with a given-up session", writeInDoubtAsASessionIsGivenUp)
 		tell("a late answer ties no player to the cell that it has left", lateAnswerTiesNoPlayerToItsOldCell)
 		tell("IDs rise, also past the program's own", idsRise)
 		tell("a player's stale write goes on, in its turn, under a higher ID", func(s *stage) { staleID(s, s.attachPlayer(s.a), false) })

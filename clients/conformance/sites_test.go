@@ -207,6 +207,23 @@ func unansweredWriteOfAGivenUpSession(s *stage) {
 	}
 }
 
+// Another call is told of the loss first.
+func writeInDoubtAsASessionIsGivenUp(s *stage) {
+	p := atCutOffSite(s)
+	p.do("give-up-when-behind", g[0], g[1])
+	p.call(g, "get", "")
+	s.a.plays(ignore)
+	s.b.plays(ignore)
+	old := p.start(g, "put", "old")
+	s.a.gets("the write", with("old"))
+	s.setEntries(p, s.b)
+	p.startWith(g, "get", "", time.Second, "").fails("session_lost", "timeout")
+	s.a.stop()
+	s.b.plays(beyondTheCut)
+	equal(s, "applied", old.fails("session_lost").applied, "unknown")
+	equal(s, "runs without what it had seen", len(s.b.got(func(a *attempt) bool { return a.is("old") && !a.namesSheet() && !a.Order.CallOff })), 0)
+}
+
 func lateAnswerTiesNoPlayerToItsOldCell(s *stage) {
 	s.a.report(s.a, false)
 	p := s.attach(s.a)

@@ -248,8 +248,9 @@ namespace Tagalong
         private async Task<Answer?> Send(Link link, Connection connection)
         {
             // A loss has been taken out of the session, so no entry would tell this call.
-            // A given-up write ends after any loss, since it would run without what it had seen.
-            if ((Past.LossesFailed < Past.Losses || (GivenUp && losses < Past.Losses)) && place?.CallOff != true) return FailForLoss(new(ErrorCode.SessionLost, "a write that this session made or saw is gone"));
+            // A write that may have run ends after any loss, since it would run again without what it had seen.
+            var orphaned = losses < Past.Losses && place != null && (GivenUp || doubtful > 0);
+            if ((Past.LossesFailed < Past.Losses || orphaned) && place?.CallOff != true) return FailForLoss(new(ErrorCode.SessionLost, "a write that this session made or saw is gone"));
             var (sending, order) = place?.Send() ?? default;
             // A call-off changes nothing, so no past need hold it up.
             var session = place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.Seen;

@@ -282,8 +282,9 @@ export class Call<T> extends Operation implements Holder {
 
   async #send(link: Link, connection: Connection): Promise<Answer | typeof again> {
     // A loss has been taken out of the session, so no entry would tell this call.
-    // A given-up write ends after any loss, since it would run without what it had seen.
-    const heeded = this.#place?.givenUp ? Math.min(this.#losses, this.past.lossesFailed) : this.past.lossesFailed;
+    // A write that may have run ends after any loss, since it would run again without what it had seen.
+    const mayHaveRun = this.#place !== undefined && (this.#place.givenUp || this.#doubtful > 0);
+    const heeded = mayHaveRun ? Math.min(this.#losses, this.past.lossesFailed) : this.past.lossesFailed;
     if (heeded < this.past.losses && !this.#place?.callOff) {
       return this.#failForLoss(new TagalongError("session_lost", "a write that this session made or saw is gone"));
     }
