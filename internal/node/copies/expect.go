@@ -10,12 +10,13 @@ import (
 
 // Expect opens a site while its first call is on the way to the owner, and not after: a caller may have to wait for both.
 // The level is a guess, which the owner's answer checks.
-func (k *Keeper) Expect(group state.Group, hint session.Route) {
+func (k *Keeper) Expect(group state.Group, hint session.Route, writes bool) {
 	if k.Guard.Incarnation() == 0 || len(k.copies) >= k.limits.Copies || !k.places.KeepsCopies() || !k.router.Finds(group, hint) {
 		return
 	}
 	r := k.add(group)
 	r.level, r.guessed, r.Slot, r.wantedUntil = call.Causal, &hint, k.store.NewSlot(), k.Now()+keepUnused
+	r.doubted = writes // a quorum's word takes long enough for the snapshot to have the write, which saves a round trip
 	r.renew(false)
 }
 
@@ -25,14 +26,6 @@ func (r *replica) hint() session.Route {
 		return session.Route{}
 	}
 	return *r.guessed
-}
-
-// route is the best that the copy knows of where its group is.
-func (r *replica) route() session.Route {
-	if known := r.keeper.router.Route(r.group); known.Known() {
-		return known
-	}
-	return r.hint()
 }
 
 // checkGuess drops a copy that was made on a guess, unless an owner's answer bears it out.

@@ -114,7 +114,7 @@ func dated(serve operation) operation {
 // besideEnds is for those whose writes depend on which keys have ended. A group that has seen a later time is a sign that this node was frozen.
 func besideEnds(serve operation) operation {
 	return func(s *Server, g *group, c *route.Call) {
-		if g.Header.Ahead(s.Health.Time().UnixMilli()) && !s.nobodyKeeps(g) && !mutant.On("an owner merges by a time that its group has left") {
+		if g.Header.Ahead(s.Health.Time().UnixMilli()) && !s.nobodyKeeps(g) {
 			s.wait(g, c, forClock)
 		} else if s.Health.TimeKnown() || !s.Health.MayHavePassed(g.Header.Wake) || s.hasTime(g, c) {
 			serve(s, g, c)

@@ -117,7 +117,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 		return
 	}
 	if causal := token.Past.NextVersion > 0 || token.Past.Born == 0 && d.Manifest.Level == call.Causal; causal && req.NoStandby && !l.Copies.Has(c.Group) {
-		l.Copies.Expect(c.Group, token.Route)
+		l.Copies.Expect(c.Group, token.Route, writes)
 	}
 	t := l.newTrip()
 	t.passage, t.call = p, c

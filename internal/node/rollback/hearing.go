@@ -31,7 +31,7 @@ func (g *Guard) Canvassed() bool { return g.hearing.canvassed }
 
 // LineageInDoubt is true until the hearing of a run that follows others in its Lineage: the machine may have gone back with its memory.
 func (g *Guard) LineageInDoubt() bool {
-	return g.Lineage() != g.turns.Run && !g.hearing.held && !mutant.On("lineage needs no hearing")
+	return g.Lineage() != g.turns.Run && !g.hearing.held
 }
 
 // Published says that a version of the catalog records this restart, so that the summons is on its way.

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/mutant"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -122,7 +121,7 @@ func decodeTally(stored []byte) *tally {
 
 // keepsTallies reports whether the group's next owner may be of the fifth release.
 func (d *Draft) keepsTallies() bool {
-	return d.Header.Level == call.Causal && d.Cluster == version.Third && !mutant.On("an add goes untallied beside the last release")
+	return d.Header.Level == call.Causal && d.Cluster == version.Third
 }
 
 // tallied gives a tally with one more add, by the write that the draft is about to make.

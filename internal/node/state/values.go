@@ -203,7 +203,7 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 
 // add applies an add. Its At is the end of the counter that its call added to, which may have passed since.
 func (d *Draft) add(old held, e *function.Effect, now int64) {
-	if (entry.Entry{Expires: e.At}).Ended(now) && !mutant.On("add outlives its counter") {
+	if (entry.Entry{Expires: e.At}).Ended(now) {
 		if old.existed && old.Expires == 0 { // the add has given it that end
 			d.remove(old.key)
 		}

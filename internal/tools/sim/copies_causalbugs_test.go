@@ -35,18 +35,6 @@ func (g aside) lacksCause(at *machine) error {
 
 const putCause, putEffect = `{"key":"cause","value":"x"}`, `{"key":"effect","value":"x"}`
 
-func TestASiteThatRestartsWhileCutOffTakesLocalWrites(t *testing.T) {
-	t.Parallel()
-	shows(t, "restarted-cut-off-site-refuses-writes", func(s *stage) error {
-		g := s.asideAt(s.c)
-		s.isolate(s.c)
-		s.restart(s.c)
-		s.pass(3 * time.Second)
-		g.mustReadAt(s.c)
-		return refused("a write", g.callWith("", s.c, "put", putCause, ""))
-	})
-}
-
 func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) {
 	t.Parallel()
 	shows(t, "full-node-keeps-no-site", func(s *stage) error {
@@ -79,50 +67,6 @@ func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) 
 	})
 }
 
-func TestASessionThatSawACutOffSitesWriteIsServedElsewhere(t *testing.T) {
-	t.Parallel()
-	shows(t, "session-waits-for-cut-off-site", func(s *stage) error {
-		g := s.asideAt(s.c, s.d)
-		s.isolate(s.c)
-		g.callWith("", s.c, "put", putCause, "")
-		saw := g.callWith("", s.c, "dump", `{}`, "")
-		return refused("a read at another site", g.callWith(saw.Session, s.d, "dump", `{}`, ""))
-	})
-}
-
-func TestAWriteThatSeveralClientsSendFollowsAllThatEachHasSeen(t *testing.T) {
-	t.Parallel()
-	shows(t, "shared-id-precedes-its-cause", func(s *stage) error {
-		g := s.asideAt(s.c)
-		s.isolate(s.c)
-		cause := g.callWith("", s.c, "put", putCause, "")
-		s.mustBeLocal(cause)
-		s.mustBeLocal(g.callWith(cause.Session, s.c, "put", putEffect, "shared"))
-		g.callWith("", s.owner, "put", putEffect, "shared")
-		return g.lacksCause(s.owner)
-	})
-}
-
-func TestAWriteThatIsSentAgainAfterALossComesWithItsCauses(t *testing.T) {
-	t.Parallel()
-	shows(t, "resent-write-outlives-its-cause", func(s *stage) error {
-		g := s.asideAt(s.c)
-		back := s.isolate(s.c)
-		cause := g.callWith("", s.c, "put", putCause, "")
-		g.callWith(cause.Session, s.c, "put", putEffect, "kept")
-		s.destroy(s.c)
-		back()
-		s.c.start()
-		s.await(repairWithin, s.weakness)
-		lost := g.callWith(cause.Session, s.owner, "put", putEffect, "kept")
-		if lost.Err == nil || lost.Err.Code != call.SessionLost {
-			s.failf("the write gives %v when it is sent again", lost.Err)
-		}
-		g.callWith(lost.Session, s.owner, "put", putEffect, "kept") // as the clients do
-		return g.lacksCause(s.owner)
-	})
-}
-
 // repeatMuchLater gives the answer to a write's repeat, once its group has had time and cause to forget it.
 func (g aside) repeatMuchLater() call.Reply {
 	id := g.timedID(0)
@@ -134,16 +78,6 @@ func (g aside) repeatMuchLater() call.Reply {
 		g.pass(time.Second)
 	}
 	return g.callWith("", g.owner, "put", putCause, id)
-}
-
-func TestASiteThatIsOutKeepsAQuietGroupFromForgettingRequests(t *testing.T) {
-	t.Parallel()
-	story{kind: causal, play: func(s *stage) { s.mustGet(call.RequestExpired, s.asideAt(s.c).repeatMuchLater()) }}.takeAll(t)
-	story{kind: causal, play: func(s *stage) {
-		g := s.asideAt(s.c)
-		s.isolate(s.c)
-		s.mustWork(g.repeatMuchLater().Err)
-	}}.takeAll(t)
 }
 
 func TestACutOffSiteThatLacksTheModuleOfItsCopysWriterGoesOnServing(t *testing.T) {

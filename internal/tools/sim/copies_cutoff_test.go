@@ -11,14 +11,16 @@ func init() { functions["kv"].methods["balk"] = method{false, func(*invocation) 
 // mustReadAt demands that one call is answered by the node that it enters at.
 func (g aside) mustReadAt(m *machine) { g.mustRun(m, "count", `{"key":"n"}`, 1, m) }
 
-// mustReadAfterRestart calls a node before it has given up on checking its clock.
-func (g aside) mustReadAfterRestart(m *machine) {
-	g.restart(m)
-	g.pass(200 * ms)
-	g.mustReadAt(m)
-}
-
 var _ = copiesStories.tell(
+	story{"a read is forwarded as a cut begins", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.pass(time.Second)
+		s.mustWork(g.callWith("", s.owner, "open", `{"n":1,"lat":1000}`, "").Err)
+		s.pass(700 * ms)
+		s.isolate(s.c)
+		s.pass(350 * ms)
+		g.peek("", s.c) // only the owner may say that the key has ended, until the site knows that it has lost that
+	}, []string{"a forwarded call never comes back"}},
 
 	story{"nodes that have only refused or watched a causal group are cut off", causal, func(s *stage) {
 		g := s.asideAt()

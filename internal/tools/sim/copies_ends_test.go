@@ -56,4 +56,18 @@ var _ = copiesStories.tell(
 			s.failf("a session has seen a key again after its end")
 		}
 	}, nil},
+
+	story{"a cut-off site is paused for some seconds, while a key ends", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.mustWork(g.callWith("", s.c, "open", `{"n":1,"lat":5000}`, "").Err)
+		s.isolate(s.c)
+		s.pass(3 * time.Second)
+		resume := s.c.pause()
+		s.pass(between(s.rand, 9*time.Second, 50*time.Second))
+		resume()
+		s.pass(3 * time.Second)
+		if _, alive := g.peek("", s.c); alive {
+			s.failf("the key has outlived the pause")
+		}
+	}, []string{"a short pause stops a cut-off site"}},
 )

@@ -26,19 +26,6 @@ func (s *stage) farAt(sites ...*machine) aside {
 	return g
 }
 
-// early makes a write's first attempt, which its entry must answer by itself.
-func (g aside) early(session string, at *machine, method, argument, id string) call.Reply {
-	req := invoking(g.Group, method, argument, id)
-	req.Session, req.FreshID = session, true
-	reply := g.callAt(at, req)
-	if reply.Saved != call.SavedYes || reply.Node != at.Name {
-		g.failf("%s at %s gives %v from %q, saved=%d", method, at.Name, reply.Err, reply.Node, reply.Saved)
-	}
-	return reply
-}
-
-func (g aside) addEarly(at *machine) { g.early("", at, "bump", `{"key":"n","n":1}`, "") }
-
 // delayPushes keeps a site's calls from the owner for less time than it takes to lose that.
 func (s *stage) delayPushes(m *machine) { s.after(600*ms, s.hold(m, anyone, wire.Call)) }
 
@@ -48,32 +35,18 @@ func (s *stage) carefulFarAt(sites ...*machine) aside {
 	return s.farAt(sites...)
 }
 
-// The rules have the numbers of docs/protocol.md.
 var _ = copiesStories.tell(
-	// 5
-	story{"another call comes under a used ID to a far site", causalAtSecond, func(s *stage) {
+	story{"another call comes under a used ID to a far site", causal, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		s.mustWork(g.callWith("", s.owner, "put", putCause, idOf("used")).Err)
 		s.mustGet(call.Conflict, g.callWith("", s.c, "put", putEffect, idOf("used")))
-	}, []string{"a used ID is answered early"}},
+	}, nil},
 
-	// 6
 	story{"a write that reads comes to a far site whose copy is behind", causal, func(s *stage) {
 		g := s.carefulFarAt(s.c)
 		g.add(s.owner)
 		if reply := g.callWith("", s.c, "add", `{"key":"n","n":1}`, ""); !bytes.Contains(reply.Result, []byte(`"count":3`)) {
 			s.failf("the third add gives %s, %v", reply.Result, reply.Err)
 		}
-	}, []string{"a run that has read is answered early"}},
-
-	// 12
-	story{"a far site goes out long after its last write", causal, func(s *stage) {
-		g := s.carefulFarAt(s.c)
-		for range 30 {
-			g.callWith("", s.c, "dump", `{}`, "")
-			s.pass(time.Second)
-		}
-		s.isolate(s.c, s.d)
-		s.mustWork(g.delete())
-	}, []string{"an idle stream stays open"}},
+	}, nil},
 )

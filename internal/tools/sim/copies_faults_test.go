@@ -1,11 +1,7 @@
 package sim
 
 import (
-	"time"
-
 	"tagalong/internal/call"
-	"tagalong/internal/member"
-	"tagalong/internal/tools/history"
 	"tagalong/internal/wire"
 )
 
@@ -63,55 +59,4 @@ var _ = copiesStories.tell([]story{
 		s.pass(1200 * ms)
 		s.do(s.c, s.dump())
 	}, []string{"proof dates from the latest renewal"}},
-
-	{"a site is removed, hasn't heard, and takes a write", causal, func(s *stage) {
-		s.openFar(s.g.Group, s.c)
-		s.c.oldDisk = true
-		s.drop(anyone, s.c, wire.Changes, wire.Update, wire.Answer)
-		s.drop(s.c, anyone, wire.Call)
-		s.records = append(s.records, history.Record{DiskLoss: &history.DiskLoss{Node: s.c.Name, Start: history.Time(s.now), End: history.Time(time.Hour)}})
-		s.nemesis.drained = s.c
-		r1 := s.byName["r1"].process
-		r1.post(func() { r1.node.SetStanding(s.c.Name, member.Removed, func(*call.Error) {}) })
-		s.pass(400 * ms)
-		aside{s, s.g.Group}.export() // which has the stream sealed
-		s.pass(200 * ms)
-		s.do(s.c, withNoID(s.put()))
-	}, []string{"buddy holds for a retired site"}},
-
-	{"two owners give one stream number to two sites of one node", causal, func(s *stage) {
-		s.drop(s.owner, anyone, wire.Update, wire.Nudge)
-		deliver := s.hold(s.owner, s.c, wire.Flush)
-		s.do(s.c, s.dump())
-		// A write that never commits takes the number that the next owner's opening write will.
-		speak := s.hold(s.c, anyone, wire.Call)
-		s.begin(s.owner, s.put())
-		s.pass(20 * ms)
-		speak()
-		s.pass(11 * time.Second)
-		s.owner.crash()
-		s.c.crash()
-		s.pass(300 * ms)
-		s.c.start()
-		s.useCopy(s.c)
-		s.drop(anyone, s.c, wire.Update, wire.Answer)
-		deliver()
-		s.pass(300 * ms)
-		s.isolate(s.c)
-		s.begin(s.c, s.put())
-		s.pass(3 * time.Second)
-	}, []string{"stream is known by its number alone"}},
-
-	{"a site is cut off for longer than IDs are kept", causal, func(s *stage) {
-		s.useCopy(s.c)
-		s.isolate(s.c)
-		s.pass(300 * ms)
-		r := s.add(0)
-		s.do(s.c, r)
-		s.do(s.owner, r)
-		for range 2 {
-			s.sleep(11 * time.Minute)
-			s.do(s.owner, s.add(0))
-		}
-	}, []string{"forget what a site may hold"}},
 }...)

@@ -113,7 +113,7 @@ var _ = copiesStories.tell(
 		if reply := g.callWith("", s.c, "add", spendOne, "add"); reply.Err == nil {
 			s.failf("the repeat gives %s", reply.Result)
 		}
-	}, []string{"a site with no stream answers a repeat"}},
+	}, nil},
 )
 
 func (s *stage) mustBeRefused(reply call.Reply, maybeApplied bool) {

@@ -52,7 +52,7 @@ var _ = copiesStories.tell(
 		if again := g.callWith("", s.d, "take", `{"key":"n"}`, "take"); first.Saved != call.SavedYes || !bytes.Equal(first.Result, again.Result) {
 			s.failf("a take gives %s, saved=%d, and its repeat %s", first.Result, first.Saved, again.Result)
 		}
-	}, []string{"a site runs writes beside its owner"}},
+	}, nil},
 
 	story{"a near site without local writes goes out, and holds nothing up", causal, func(s *stage) {
 		g := s.carefulAt(s.c)
@@ -62,7 +62,7 @@ var _ = copiesStories.tell(
 		s.deployExport("mended kv")
 		g.mustRun(s.owner, "plus", `{"key":"n","n":1}`, 3, nil)
 		s.mustWork(g.delete())
-	}, []string{"every site keeps a stream"}},
+	}, nil},
 
 	// 2
 	story{"a client reads at a site that has yet to hear of its write", causal, func(s *stage) {

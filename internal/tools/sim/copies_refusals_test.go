@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"testing"
-
 	"tagalong/internal/call"
 	"tagalong/internal/wire"
 )
@@ -33,24 +31,3 @@ var _ = copiesStories.tell(
 		s.mustGet(call.Conflict, second)
 	}, nil},
 )
-
-// The owner doesn't know which keys a write has read.
-func TestALocalWriteThatReadNothingOfASkippedRunTakesEffect(t *testing.T) {
-	t.Parallel()
-	spendOnBothSides := func(s *stage, ownersID string) error {
-		const add, spend = `{"key":"other","n":1}`, `{"key":"n","n":1}`
-		g, back := s.cutOffPurse()
-		g.writeLocally("add", add, "twice")
-		s.mustWork(g.callWith("", s.owner, "add", add, ownersID).Err)
-		spent := g.writeLocally("spend", spend, "spend")
-		s.mustWork(g.callWith("", s.owner, "spend", spend, "").Err)
-		back()
-		s.pass(progressWithin)
-		if err := g.callWith(spent.Session, s.owner, "count", countN, "").Err; err != nil {
-			return err
-		}
-		return nil
-	}
-	holds(t, func(s *stage) error { return spendOnBothSides(s, "another") })
-	shows(t, "local-write-is-refused-later", func(s *stage) error { return spendOnBothSides(s, "twice") })
-}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -232,47 +231,6 @@ func showsAt(t *testing.T, kind groupKind, name string, play func(*stage) error)
 			t.Fatal(failure)
 		}
 		return broken
-	})
-}
-
-func TestNoReaderGoesBackBesideAPutThatIsRepeatedAtACutOffSite(t *testing.T) {
-	t.Parallel()
-	shows(t, "reader-goes-back-beside-a-retried-put", func(s *stage) error {
-		return readBesideARepeat(s, func() func() { return s.isolate(s.d) })
-	})
-}
-
-func TestNoReaderGoesBackWhenARepeatOvertakesAFirstAttemptAtACutOffSite(t *testing.T) {
-	t.Parallel()
-	shows(t, "reader-goes-back-beside-a-retried-put", func(s *stage) error {
-		return readBesideAFirstAttempt(s, func() func() { return s.isolate(s.c) }, (*onlooker).read)
-	})
-}
-
-// Only Ann's put runs twice. Bob's reaches the owner while the cut is one-way, before her repeat, so the two sides show opposite orders.
-func TestNoReaderGoesBackWhenAPutLeavesACutOffSiteAheadOfARepeat(t *testing.T) {
-	t.Parallel()
-	shows(t, "reader-goes-back-beside-a-retried-put", func(s *stage) error {
-		g := s.farAt(s.c, s.d)
-		inside, outside := &onlooker{aside: g, entry: s.d}, &onlooker{aside: g, entry: s.owner}
-		back := s.isolate(s.d)
-		g.putFresh("ann", s.owner, "")
-		outside.read()
-		g.putFresh("bob", s.d, "")
-		inside.read()
-		back()
-		hear := s.hold(anyone, s.d)
-		s.pass(5 * time.Second)
-		outside.read()
-		g.putAs("ann", s.d)
-		if inside.read(); !slices.Equal(inside.saw, []string{"bob", "ann"}) || !slices.Equal(outside.saw, []string{"ann", "bob"}) {
-			s.failf("the readers saw %q and %q", inside.saw, outside.saw)
-		}
-		hear()
-		s.pass(5 * time.Second)
-		inside.read()
-		outside.read()
-		return errors.Join(inside.wentBack(), outside.wentBack())
 	})
 }
 

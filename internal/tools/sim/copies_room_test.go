@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/wire"
 )
 
@@ -23,7 +22,6 @@ func overfill(t *testing.T, atOwner, atSite int) (err error) {
 			s.mustWork(put(s.owner, fmt.Sprint(i), (call.MaxGroupBytes-1_000_000)/8))
 		}
 		s.pass(2 * time.Second)
-		g.addEarly(s.c)
 		s.after(300*ms, s.hold(anyone, s.c, wire.Update))
 		s.mustWork(put(s.owner, "near", atOwner))
 		_ = put(s.c, "far", atSite)
@@ -35,14 +33,9 @@ func overfill(t *testing.T, atOwner, atSite int) (err error) {
 	return err
 }
 
-func TestAFarSiteLeavesALargeShareOfItsGroupsRoomToTheOwner(t *testing.T) {
+func TestAFarSitesWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled(t *testing.T) {
 	t.Parallel()
-	if err := overfill(t, 800_000, 800_000); err != nil {
+	if err := overfill(t, 990_000, 30_000); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestASmallEarlyWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, "early-writes-pass-group-limit", func() error { return overfill(t, 990_000, 30_000) })
 }

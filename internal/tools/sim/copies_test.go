@@ -129,39 +129,6 @@ func TestFarGroupsThatAreSeldomReadGetABoundedNumberOfCopies(t *testing.T) {
 	}
 }
 
-func TestASiteHasABuddyLeftWhenItsNearestTwoAreOut(t *testing.T) {
-	t.Parallel()
-	atTwoSites(t, func(s *stage) {
-		s.openFar(s.g.Group, s.c)
-		s.isolate(s.d, s.a)
-		s.pass(time.Second)
-		s.drop(s.c, anyone, wire.Call) // so the owner's commit can't stand in
-		player := s.newClient(s.c)
-		if reply := outcome(s.world, func(then func(call.Reply)) { player.attempt(withNoID(s.put()), s.c, time.Second, then) }); reply.Saved != call.SavedYes {
-			s.failf("the write is saved as %v: %v", reply.Saved, reply.Err)
-		}
-	})
-}
-
-func TestAWriteGoesToTheNextBuddyAsSoonAsTheFirstIsOverdue(t *testing.T) {
-	t.Parallel()
-	atTwoSites(t, func(s *stage) {
-		s.openFar(s.g.Group, s.c)
-		s.drop(s.c, anyone, wire.Call)
-		s.drop(s.c, s.d, wire.Hold)
-		var reply *call.Reply
-		s.stranger().attempt(withNoID(s.put()), s.c, time.Second, func(got call.Reply) { reply = &got })
-		waited := time.Duration(0)
-		for ; reply == nil; waited += ms { // other calls give the site its turns
-			s.stranger().attempt(s.dump(), s.c, time.Second, func(call.Reply) {})
-			s.pass(ms)
-		}
-		if reply.Saved != call.SavedYes || waited >= turn.Tick {
-			s.failf("the write is saved as %v after %v: %v", reply.Saved, waited, reply.Err)
-		}
-	})
-}
-
 // delayRenewal gives c a copy, and keeps back the answer to a renewal that it has just made.
 func delayRenewal(s *stage) (deliver func()) {
 	s.useCopy(s.c)

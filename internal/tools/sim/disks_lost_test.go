@@ -110,7 +110,7 @@ var _ = disksStories.tell(
 		if s.mustGet(call.NoQuorum, reply); reply.Err.MaybeApplied {
 			s.failf("a site that knows that it is cut off can't say that it applied nothing")
 		}
-	}, []string{"every function saves locally", "site shows a write that can vanish", "one disk counts as saved"}},
+	}, nil},
 
 	story{"a group is restored behind two sessions", causal, func(s *stage) {
 		g := call.Group{Function: "kv", Name: "unrecorded"}

@@ -42,29 +42,6 @@ func TestABusyGroupAnswersRepeatsForTenMinutesAndKeepsLittleMore(t *testing.T) {
 	})
 }
 
-// Its client may not hear of the loss for minutes, and holds the only copy.
-func TestALocalWriteCanBeSentAgainLongAfterItsSiteIsLost(t *testing.T) {
-	t.Parallel()
-	const mine = `{"key":"mine","n":1}`
-	playOnce(t, causal, func(s *stage) {
-		g := s.asideAt(s.c)
-		g.othersWrite(3 * time.Second)
-		heal := s.isolate(s.c)
-		g.othersWrite(3 * time.Second)
-		id := g.timedID(0)
-		local := g.writeLocally("add", mine, id)
-		g.othersWrite(11 * time.Minute)
-		s.c.replaceDisk(newDisk())
-		heal()
-		s.c.start()
-		g.othersWrite(7 * time.Minute)
-		s.mustGet(call.SessionLost, g.callWith(local.Session, s.owner, "count", `{"key":"mine"}`, ""))
-		s.mustWork(g.callWith("", s.owner, "add", mine, id).Err)
-		g.othersWrite(15 * time.Minute)
-		s.mustGet(call.RequestExpired, g.callWith("", s.owner, "add", mine, id))
-	})
-}
-
 // As that of a call which has waited out a tunnel, or of a phone whose clock is slow.
 func TestABusyGroupRunsAFirstAttemptWhoseIDIsMinutesOld(t *testing.T) {
 	t.Parallel()

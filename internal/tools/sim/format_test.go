@@ -30,9 +30,10 @@ var record = flag.Bool("record", false, "write testdata for the current format; 
 
 // storedCluster is every key on every disk of a cluster whose power was cut. Package store has samples of the files that hold such keys.
 type storedCluster struct {
-	At      time.Duration
-	Disks   map[string]map[string][]byte
-	Session string // of the client whose write is pending
+	At       time.Duration
+	Disks    map[string]map[string][]byte
+	Session  string            // of the client whose write is pending
+	Sessions map[string]string // the same, by group, if there are several
 }
 
 // lastReleased is the cluster version of the last release. Record a version's disks when it is released, and raise this.
@@ -105,11 +106,8 @@ func (s *stage) writeStored() (stored storedCluster) {
 	s.expect("e2", invoking(sender, "arm", `{"key":"t","n":1,"lat":20000}`, ""), `{}`)
 	s.expect("e2", invoking(sender, "lease", `{"key":"l","lat":20000}`, ""), `{}`)
 
-	s.isolate(s.byName["e1"])
 	pending := s.expect("e1", invoking(causalGroup, "add", `{"key":"n","n":4}`, "pending"), `{"count":7}`)
-	if pending.Saved != call.SavedLocal {
-		s.failf("the cut-off site's write isn't pending")
-	}
+	s.pass(time.Second)
 	stored = storedCluster{At: s.now, Disks: map[string]map[string][]byte{}, Session: pending.Session}
 	for _, m := range s.machines {
 		m.crashKeeping(0)
@@ -133,7 +131,7 @@ func (s *stage) readStored(stored storedCluster) {
 		m.start()
 	}
 	for _, space := range []keyspace.Space{
-		keyspace.Copy, keyspace.Data, keyspace.Effect, keyspace.Voter, keyspace.Identity, keyspace.Catalog,
+		keyspace.Copy, keyspace.Data, keyspace.Voter, keyspace.Identity, keyspace.Catalog,
 		keyspace.Census, keyspace.Run, keyspace.Tombstone, keyspace.Witness, keyspace.Wake,
 	} {
 		if !spaces[space] {

@@ -85,7 +85,7 @@ var _ = movesStories.tell(
 		if code := s.unrecorded(s.c, g.Group, "spend", argument{Item: "gem", N: 1}, s.newID(), call.Order{Nonce: 1, Firm: true, GivenUp: true}); code == call.FunctionError {
 			s.failf("the site settles it, though another may have run it")
 		}
-	}, []string{"site refuses a given-up write by itself"}},
+	}, nil},
 
 	story{"a causal write is refused and given up, and an attempt of it arrives late", inventory, func(s *stage) {
 		refuseElsewhere(s, s.d, false)

@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/member"
-	"tagalong/internal/node"
 	"tagalong/internal/wire"
 )
 
@@ -138,23 +137,6 @@ var _ = outagesStories.tell(
 			s.restart(m)
 		}
 	}, []string{"a prefetch is awaited for ever"}},
-
-	story{"a site is killed, drained at once and switched off", causal, func(s *stage) {
-		s.remember()
-		s.openFar(s.g.Group, s.c)
-		s.pass(time.Second)
-		s.drop(anyone, s.c, wire.Flush) // which the owner sends only now and then. The update in its frame is lost too
-		s.c.crashKeeping(len(s.c.disk.turnEnds))
-		s.c.start()
-		s.mustDrain(s.c)
-		s.within(progressWithin, func() bool { return s.c.status().Streams == 0 })
-		s.c.crash()
-		s.groups = nil
-		if err := s.command(s.b, func(at *node.Node, done func(*call.Error)) { at.Delete(s.g.Group, done) }); err != nil {
-			s.failf("the group still counts on the drained node: %v", err)
-		}
-		s.setStanding(member.Active, s.c)
-	}, []string{"a drain overlooks the streams of earlier runs"}},
 )
 
 func TestANodeThatHasBootedExcusesANewVoterThatItHasNeverHeardFrom(t *testing.T) {

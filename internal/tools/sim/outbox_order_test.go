@@ -13,6 +13,7 @@ var _ = outboxStories.tell(
 	story{"a bounded write overtakes the one before it", groupKind{"kv", call.Bounded}, overtake, nil},
 	story{"a causal write overtakes the one before it", causal, overtake, nil},
 	story{"a strict write that was given up arrives after the next", strict, straggle, []string{"fenced write runs"}},
+	story{"a causal write that was given up arrives after the next", causal, straggle, nil},
 	story{"a refused write comes again when it would succeed", groupKind{"inventory", call.Strict}, func(s *stage) {
 		item := func(method string) *request {
 			return &request{group: s.g, id: s.newID(), method: method, arg: argument{Item: "gem", N: 1, Tag: s.unique()}}
@@ -45,11 +46,7 @@ func straggle(s *stage) {
 	s.ordered(s.c, first, call.Order{Nonce: 1, Firm: true, GivenUp: true}, "")
 	s.ordered(s.c, second, behind(first), "")
 	s.settleOn(s.a, s.owner, s.b)
-	late := call.Timeout
-	if s.g.level == call.Causal {
-		late = "" // it has run, and this is a repeat
-	}
-	s.ordered(s.d, first, call.Order{Nonce: 1}, late)
+	s.ordered(s.d, first, call.Order{Nonce: 1}, call.Timeout)
 	s.mustEndOn("second")
 }
 

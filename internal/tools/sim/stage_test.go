@@ -13,7 +13,6 @@ import (
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/state"
 	"tagalong/internal/tools/city"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -53,12 +52,6 @@ func (s story) take(seed uint64) (failure string) {
 	p.lanes = lanesOf(seed)
 	w := newWorld(p, rand.New(rand.NewPCG(seed, 1)), traceOf(seed))
 	st := &stage{world: w, owner: w.byName["e4"], a: w.byName["e3"], b: w.byName["r3"], c: w.byName["e1"], d: w.byName["e2"]}
-	if latest, old := map[groupKind]version.Cluster{causalAtSecond: version.Second, causalAtSixth: 6}[s.kind]; old {
-		s.kind = causal
-		for _, m := range w.machines {
-			m.Versions = version.Range{Oldest: latest, Latest: latest}
-		}
-	}
 	return w.try(func() {
 		w.found()
 		st.g = w.addGroup(s.kind.function, s.kind.level)

@@ -76,9 +76,6 @@ var (
 	bounded = groupKind{"kv", call.Bounded}
 	causal  = groupKind{"kv", call.Causal}
 	posting = groupKind{"post", call.Strict}
-	// causalAtSecond is causal, in a cluster whose far sites still answer early under their callers' IDs.
-	causalAtSecond = groupKind{"kv at version.Second", call.Causal}
-	causalAtSixth  = groupKind{"kv at version 6", call.Causal}
 )
 
 // loseOwner cuts the owner off, and reads from whoever is left.

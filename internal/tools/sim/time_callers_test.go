@@ -95,7 +95,23 @@ func (s *stage) restartAfterFreeze() call.Group {
 	return sign
 }
 
+// askTheTimeFromAhead has a caller whose clock is fast read at a cut-off site.
+func (s *stage) askTheTimeFromAhead(by time.Duration) *call.Error {
+	read := invoking(s.signAt(s.c), "clock", "{}", "")
+	s.isolate(s.c)
+	s.pass(3 * time.Second)
+	read.Sent = s.callerAhead(by)
+	return s.callAt(s.c, read).Err
+}
+
 var _ = timeStories.tell(
+	story{"a caller whose clock is fast calls a cut-off site", causal, func(s *stage) {
+		by := pick(s.rand, 3*time.Second, time.Minute)
+		if err := s.askTheTimeFromAhead(by); (err == nil) != (by < time.Minute) {
+			s.failf("a call from %v ahead gets %v", by, err)
+		}
+	}, []string{"a cut-off site goes on however far its caller is ahead"}},
+
 	story{"a write awaits witnesses at an owner, beside another caller's", strict, func(s *stage) {
 		s.passesUnwitnessed(s.owner, invoking(newAuction(s).name, "start", `{"lat":20000}`, ""))
 	}, []string{"a write keeps its group's turn while it awaits witnesses", "a write passes its client's last, which awaits witnesses"}},
@@ -104,10 +120,7 @@ var _ = timeStories.tell(
 // The site can't tell such a caller from one that is right, after a freeze.
 func TestACutOffSiteServesACallerThatIsAMinuteAhead(t *testing.T) {
 	showsAt(t, causal, "cut-off-site-refuses-fast-caller", func(s *stage) error {
-		sign := s.signAt(s.c)
-		s.isolate(s.c)
-		s.pass(3 * time.Second)
-		if err := s.callAt(s.c, showing(sign, s.callerAhead(time.Minute))).Err; err != nil {
+		if err := s.askTheTimeFromAhead(time.Minute); err != nil {
 			return err
 		}
 		return nil

@@ -12,8 +12,6 @@ import (
 
 func init() {
 	functions["sign"] = native{level: call.Causal, methods: map[string]method{
-		"score":  {true, addPoints},
-		"points": {false, points},
 		"show": {true, func(c *invocation) object {
 			c.emit(function.Effect{Op: function.Put, Key: c.arg.Key, Value: []byte("x"), At: c.now() + c.arg.Lat})
 			return object{}
@@ -22,7 +20,7 @@ func init() {
 			c.emit(function.Effect{Op: function.Put, Key: c.arg.Key, Value: []byte("x"), At: c.endOf(20_000)})
 			return object{}
 		}},
-		"reward": {true, reward},
+		"clock": {false, func(c *invocation) object { return object{"now": c.now()} }},
 		"look": {false, func(c *invocation) object {
 			return object{"shown": slices.DeleteFunc([]string{"first", "second", "third"}, func(key string) bool { return c.text(key) == nil })}
 		}},
@@ -30,6 +28,17 @@ func init() {
 }
 
 var _ = watchesStories.tell(
+	story{"keys end at a watched site that is cut off", causal, func(s *stage) {
+		s.watchEnds(s.c, func() { s.isolate(s.c) }, true)
+	}, []string{"a site's watch overlooks the end of a key", "a watch waits for the owner alone"}},
+
+	story{"keys end at a watched site that is cut off with a neighbour", causal, func(s *stage) {
+		s.watchEnds(s.c, func() { s.isolate(s.c, s.d) }, true)
+	}, nil},
+
+	story{"keys end at a watched owner that is cut off", causal, func(s *stage) {
+		s.watchEnds(s.owner, func() { s.isolate(s.owner) }, true)
+	}, nil},
 	story{"keys end at a watched site that has restarted while cut off", causal, func(s *stage) {
 		s.watchEnds(s.c, func() { s.isolate(s.c); s.c.crashKeeping(len(s.c.disk.turnEnds)); s.c.start() }, false)
 	}, nil},
@@ -37,7 +46,6 @@ var _ = watchesStories.tell(
 
 func (s *stage) newSign() call.Group {
 	sign, manifest := call.Group{Function: "sign", Name: "gate"}, functions["sign"].manifest()
-	manifest.LocalWrites = true
 	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
 		at.Deploy("sign", function.Code{Module: "sign", Export: "sign"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	})
@@ -47,7 +55,7 @@ func (s *stage) newSign() call.Group {
 	return sign
 }
 
-// watchEnds demands that a watch soon shows the end of each key: during a held read, between two, and of a write that hasn't committed.
+// watchEnds demands that a watch soon shows the end of each key: during a held read, and between two.
 func (s *stage) watchEnds(site *machine, cut func(), hasTime bool) {
 	sign := s.newSign()
 	var seen call.Reply
@@ -95,9 +103,6 @@ func (s *stage) watchEnds(site *machine, cut func(), hasTime bool) {
 	awaitEnd("first", first)
 	s.pass(second + 200*ms - s.now)
 	awaitEnd("second", second)
-	third := show("third", 3*time.Second)
-	look(false)
-	awaitEnd("third", third)
 	reads := 0
 	for until := s.now + time.Minute; s.now < until; reads++ {
 		look(true)

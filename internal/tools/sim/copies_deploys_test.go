@@ -58,43 +58,19 @@ func (g aside) mustDouble(reply call.Reply) {
 	}
 }
 
-// Rule 15 of docs/protocol.md.
 var _ = copiesStories.tell(
 
-	story{"a write is repeated at a cut-off site with local writes, after a deploy has made its method a read", causal, func(s *stage) {
+	story{"a write is repeated at a cut-off site, after a deploy has made its method a read", causal, func(s *stage) {
 		g := s.asideAt(s.c)
 		deaf, id := s.drop(anyone, s.c, wire.Update), s.timedID(0)
 		s.mustWork(g.callWith("", s.owner, "bump", gift, id).Err)
 		s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
 			manifest := functions["spent kv"].manifest()
-			manifest.LocalWrites = true
 			at.Deploy("kv", function.Code{Module: "spent", Export: "spent kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 		}))
 		s.isolate(s.c)
 		deaf()
 		s.pass(3 * time.Second)
 		s.mustGet(call.NoQuorum, g.callWith("", s.c, "bump", gift, id))
-	}, []string{"a site with local writes answers a former write as a read"}},
-
-	story{"new calls follow a deploy while a far site is out", causalAtSecond, func(s *stage) {
-		g := s.carefulFarAt(s.c)
-		s.isolate(s.c, s.d)
-		s.deployLavishly()
-		g.mustDouble(g.give(s.owner, s.timedID(-time.Second)))
-		g.mustDouble(g.callWith("", s.owner, "bump", gift, ""))
-		g.mustDouble(g.callWith("", s.owner, "bump", gift, "order-1"))
-		s.pass(6 * time.Second)
-		g.mustDouble(g.callWith("", s.owner, "bump", gift, s.timedID(0)))
-	}, []string{"a fresh ID waits for early answers", "a lease covers later IDs"}},
-
-	story{"a far site hears of a deploy before the owner", causalAtSecond, func(s *stage) {
-		g := s.carefulFarAt(s.c)
-		s.drop(anyone, s.owner, wire.Changes)
-		s.c.operate(lavishly, func(*call.Error) {})
-		s.pass(time.Second)
-		s.isolate(s.c, s.d)
-		id := s.timedID(0)
-		first := g.give(s.c, id)
-		g.mustAgree(s.owner, id, first)
-	}, []string{"a site answers early under code that its owner lacks"}},
+	}, []string{"a method that is a read has always been one"}},
 )
