@@ -52,9 +52,6 @@ func (g aside) settle(sites ...*machine) {
 // add must be saved, and gives the node that ran it.
 func (g aside) add(at *machine) (ranAt string) { return g.addBy("add", at) }
 
-// bump is add by a blind method, which a far site may answer.
-func (g aside) bump(at *machine) (ranAt string) { return g.addBy("bump", at) }
-
 func (g aside) addBy(method string, at *machine) (ranAt string) {
 	reply := g.callAt(at, invoking(g.Group, method, `{"key":"n","n":1}`, ""))
 	if reply.Err != nil || reply.Saved != call.SavedYes {

@@ -67,19 +67,6 @@ func TestANodeFullOfCopiesServesAGroupThatItHasAnsweredWhenCutOff(t *testing.T) 
 	})
 }
 
-// repeatMuchLater gives the answer to a write's repeat, once its group has had time and cause to forget it.
-func (g aside) repeatMuchLater() call.Reply {
-	id := g.timedID(0)
-	g.mustWork(g.callWith("", g.owner, "put", putCause, id).Err)
-	for range 3 {
-		g.sleep(11 * time.Minute)
-		g.pass(10 * time.Second)
-		g.add(g.owner)
-		g.pass(time.Second)
-	}
-	return g.callWith("", g.owner, "put", putCause, id)
-}
-
 func TestACutOffSiteThatLacksTheModuleOfItsCopysWriterGoesOnServing(t *testing.T) {
 	t.Parallel()
 	shows(t, "cut-off-site-lacks-new-module", func(s *stage) error {

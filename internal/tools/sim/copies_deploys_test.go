@@ -36,22 +36,6 @@ func lavishly(at *node.Node, done func(*call.Error)) {
 
 func (s *stage) deployLavishly() { s.mustWork(s.command(s.owner, lavishly)) }
 
-// give is a first attempt, which may be answered early.
-func (g aside) give(at *machine, id string) call.Reply {
-	req := invoking(g.Group, "bump", gift, id)
-	req.FreshID = true
-	return g.callAt(at, req)
-}
-
-// mustAgree sends a gift again, and demands the first attempt's result, if that had one, or an unknown outcome.
-func (g aside) mustAgree(at *machine, id string, first call.Reply) call.Reply {
-	again := g.callWith("", at, "bump", gift, id)
-	if first.Err == nil && (again.Err == nil && !bytes.Equal(again.Result, first.Result) || again.Err != nil && !again.Err.MaybeApplied) {
-		g.failf("%s gave %s, and the repeat gives %s, %+v", first.Node, first.Result, again.Result, again.Err)
-	}
-	return again
-}
-
 func (g aside) mustDouble(reply call.Reply) {
 	if !bytes.Contains(reply.Result, []byte("doubled")) {
 		g.failf("a new call gives %s, %v", reply.Result, reply.Err)

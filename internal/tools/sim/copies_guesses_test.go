@@ -115,9 +115,3 @@ var _ = copiesStories.tell(
 		}
 	}, nil},
 )
-
-func (s *stage) mustBeRefused(reply call.Reply, maybeApplied bool) {
-	if s.mustGet(call.FunctionError, reply); reply.Err.MaybeApplied != maybeApplied {
-		s.failf("the refusal says maybe applied: %v", reply.Err.MaybeApplied)
-	}
-}

@@ -5,15 +5,6 @@ import (
 	"tagalong/internal/wire"
 )
 
-// mustBeToldOnce demands that a session hears of a loss, and can go on.
-func (g aside) mustBeToldOnce(session string, at *machine) {
-	lost := g.callWith(session, at, "count", countN, "")
-	g.mustGet(call.SessionLost, lost)
-	g.mustWork(g.callWith(lost.Session, at, "count", countN, "").Err)
-}
-
-const spendFromBank = `{"key":"bank","n":1}`
-
 // bumpTwiceUnderOneID has a far site answer a call early, under an ID that another has just used at the owner.
 func (s *stage) bumpTwiceUnderOneID() (g aside, second call.Reply) {
 	g = s.farAt(s.c)

@@ -149,39 +149,6 @@ func overtakenBefore(look func(*onlooker)) func(*stage) {
 	}
 }
 
-// shareAKey has twelve players put one key at c, each with their session, while it is cut off. All must be answered,
-// and by c if they are sent in the cut.
-func shareAKey(s *stage, like call.Request) {
-	g := s.asideAt(s.c)
-	playing, cutAt, until := 12, s.now+time.Second, s.now+4*time.Second
-	var play func(session string)
-	play = func(session string) {
-		req := invoking(g.Group, "put", `{"key":"k","value":"x"}`, s.timedID(0))
-		req.FreshID, req.NoStandby, req.Session, req.Timeout = like.FreshID, like.NoStandby, session, 5*time.Second
-		inCut := s.now > cutAt
-		s.c.process.post(func() {
-			s.c.process.node.Call(req, func(reply call.Reply) {
-				if reply.Err != nil || inCut && (reply.Node != s.c.Name || reply.Saved != call.SavedLocal) {
-					s.failf("a put gives %v, from %q, saved=%d", reply.Err, reply.Node, reply.Saved)
-				}
-				if s.now > until {
-					playing--
-				} else {
-					s.after(time.Duration(s.rand.Int64N(40))*ms, func() { play(reply.Session) })
-				}
-			})
-		})
-	}
-	for range playing {
-		play("")
-	}
-	s.pass(time.Second)
-	s.isolate(s.c)
-	if s.pass(6 * time.Second); playing > 0 {
-		s.failf("%d puts still wait", playing)
-	}
-}
-
 // shareAKeyBesideACutLink has two players take turns to put one key at c, which reaches the owner only by way of others.
 func shareAKeyBesideACutLink(s *stage, lasts time.Duration) {
 	g := s.farAt(s.c)

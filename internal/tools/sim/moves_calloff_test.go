@@ -60,36 +60,6 @@ func settleUnderARead(callOff bool) func(*stage) {
 	}
 }
 
-// settleAnExpiredID has the group forget past the ID of a write that a cut-off site holds.
-func settleAnExpiredID(s *stage) {
-	g, gem := call.Group{Function: "inventory", Name: "expired"}, argument{Item: "gem", N: 1}
-	s.addNamed(g, call.Causal)
-	s.groups, s.records = s.groups[:len(s.groups)-1], s.records[:len(s.records)-1]
-	id := s.timedID(0)
-	for range 50 { // until the owner has noted that the site has seen later IDs
-		s.write(g, "grant", gem)
-		s.unrecorded(s.c, g, "list", argument{}, "", call.Order{})
-		s.pass(time.Second)
-	}
-	back := s.isolate(s.c)
-	if code := s.unrecorded(s.c, g, "spend", gem, id, call.Order{Nonce: 1}); code != "" {
-		s.failf("the site gives %q", code)
-	}
-	s.sleep(11 * time.Minute)
-	s.await(progressWithin, func() string { return string(s.unrecorded(s.d, g, "grant", gem, s.newID(), call.Order{})) })
-	wantCode := func(order call.Order, want call.Code) {
-		if code := s.unrecorded(s.d, g, "spend", gem, id, order); code != want {
-			s.failf("an attempt with %+v gets %q, not %q", order, code, want)
-		}
-	}
-	givenUp := call.Order{Nonce: 1, Firm: true, GivenUp: true}
-	wantCode(call.Order{Nonce: 1}, call.RequestExpired)
-	wantCode(givenUp, call.SessionBehind)
-	back()
-	s.pass(5 * time.Second)
-	wantCode(givenUp, "")
-}
-
 var _ = movesStories.tell(
 	story{"a strict write is called off under a method that has become a read", strict, settleUnderARead(true), nil},
 	story{"a bounded write is called off under a method that has become a read", bounded, settleUnderARead(true), nil},

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"tagalong/internal/call"
-	"tagalong/internal/node"
 )
 
 // failRepeat has the repeat of a spend fail, and the gem granted. Only then does the attempt of the client before arrive.
@@ -82,57 +81,6 @@ func stopManyRepeats(s *stage) {
 	}
 	if code := s.unrecorded(s.c, g, "grant", gem, s.newID(), call.Order{Nonce: 1}); code != "" {
 		s.failf("another server's write gets %q", code)
-	}
-}
-
-// cutOffInventory gives a causal group whose site at c takes local writes.
-func (s *stage) cutOffInventory(first call.Order) (g call.Group, heal func()) {
-	g = s.ungradedInventory(call.Causal)
-	s.unrecorded(s.d, g, "grant", argument{Item: "coin", N: 1}, s.newID(), first)
-	s.demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(g, s.b.Name, done) })
-	for range 20 {
-		s.callAt(s.c, call.Request{Group: g, Method: "list", Argument: []byte("{}")})
-		s.pass(100 * ms)
-	}
-	heal = s.isolate(s.c)
-	s.pass(3000 * ms)
-	return g, heal
-}
-
-func stoppedAtCutOffSite(s *stage) {
-	g, heal := s.cutOffInventory(call.Order{Nonce: 1, Stops: []string{call.AnyID}})
-	defer heal()
-	grant := call.Request{Group: g, Method: "grant", Argument: encode(argument{Item: "gem", N: 1}), ID: s.newID(), Order: call.Order{Nonce: 1}}
-	first := s.callAt(s.c, grant)
-	grant.Session = first.Session
-	if second := s.callAt(s.c, grant); first.Err == nil || first.Err.Code != call.OutOfTurn || second.Saved != call.SavedLocal {
-		s.failf("the attempts end with %v and %v", first.Err, second.Err)
-	}
-}
-
-// stopByLocalWrite has a cut-off site take the write after some failed repeats. A full list of stops may lack the delayed one.
-func stopByLocalWrite(failures int) func(*stage) {
-	return func(s *stage) {
-		g, heal := s.cutOffInventory(call.Order{})
-		gem := argument{Item: "gem", N: 1}
-		var ids []string
-		for range failures {
-			ids = append(ids, s.newID())
-		}
-		if code := s.unrecorded(s.c, g, "grant", gem, s.newID(), call.Order{Nonce: 1, Stops: ids[:min(failures, call.MaxStops)]}); code != "" {
-			s.failf("the local write gets %q", code)
-		}
-		heal()
-		s.pass(10_000 * ms)
-		spend := call.Request{Group: g, Method: "spend", Argument: encode(gem), ID: ids[failures-1], Order: call.Order{Nonce: 1}}
-		late := s.callAt(s.d, spend)
-		if late.Err == nil || late.Err.Code != call.OutOfTurn {
-			s.failf("the delayed attempt ends with %v", late.Err)
-		}
-		spend.Session = late.Session
-		if reply := s.callAt(s.d, spend); reply.Err != nil {
-			s.failf("a client that still wants the write gets %v", reply.Err)
-		}
 	}
 }
 

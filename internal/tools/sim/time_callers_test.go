@@ -67,34 +67,6 @@ func (s *stage) lastsTwentySeconds(sign call.Group) {
 	}
 }
 
-// cutOffSite may leave c a neighbour, and may deliver what it has sent when the cut ends.
-func (s *stage) cutOffSite() (inside []*machine) {
-	switch inside = []*machine{s.c}; s.rand.IntN(3) {
-	case 0:
-		s.hold(s.c, anyone)
-		s.hold(anyone, s.c)
-	case 1:
-		inside = append(inside, s.d)
-		fallthrough
-	default:
-		s.isolate(inside...)
-	}
-	s.pass(3 * time.Second)
-	return inside
-}
-
-// restartAfterFreeze sets a key in between, all within a cut.
-func (s *stage) restartAfterFreeze() call.Group {
-	sign := s.signAt(s.c)
-	s.isolate(s.c)
-	s.pass(3 * time.Second)
-	s.freezeTogether([]*machine{s.c})
-	s.expect(s.c.Name, showing(sign, untold), "{}")
-	s.restart(s.c)
-	s.heal()
-	return sign
-}
-
 // askTheTimeFromAhead has a caller whose clock is fast read at a cut-off site.
 func (s *stage) askTheTimeFromAhead(by time.Duration) *call.Error {
 	read := invoking(s.signAt(s.c), "clock", "{}", "")
