@@ -1008,6 +1008,7 @@ components:
                 failed: {$ref: "#/components/schemas/Count"}
                 waiting: {$ref: "#/components/schemas/Backlog"}
                 draining: {type: boolean}
+                sheets: {$ref: "#/components/schemas/Count"}
                 streams: {$ref: "#/components/schemas/Count"}
                 unfed: {type: integer}
                 holding_up: {type: array, items: {type: string}}

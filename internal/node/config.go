@@ -48,6 +48,7 @@ func (c *Config) inFlight() int { return max(c.mebibytes()*16, 4096) }
 func (c *Config) unsyncedBytes() int64 { return max(c.Self.SpareBytes()/128, 1<<20) }
 func (c *Config) waitingBytes() int    { return int(max(c.Self.SpareBytes()/64, 4<<20)) }
 func (c *Config) intakeBytes() int     { return int(max(c.Self.SpareBytes()/8, 16<<20)) }
+func (c *Config) sheetBytes() int      { return int(max(c.Self.SpareBytes()/128, 1<<20)) } // a sheet takes some four times its bytes
 func (c *Config) indexBytes() int64    { return c.Self.SpareBytes() / 32 }
 
 // An edge is under pressure, and sheds groups, beyond this many voters.
@@ -57,6 +58,6 @@ func (c *Config) laneLimits() lane.Limits {
 	return lane.Limits{
 		Routes: c.routes(), InFlight: c.inFlight(), LeastIndexed: cmp.Or(c.LeastIndexed, index.UsualLeastKeys),
 		IntakeBytes: c.intakeBytes(), WaitingBytes: c.waitingBytes(), ResidentBytes: c.residentBytes(), IndexBytes: c.indexBytes(),
-		Copies: copies.Limits{Copies: c.copies()},
+		Copies: copies.Limits{Copies: c.copies(), SheetBytes: c.sheetBytes()},
 	}
 }

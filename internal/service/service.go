@@ -136,6 +136,7 @@ type Status struct {
 	UnderStrength int64           `json:"under_strength"`       // groups that it must still repair
 	Failed        int64           `json:"failed"`               // messages and timers, in the groups that it owns
 	Draining      bool            `json:"draining,omitempty"`   // it knows that it is to take no more
+	Sheets        int64           `json:"sheets"`               // groups with writes that it has taken in a cut, and that are yet to be saved
 	Streams       int64           `json:"streams"`              // of causal writes, that it has open as a site or holds uncommitted writes of
 	HoldingUp     []string        `json:"holding_up,omitempty"` // nodes for which the migration of a group that it owns is postponed
 	InFlight      int64           `json:"in_flight"`
@@ -198,20 +199,22 @@ type LoadFailure struct {
 
 // Counters count from the start of the process.
 type Counters struct {
-	Calls       uint64 `json:"calls"` // that entered here
-	Runs        uint64 `json:"runs"`  // of functions
-	Births      uint64 `json:"births"`
-	Moves       uint64 `json:"moves"`     // handoffs from here
-	Reversals   uint64 `json:"reversals"` // of those, back to the previous owner within a minute
-	Takeovers   uint64 `json:"takeovers"`
-	Repairs     uint64 `json:"repairs"`
-	FeedGaps    uint64 `json:"feed_gaps,omitempty"`
-	Evictions   uint64 `json:"evictions"`
-	BytesCopied uint64 `json:"bytes_copied"`
-	Syncs       uint64 `json:"syncs"`
-	Forks       uint64 `json:"forks,omitempty"` // runs of lanes on several threads
-	Frames      uint64 `json:"frames"`          // received
-	Verdicts    uint64 `json:"verdicts"`        // peers found to be down
+	Calls         uint64 `json:"calls"` // that entered here
+	Runs          uint64 `json:"runs"`  // of functions
+	Births        uint64 `json:"births"`
+	Moves         uint64 `json:"moves"`     // handoffs from here
+	Reversals     uint64 `json:"reversals"` // of those, back to the previous owner within a minute
+	Takeovers     uint64 `json:"takeovers"`
+	Repairs       uint64 `json:"repairs"`
+	LocalWrites   uint64 `json:"local_writes,omitempty"`
+	SheetsDropped uint64 `json:"sheets_dropped,omitempty"` // whose writes could not be saved
+	FeedGaps      uint64 `json:"feed_gaps,omitempty"`
+	Evictions     uint64 `json:"evictions"`
+	BytesCopied   uint64 `json:"bytes_copied"`
+	Syncs         uint64 `json:"syncs"`
+	Forks         uint64 `json:"forks,omitempty"` // runs of lanes on several threads
+	Frames        uint64 `json:"frames"`          // received
+	Verdicts      uint64 `json:"verdicts"`        // peers found to be down
 	// The longest that a call waited here for a handoff and for a takeover.
 	MoveStall     time.Duration `json:"move_stall_ns"`
 	FailoverStall time.Duration `json:"failover_stall_ns"`
@@ -219,3 +222,6 @@ type Counters struct {
 
 // NeverAnswers ends the detail of an Inspect that fails for a group which can never have a quorum again.
 const NeverAnswers = "most disks of the group are retired, so it will never answer"
+
+// Holdings counts what the node must hand over before it can leave.
+func (s *Status) Holdings() int64 { return s.Voters + s.Streams + s.Sheets }

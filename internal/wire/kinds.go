@@ -77,6 +77,10 @@ const (
 
 	// liveness
 	Callers Kind = 52
+
+	// copies
+	SheetInquiry Kind = 60
+	SheetDenial  Kind = 61
 )
 
 // Guarded reports whether a message of this kind speaks for a disk, and so could do harm if it came from an old copy of one.

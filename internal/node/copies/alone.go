@@ -9,41 +9,54 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A site that has lost its owner goes on reading its copy.
+// A site that has lost its owner goes on reading its copy, with its sheet laid over that. So does one whose sheet is yet to be saved.
 
 func (r *replica) serveAlone(q *Request) {
 	k := r.keeper
-	if q.Writes {
+	if q.Writes && !r.mayBeLocal(q) {
 		r.refuse(q)
 		return
 	}
-	if !r.holds(&q.Call.Past) && !mutant.On("site ignores the token") {
+	if !q.Writes && !r.holds(&q.Call.Past) && !mutant.On("site ignores the token") {
 		r.forward(q, call.SessionBehind)
 		return
 	}
-	if now := k.Date(); now.Milli < q.Call.Past.EndsSeen().Milli && r.Header.LacksEnds(&q.Call.Past, r, now) {
+	header, keys := r.shown()
+	if now := k.Date(); now.Milli < q.Call.Past.EndsSeen().Milli && header.LacksEnds(&q.Call.Past, keys, now) {
 		r.await(q)
 		return
 	}
 	switch job, notYet := r.prepare(q, &r.Header); {
 	case (notYet || k.Health.AwaitsTime()) && !k.outwaited(q):
 		r.enqueue(q)
+	case q.Writes && job != nil && job.Write:
+		r.writeLocally(q, job)
+	case q.Writes:
+		r.refuse(q)
 	case job == nil || job.Write:
 		r.forward(q, "")
-	case q.UsedID && r.Header.Requests.Taken(r, q.Call.ID), q.Call.UsedID && k.invoker.MayHaveWritten(job):
+	case q.UsedID && header.Requests.Taken(keys, q.Call.ID), q.Call.UsedID && k.invoker.MayHaveWritten(job):
 		r.refuse(q) // a read's answer would pass for a write's first result
 	default:
 		r.readAlone(q, job)
 	}
 }
 
+// answerAlone begins an answer from all that the site shows.
+func (r *replica) answerAlone(q *Request, job *invoke.Job) *route.Answer {
+	header, keys := r.shown()
+	a := r.answer(q, header, job)
+	if now := r.keeper.Date(); header.MayShowEnded(keys, now.Milli) && r.keeper.Health.TimeDoubtAlone() == "" {
+		a.Token.Past.SeeEnds(now) // since no commit can
+	}
+	return a
+}
+
 func (r *replica) readAlone(q *Request, job *invoke.Job) {
 	k := r.keeper
 	job.Alone = true
-	a := r.answer(q, &r.Header, job)
-	if now := k.Date(); r.Header.MayShowEnded(r, now.Milli) && k.Health.TimeDoubtAlone() == "" {
-		a.Token.Past.SeeEnds(now) // since no commit can
-	}
+	a := r.answerAlone(q, job)
+	view := r.view()
 	finish := func(outcome function.Outcome) {
 		if r.dropped {
 			q.Forward("")
@@ -52,13 +65,13 @@ func (r *replica) readAlone(q *Request, job *invoke.Job) {
 		if a.Result, a.Shareable = outcome.Result, outcome.Shareable; outcome.Err != nil {
 			a.Err = r.Header.Requests.Excuse(r, q.Call.ID, outcome.Err)
 		}
-		q.Done(a)
+		r.afterSheet(func() { q.Done(a) })
 	}
-	if outcome, finished := k.invoker.Try(job, r); finished {
+	if outcome, finished := k.invoker.Try(job, view); finished {
 		k.invoker.Release(job)
 		finish(outcome)
 	} else {
-		k.invoker.Run(job, state.NewDraft(r.Header, r), r.Slot, finish)
+		k.invoker.Run(job, view, r.Slot, finish)
 	}
 }
 

@@ -17,12 +17,16 @@ const (
 // answered is the latest state from which a site's node has passed on an owner's answer.
 type answered struct{ born, seq uint64 }
 
-// forward sends a call to the owner. The site takes a read back if it loses the owner meanwhile.
+// forward sends a call to the owner. If the site loses the owner meanwhile, it takes back a read, or a write that may be portable:
+// should that reach the owner too, both runs have one stamp.
 func (r *replica) forward(q *Request, why call.Code) {
 	if !mutant.On("an answer's update follows the last one sent") {
 		q.Call.Copied = r.Header.Base.Seq
 	}
 	q.forwarded, q.Recallable = r.keeper.Now(), !r.ownerOutOfReach() && !mutant.On("a forwarded call never comes back")
+	if q.Writes && q.Recallable {
+		q.Recallable = r.mayBeLocal(q) && !mutant.On("a forwarded write never comes back")
+	}
 	q.Forward(why)
 }
 

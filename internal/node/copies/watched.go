@@ -13,7 +13,8 @@ func (k *Keeper) SiteVersion(group state.Group) (version uint64, open bool) {
 	if r == nil || r.level != call.Causal {
 		return 0, false
 	}
-	return r.Header.Version, r.Header.Exists()
+	header, _ := r.shown()
+	return header.Version, r.Header.Exists()
 }
 
 // KeyEnded reports whether a read of this node's site may find that a key has ended within some time, which no version shows.
@@ -28,8 +29,8 @@ func (k *Keeper) KeyEnded(group state.Group, within time.Duration) bool {
 	if !r.ownerOutOfReach() {
 		to -= ownersWhile.Milliseconds()
 	}
-	wake := r.Header.Wake
-	return wake != 0 && max(wake, from) <= to && state.MayEndBetween(r, from, to)
+	header, keys := r.shown()
+	return header.Wake != 0 && max(header.Wake, from) <= to && state.MayEndBetween(keys, from, to)
 }
 
 // CutOff reports whether this node has a copy that has lost its owner.

@@ -10,13 +10,17 @@ import (
 
 // meetsPast reports whether the owner holds all that a causal call's client has seen. If not, the call waits for it, or is told that it is gone.
 func (s *Server) meetsPast(g *group, c *route.Call) bool {
-	switch g.Header.Judge(&c.Past, g.Group, g.Keys()) {
+	standing := g.Header.Judge(&c.Past, g.Group, g.Keys())
+	if standing == state.Met && len(c.Past.Sheets) > 0 {
+		standing = s.judgeSheets(g, c)
+	}
+	switch standing {
 	case state.Met:
 		return c.Past.EndsSeen().Milli == 0 || s.meetsEnds(g, c)
 	case state.Lost:
 		a := s.answer(g)
 		a.Token.Past = g.Header.Surviving(&c.Past, g.Keys())
-		a.Err = call.Errorf(call.SessionLost, "this session has made or seen a write to %q that was lost with a disk, kept for an operator, or undone by a restore; "+
+		a.Err = call.Errorf(call.SessionLost, "this session has made or seen a write to %q that was lost with a disk, or dropped by a deploy, a restore or a long cut; "+
 			"go on with the token of this reply", g.Group)
 		s.replyAfterRead(g, c, core.Linearizable, a)
 	case state.Behind:
@@ -45,7 +49,7 @@ func (s *Server) ridesBid(g *group, c *route.Call) bool {
 	if !g.Sound() && !mutant.On("damaged streams are read for a bid") {
 		return false
 	}
-	met := g.Header.Judge(&c.Past, g.Group, g.Keys()) == state.Met
+	met := g.Header.Judge(&c.Past, g.Group, g.Keys()) == state.Met && len(c.Past.Sheets) == 0
 	migrates := s.Invoker.Migration(g.Group, &g.Header) != nil && !mutant.On("a call rides a bid though a migration is due")
 	return met && c.Follows.At == 0 && !migrates && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
 }

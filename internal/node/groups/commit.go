@@ -11,6 +11,9 @@ import (
 //
 // Done is told whether the write has committed. With none, the write is lazy unless watchers wait for it.
 func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
+	if d.Header.Level == call.Causal {
+		s.noteEra(g, d)
+	}
 	s.outbox.MarkUnposted(d)
 	s.feeder.Record(g.Replica, d)
 	s.planEnd(g, d) // last, since the feeder may put the wake off

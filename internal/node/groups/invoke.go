@@ -40,7 +40,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})
 	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration"):
 		s.migrate(g, c, job)
-	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch:
+	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch && !watchedSheet(c):
 		s.serveWatch(g, c, job)
 	case reads && s.joinRead(g, c):
 		s.Invoker.Release(job)
@@ -140,6 +140,9 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 	s.feeder.Leap(g.Replica, d)
 	if s.triggerOf(c).spend(d, c, job); outcome.Observed != 0 {
 		d.Reach(outcome.Observed, now)
+	}
+	if g.Header.Level == call.Causal && !s.stamp(g, c, job, d, &outcome) {
+		return
 	}
 	d.ApplyAsOf(outcome.Effects, job.Now.UnixMilli(), now)
 	if s.answerUnlessFits(g, c, job, d, outcome.Effects) {

@@ -22,6 +22,8 @@ func init() {
 		route.Renumber:  withBody((*Server).renumber),
 		route.Subscribe: withBody((*Server).subscribe),
 		route.Push:      besideEnds(withBody((*Server).push)),
+		route.HandIn:    withBody((*Server).handIn),
+		route.Flush:     (*Server).flushSession,
 		route.Inspect:   (*Server).inspect,
 		route.Move:      withBody((*Server).move),
 		route.Delete:    (*Server).delete,

@@ -2,6 +2,7 @@ package groups
 
 import (
 	"tagalong/internal/call"
+	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -17,7 +18,7 @@ func (s *Server) wasWrite(c *route.Call) bool {
 }
 
 // answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did.
-func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
+func (s *Server) answerUnlessInTurn(g *group, c *route.Call, job *invoke.Job) bool {
 	outdated := g.Header.CheckWideFence(g.Keys(), c.ID, c.Player(), &c.Order, &c.Past)
 	if len(c.Order.Stops) == call.MaxStops {
 		outdated = call.Errorf(call.OutOfTurn, "its client may have more IDs to stop: send it again with those")
@@ -34,15 +35,17 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call, canRun bool) bool {
 		a := s.answer(g)
 		a.Err = outdated
 		s.replyFromRecords(g, c, a)
-	case c.Order.GivenUp && !canRun && !s.wasWrite(c): // a mere reader may store nothing
+	case c.Order.GivenUp && !job.Write && !s.wasWrite(c): // a mere reader may store nothing
 		s.Router.Answer(c, route.Refusal(call.NoQuorum, "no version that the owner knows lets this caller write with %q", c.Method))
-	case c.Order.GivenUp:
-		s.fence(g, c, call.Errorf(call.Timeout, "the write was given up before it ran"), 0)
+	case c.Order.GivenUp && !s.settlesByRunning(g, c, job):
+		s.fence(g, c, givenUp(), 0)
 	default:
 		return false
 	}
 	return true
 }
+
+func givenUp() *call.Error { return call.Errorf(call.Timeout, "the write was given up before it ran") }
 
 // fence refuses a call for good, so that the next of its client can run. Observed is as in a function.Outcome.
 func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64) {

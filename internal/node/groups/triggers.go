@@ -54,7 +54,7 @@ func (s requestTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 }
 
 func (s requestTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
-	return s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c, job.Write)
+	return !s.runsThoughExpired(g, c, job) && s.answerRepeat(g, c, job.Method, job.Argument) || s.answerUnlessInTurn(g, c, job)
 }
 
 func (s requestTrigger) spend(d *state.Draft, c *route.Call, _ *invoke.Job) { s.stop(d, c) }

@@ -56,6 +56,9 @@ func (iv *Invoker) timeDoubt(job *Job) liveness.Doubt {
 // gate drops an outcome if it must, and then sets the job's Dropped. It reports false if it can't tell yet.
 func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 	observed := outcome.Observed != 0
+	if job.Alone && job.Write { // it counts only if it is portable, and then takes its dates from its ID
+		return true
+	}
 	if !observed && job.wake == 0 && !job.mortal || mutant.On("a call runs by an unchecked clock") {
 		return true
 	}

@@ -22,6 +22,7 @@ const (
 	Voter             Space = 'g'           // group
 	SeenCounts        Space = 'h'           // peer
 	Identity          Space = 'i'
+	Sheet             Space = 'j' // a write's number or zero, group
 	Catalog           Space = 'k' // name
 	UnconfirmedWrites Space = 'l' // peer, batch
 	OwnWrites         Space = 'm'
@@ -65,7 +66,7 @@ func GroupOf(key []byte) (group []byte, named bool) {
 	switch Space(key[0]) {
 	case Copy, Floors, Voter, ShortcutWrites, Tombstone, Failing:
 		return key[1:], true
-	case Release, Wake:
+	case Release, Wake, Sheet:
 		_, group = Split(key)
 		return group, true
 	case Effect:

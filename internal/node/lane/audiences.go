@@ -64,7 +64,8 @@ func (l *Lane) watch(p *passage, c *route.Call, req *call.Request, level call.Le
 	w := &watcher{*p, *c, l.Now() + c.Watch}
 	r := request{c.Group, c.Method, string(c.Argument), "", string(wire.Encode(&w.options.Route)), c.After, c.Shown, c.FunctionVersion, c.Watch, req.Timeout}
 	if level == call.Causal || c.Past.NextVersion != 0 {
-		r.past = string(wire.Encode(new(mutant.Zero("watchers share whatever their sessions", c.Past))))
+		past := mutant.Zero("watchers share whatever their sessions", c.Past)
+		r.past = string(wire.Append(wire.Encode(&past), &past.Sheets))
 	}
 	// A write may have had an ID that the caller chose. A call with an order may wait for others.
 	if _, personal := l.audiences.personal[r.topic()]; personal || req.ID != "" && !req.FreshID || req.Order.Nonce != 0 {

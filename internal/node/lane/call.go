@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 )
 
 // start begins a client's call, whose time has run since began.
@@ -17,8 +18,15 @@ func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Repl
 		done(call.Reply{Err: call.Errorf(call.BadRequest, "%v", err)})
 		return
 	}
+	if len(token.Past.Sheets) > 0 && l.Links.Version() < version.Fourth {
+		done(call.Reply{Err: call.Errorf(call.SessionBehind, "this session has seen writes in a cluster at version %d, which %s has yet to hear of", version.Fourth, l.Links.Name(l.Self))})
+		return
+	}
 	if l.Invoker.Allows(req.Group, req.Method, req.Caller) && !l.watchesWrite(req) {
 		l.dispatch(req, token, began, done)
+		return
+	}
+	if l.flush(req, token, began, done) {
 		return
 	}
 	place, full := l.takePlace(req.Group, req.Caller.Player())
@@ -28,10 +36,10 @@ func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Repl
 	}
 	held := *req // so that only this rare path puts a request on the heap
 	l.resolve(&held, func(err *call.Error) {
-		if l.places.Give(place); err != nil {
-			l.refuse(&held, token, began, err, done)
-		} else {
+		if l.places.Give(place); err == nil {
 			l.dispatch(&held, token, began, done)
+		} else if !l.flush(&held, token, began, done) {
+			l.refuse(&held, token, began, err, done)
 		}
 	})
 }
@@ -83,6 +91,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	} else {
 		c.ID = state.NewRequestID(l.Health.Time().UnixMilli(), l.Rand)
 	}
+	c.Raise = req.Raise && req.Caller.Kind != call.Player && l.Links.Version() >= version.Fourth
 	// A later version of the function may have run a read's ID as a write.
 	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
 	// All of this node's clocks may have stood still, and only a caller's that doesn't lag would show that.

@@ -101,7 +101,7 @@ func (l *Lane) newTrip() *trip {
 
 func (t *trip) start() {
 	t.call.Began = cmp.Or(t.call.Began, t.lane.Health.CatalogAtArrival()) // it may wait for a copy before it is sent
-	if !t.lane.Copies.Has(t.group) || t.call.Order.CallOff {
+	if !t.lane.Copies.Has(t.group) {
 		t.toOwner()
 		return
 	}

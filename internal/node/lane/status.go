@@ -13,11 +13,13 @@ import (
 func (l *Lane) AddTo(s *service.Status) {
 	t, c := l.Table, l.Groups.Counters
 	c.Runs, c.Births, c.Moves, c.Takeovers, c.Evictions, c.BytesCopied = l.Invoker.Runs, l.Router.Births, t.Handoffs, t.Takeovers, t.Evictions, t.BytesCopied
+	c.LocalWrites, c.SheetsDropped = l.Copies.LocalWrites, l.Copies.SheetsDropped
 	addCounters(&s.Counters, c)
 
 	s.Resident += int64(t.Residents())
 	s.Copies += int64(l.Copies.Count())
 	s.Streams += int64(l.Leftovers.Count())
+	s.Sheets += int64(l.Copies.Sheets())
 	s.InFlight += int64(l.Router.InFlight())
 	s.Unfed += l.Groups.Unfed()
 	s.Failed += l.Groups.Failures.Count()

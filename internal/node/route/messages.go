@@ -30,6 +30,7 @@ type Call struct {
 	Sent            int64                  // of a read: Unix milliseconds that some clock had reached when it was made
 	UsedID          bool                   // an earlier attempt, or another call, may have had its ID
 	Latest          bool                   // of a read: its caller may have seen or made a later owner's write, so no bounded answer will do
+	Raise           bool                   // as in its request, unless that is a player's
 	Lazy            bool                   // no player waits for it
 	Began           uint64                 // the entry's version of the catalog when the call began, by which a restore's barrier knows it
 	Onlooker        bool                   // a read in bulk, which says nothing of where the group's players are
@@ -109,7 +110,8 @@ func (m *Call) Code(c *wire.Coder) {
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 	causal := m.Copied != 0 || len(m.Receipts) > 0
-	stops, credential := len(m.Order.Stops) > 0, m.Credential.Name != ""
+	stamped := m.Raise || len(m.Past.Sheets) > 0
+	stops, credential := len(m.Order.Stops) > 0, m.Credential.Name != "" || stamped
 	if wire.More(c, m.Shown != "" || causal || stops || credential) {
 		wire.String(c, &m.Shown)
 	}
@@ -123,7 +125,10 @@ func (m *Call) Code(c *wire.Coder) {
 	if wire.More(c, credential) {
 		wire.String(c, &m.Credential.Name)
 		wire.Uint(c, &m.Credential.Since)
-		c.Require(func() bool { return m.Credential.Name != "" })
+	}
+	if wire.More(c, stamped) {
+		wire.Flags(c, &m.Raise)
+		m.Past.Sheets.Code(c)
 	}
 }
 
@@ -238,7 +243,9 @@ func CodeError(c *wire.Coder, p **call.Error) {
 	wire.String(c, &(*p).Detail)
 	wire.String(c, &(*p).Trace)
 	wire.Flags(c, &(*p).MaybeApplied)
-	wire.Int(c, &(*p).RetryAfter)
+	if wire.Int(c, &(*p).RetryAfter); (*p).Code == call.StaleID {
+		wire.Int(c, &(*p).StampMs)
+	}
 }
 
 // Refusal is a final answer that changed nothing.

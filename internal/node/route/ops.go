@@ -33,6 +33,8 @@ const (
 	Request      Op = 18 // an Errand, for the node of a shard's owner
 	Patch        Op = 20 // a state.Patch
 	End          Op = 21 // nothing: delete the group if its life is over
+	HandIn       Op = 22 // a state.Sheet
+	Flush        Op = 23 // nothing: answer once all of the call's past is saved
 )
 
 // ForOperators reports whether only an operator may ask for the op.

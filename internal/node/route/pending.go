@@ -249,7 +249,7 @@ func (e *pendingCall) tick(now time.Duration) {
 		e.giveUp(e.timedOut())
 	case e.options.Eviction.Due():
 		e.giveUp(call.Evicted(r.Links.Name(r.Self)))
-	case e.options.Recalls != nil && !e.options.Writes && e.options.Recalls():
+	case e.options.Recalls != nil && e.options.Recalls():
 		e.finish(&Answer{Outcome: Recalled, Err: e.timedOut()})
 	case now >= e.retryAt && e.mayRepeat(now):
 		if !e.hurried {

@@ -122,7 +122,7 @@ type Options struct {
 	Yields    bool            // no caller waits, so a large argument gives way to other frames
 	Bulk      bool            // the directory is asked lazily
 	Eviction  call.Eviction   // is asked each tick
-	// Recalls, if not nil, is asked each tick whether the sender wants a read back.
+	// Recalls, if not nil, is asked each tick whether the sender wants the call back. A write may still run.
 	Recalls func() bool
 }
 

@@ -10,7 +10,7 @@ const (
 	lineageKey   = streamKeys + "l"
 	postponedKey = streamKeys + "p"
 	refusalKeys  = streamKeys + "r" // a stream's ID
-	// Earlier releases stored what only their merge read under "k" and "m", and from this on.
+	// sheet.go has "h", "i", "s" and "t". Earlier releases stored what only their merge read under "k" and "m", and from this on.
 	retainedKeys = streamKeys + "v"
 )
 
@@ -26,6 +26,8 @@ func wellFormedCausal(key string, value []byte) bool {
 	case stallKeys:
 		var s Stall
 		return wire.Decode(value, &s) == nil && key == stallKey(s.Stream) && s.Attempts > 0
+	case barriersKey, stampKeys, mergedKeys, recentKeys:
+		return wellFormedStamped(key, value)
 	case lineageKey:
 		return wire.Decode(value, new(restored)) == nil
 	case postponedKey:

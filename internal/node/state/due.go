@@ -140,6 +140,11 @@ func (d *Draft) Expire(now int64) (timers []string) {
 			d.retryIfDue(Group(to), now)
 			continue
 		}
+		if strings.HasPrefix(key, stampKeys) {
+			d.delete(entry)
+			d.forgetStamp(key, now)
+			continue
+		}
 		if key == importKey {
 			d.delete(entry)
 			d.giveUpImport(now)

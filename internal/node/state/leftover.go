@@ -76,7 +76,7 @@ func (d *Draft) Merge(w *Write, now int64) {
 		d.unkeepApplied(w.ID, &record)
 	}
 	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
-	d.endStep(w)
+	d.endStep(Cause{w.Run.Method, w.Run.Caller}, w.Record.FunctionVersion, w.Effects)
 }
 
 // Repeats reports whether a write's request has been applied.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 )
 
 // Cause is what has made a write, as its feed reports it.
@@ -30,14 +31,13 @@ type Step struct {
 }
 
 // endStep follows the merge of a write, which has raised the version.
-func (d *Draft) endStep(w *Write) {
-	cause := Cause{w.Run.Method, w.Run.Caller}
+func (d *Draft) endStep(cause Cause, functionVersion uint64, effects []function.Effect) {
 	if !d.KeepsSteps {
 		d.Cause = cause
 		return
 	}
-	step := Step{Cause: cause, Version: d.Header.Version, FunctionVersion: w.Record.FunctionVersion}
-	for _, e := range w.Effects {
+	step := Step{Cause: cause, Version: d.Header.Version, FunctionVersion: functionVersion}
+	for _, e := range effects {
 		if ch, changed := d.changes.get(valueKeys + e.Key); changed && onValue(e) {
 			step.Values = append(step.Values, ch)
 		}

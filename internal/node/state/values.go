@@ -3,8 +3,10 @@ package state
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 
 	"tagalong/guest/entry"
+	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
@@ -248,6 +250,8 @@ func (d *Draft) store(key string, value []byte) {
 func (d *Draft) remove(key string) {
 	if old, ok := d.Get(key); ok {
 		d.Header.Bytes -= int64(len(key) + len(old))
-		d.change(Change{Key: key, Deleted: true}, old, true)
+		if d.change(Change{Key: key, Deleted: true}, old, true); d.Header.Level == call.Causal && strings.HasPrefix(key, valueKeys) {
+			d.orphanStamp(key)
+		}
 	}
 }

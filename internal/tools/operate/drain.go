@@ -105,14 +105,14 @@ func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, prog
 			if silences++; silences == maxSilences {
 				return n.Member, errSilent(n.Name)
 			}
-		case n.Status.Draining && n.Status.Voters+n.Status.Streams == 0 && n.Status.DrainAwaits == "" && n.Revision >= draining.Revision:
+		case n.Status.Draining && n.Status.Holdings() == 0 && n.Status.DrainAwaits == "" && n.Revision >= draining.Revision:
 			return n.Member, nil
-		case n.Status.Remnants > 0 && n.Status.Voters+n.Status.Streams == n.Status.Remnants:
+		case n.Status.Remnants > 0 && n.Status.Holdings() == n.Status.Remnants:
 			return n.Member, fmt.Errorf("%s holds %d replicas of groups that have lost most of their disks, and can't hand those over: "+
 				"to give them up, stop the node and use `tagalong remove --dead %[1]s`", n.Name, n.Status.Remnants)
 		default:
 			silences = 0
-			progress(n.Status.Voters + n.Status.Streams)
+			progress(n.Status.Holdings())
 		}
 	}
 	return draining, ctx.Err()

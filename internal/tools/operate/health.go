@@ -184,13 +184,16 @@ func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.No
 		h.note(fmt.Sprintf("can't load the function %s: %.300q", failure.Function, failure.Cause),
 			"mend the cause, such as a full disk; meanwhile it hands those groups to voters that can", n.Name)
 	}
+	if n.Status.Sheets > 0 {
+		h.note("holding writes from a cut that are yet to be saved", "mend its network, and keep its disk until this is over", n.Name)
+	}
 	if n.Status.Unchecked {
 		h.note("still checking its replicas after a start", "wait; replace no disk until this is over", n.Name)
 	}
 	if n.Status.Ready && n.Usage.Loading > 0 {
 		h.note("still compiling functions", "wait; it passes calls on meanwhile, and compiles first what is called", n.Name)
 	}
-	if n.Standing == member.Draining && n.Status.Voters+n.Status.Streams > 0 {
+	if n.Standing == member.Draining && n.Status.Holdings() > 0 {
 		h.note("draining, and still holding replicas", "wait; if it lasts, add a node that can take them", n.Name)
 	}
 	if n.Status.Voters == 0 && n.Status.DrainAwaits != "" {

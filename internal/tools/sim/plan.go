@@ -30,6 +30,7 @@ type plan struct {
 	keepsMemory bool // a crash ends only the process, unless the power is cut
 	trustsDisks bool // as the operator says of all nodes, from their next start
 	fed         bool // every function has a feed
+	visited     bool // see SheetsFrom
 	trades      bool // there are traders
 	otherLevels bool // see LevelsFrom
 	twoBadDisks bool // at a time, and not one

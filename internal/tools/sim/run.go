@@ -52,6 +52,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	switch {
 	case seed >= ClocksFrom:
 		p = planWrongClocks(rng)
+	case seed >= SheetsFrom:
+		p = p.withSheets(seed)
 	case seed >= SlipsFrom:
 		p = p.withSlips()
 	case seed >= LevelsFrom:
@@ -98,9 +100,16 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		if w.otherLevels && seed%3 == 1 {
 			w.writeAcrossACut()
 		}
+		var visitors *outing
+		if w.visited {
+			visitors = w.openPlaces(feeds)
+		}
 		checkTime := w.watchTime()
 		w.nemesis.begin(w)
 		w.nemesis.allowSlips()
+		if w.visited {
+			visitors.begin()
+		}
 		for range w.players {
 			w.newClient(pick(rng, w.machines...)).play()
 		}
@@ -117,12 +126,16 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		for _, name := range w.outages {
 			w.serveThrough(name, pick(rng, w.machines...))
 		}
-		switch w.conclude(); {
+		var plazas []call.Group
+		if w.conclude(); w.visited {
+			plazas = visitors.conclude()
+		}
+		switch {
 		case w.trades:
 			traders.settle()
 			traders.catchUp(doomedTrader)
 		case w.fed:
-			feeds.catchUp()
+			feeds.catchUp(plazas...)
 		case seed%lotteryEvery == 0:
 			w.playLottery(pick(rng, w.machines...), pick(rng, w.machines...))
 		case seed%lifespansEvery == 1 && !w.wrongClocks:

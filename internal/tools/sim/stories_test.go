@@ -20,6 +20,7 @@ var (
 	disksStories     = &area{name: "disks"}
 	movesStories     = &area{name: "moves"}
 	copiesStories    = &area{name: "copies"}
+	sheetsStories    = &area{name: "sheets"}
 	outboxStories    = &area{name: "outbox"}
 	backupsStories   = &area{name: "backups"}
 	deploysStories   = &area{name: "deploys"}
@@ -29,7 +30,7 @@ var (
 	lanesStories     = &area{name: "lanes"}
 
 	areas = []*area{
-		consensusStories, outagesStories, disksStories, movesStories, copiesStories, outboxStories,
+		consensusStories, outagesStories, disksStories, movesStories, copiesStories, sheetsStories, outboxStories,
 		backupsStories, deploysStories, timeStories, watchesStories, stolenStories, lanesStories,
 	}
 )

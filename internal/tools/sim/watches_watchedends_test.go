@@ -40,6 +40,7 @@ var _ = watchesStories.tell(
 		s.watchEnds(s.owner, func() { s.isolate(s.owner) }, true)
 	}, nil},
 	story{"keys end at a watched site that has restarted while cut off", causal, func(s *stage) {
+		s.keepsMemory = true // after an unclean start it would answer nothing
 		s.watchEnds(s.c, func() { s.isolate(s.c); s.c.crashKeeping(len(s.c.disk.turnEnds)); s.c.start() }, false)
 	}, nil},
 )

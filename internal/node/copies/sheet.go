@@ -1,0 +1,266 @@
+package copies
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
+	"tagalong/internal/session"
+	"tagalong/internal/wire"
+)
+
+// A site holds the writes that it has taken in a cut on a sheet, until its copy shows that the owner has them.
+//
+//   - Nothing that names a Count leaves the node before that is synced, be it an answer or an offer. So a Count has one meaning, across crashes too.
+//   - A disk that may have gone back could have shown a higher Count than it holds. Its sheets are therefore sealed: they are handed in, and never added to.
+//   - A sheet may outlast its copy. It is then shown to nobody, and ends on the owner's word.
+
+// offerEvery is how often a sheet is offered to an owner that seems to be in reach.
+const offerEvery = 500 * time.Millisecond
+
+type sheet struct {
+	state.Sheet
+	lineage uint64 // of the disk, when the sheet began
+
+	keeper   *Keeper
+	group    state.Group
+	bytes    int
+	synced   turn.Mark    // covers all its writes
+	view     *state.Draft // the copy with the sheet laid over it, or nil until that is needed
+	replaced int          // bytes of the writes whose records only the view still has
+	offerAt  time.Duration
+	offering bool
+}
+
+// Code is for the sheet's head. On disk that has the number zero, and each write has its own.
+func (s *sheet) Code(c *wire.Coder) {
+	s.CodeHead(c)
+	wire.Fixed64(c, &s.lineage)
+}
+
+func (s *sheet) keyOf(number uint64) []byte { return keyspace.Sheet.Numbered(number, string(s.group)) }
+
+func (k *Keeper) openSheets() {
+	k.Disk.Scan(keyspace.Sheet.Start(), keyspace.Sheet.End(), func(key, value []byte) bool {
+		number, group := keyspace.Split(key)
+		if number == 0 {
+			wire.MustDecode(value, k.addSheet(state.Group(group)))
+			return true
+		}
+		var w state.SheetWrite
+		wire.MustDecode(slices.Clone(value), &w)
+		k.sheets[state.Group(group)].append(&w)
+		return true
+	})
+	for _, s := range k.sheetsInOrder {
+		s.review()
+	}
+	frames.Handle(k.Links.Inbox, k.onSheetInquiry)
+}
+
+func (k *Keeper) addSheet(group state.Group) *sheet {
+	s := &sheet{keeper: k, group: group}
+	k.sheets[group], k.sheetsInOrder = s, append(k.sheetsInOrder, s)
+	return s
+}
+
+func (r *replica) beginSheet(functionVersion uint64) *sheet {
+	k := r.keeper
+	s := k.addSheet(r.group)
+	s.FunctionVersion, s.lineage = functionVersion, k.Guard.Lineage()
+	s.SheetName = state.SheetName{Born: r.Header.Born, Seq: r.Header.Position.Seq, Node: k.Self, Incarnation: k.Guard.Incarnation(), Nonce: k.Rand.Uint64()}
+	return s
+}
+
+func (s *sheet) sealed() bool {
+	return s.lineage != s.keeper.Guard.Lineage() && !mutant.On("a site adds to a sheet that may be old")
+}
+
+func (s *sheet) storeHead() {
+	s.keeper.Disk.Set(s.keyOf(0), wire.Encode(s))
+	s.synced = s.keeper.Dirty()
+}
+
+func (s *sheet) append(w *state.SheetWrite) {
+	s.Writes = append(s.Writes, *w)
+	s.resize(w.Bytes())
+}
+
+func (s *sheet) resize(by int) {
+	s.bytes += by
+	s.keeper.sheetBytes.Add(by)
+}
+
+// find gives the place of a key's write, or -1.
+func (s *sheet) find(key string) int {
+	return slices.IndexFunc(s.Writes, func(w state.SheetWrite) bool { return w.Effect.Key == key })
+}
+
+// take puts a write in the place of its key's last. It has been counted.
+func (s *sheet) take(w *state.SheetWrite) {
+	if i := s.find(w.Effect.Key); i >= 0 {
+		s.keeper.Disk.Delete(s.keyOf(s.Writes[i].Number))
+		s.resize(-s.Writes[i].Bytes())
+		s.replaced += s.Writes[i].Bytes()
+		s.Writes = slices.Delete(s.Writes, i, i+1)
+	}
+	w.Number = s.Count
+	s.append(w)
+	s.keeper.Disk.Set(s.keyOf(w.Number), wire.Encode(w))
+	if s.view != nil && s.replaced <= s.bytes {
+		s.view.MergeWrite(&s.Sheet, w)
+	} else {
+		s.view = nil
+	}
+}
+
+// shownSheet gives the sheet that the site's callers see, or nil.
+func (r *replica) shownSheet() *sheet {
+	if s := r.keeper.sheets[r.group]; s != nil && r.Header.Born == s.Born && r.Header.Position.Seq >= s.Seq {
+		return s
+	}
+	return nil
+}
+
+// shown gives the state that they see.
+func (r *replica) shown() (*state.Header, state.Keys) {
+	if r.shownSheet() == nil {
+		return &r.Header, r
+	}
+	view := r.view()
+	return &view.Header, view
+}
+
+// view is that as a draft. Its version rises with each write of the sheet, so that watchers wake.
+func (r *replica) view() *state.Draft {
+	s := r.shownSheet()
+	if s == nil {
+		return state.NewDraft(r.Header, r)
+	}
+	if s.view == nil {
+		s.view, s.replaced = state.NewDraft(r.Header, r), 0
+		s.view.LaySheet(&s.Sheet)
+	}
+	s.view.Header.Version = r.Header.Version + s.Count
+	return s.view
+}
+
+// shownMarks stand for the sheet in that.
+func (r *replica) shownMarks() session.SheetMarks {
+	if s := r.shownSheet(); s != nil {
+		return session.SheetMarks{s.SheetMark}
+	}
+	return nil
+}
+
+// afterSheet does something once all that the site shows is on its disk.
+func (r *replica) afterSheet(then func()) {
+	if s := r.keeper.sheets[r.group]; s != nil && s.synced > r.keeper.Synced() && !mutant.On("a site shows an unsynced sheet") {
+		r.keeper.Await(s.synced, then)
+	} else {
+		then()
+	}
+}
+
+// review follows a change of the copy.
+func (s *sheet) review() {
+	s.view = nil
+	switch r := s.keeper.copies[s.group]; {
+	case r == nil || !r.Header.Exists() || r.Header.Born == s.Born && r.Header.Position.Seq < s.Seq:
+	case r.Header.Born == s.Born && state.MergedCount(r, s.SheetName) >= s.Count:
+		s.end(true)
+	case !s.Fits(&r.Header, r) && !mutant.On("a site keeps a sheet that doesn't fit"):
+		s.end(false)
+	}
+}
+
+func (s *sheet) end(saved bool) {
+	k := s.keeper
+	for i := range s.Writes {
+		k.Disk.Delete(s.keyOf(s.Writes[i].Number))
+	}
+	k.Disk.Delete(s.keyOf(0))
+	s.resize(-s.bytes)
+	if delete(k.sheets, s.group); !saved {
+		k.SheetsDropped++
+		k.Log.Warn("writes that this node took in a cut can't be saved: their group or its code was replaced, or the cut outlasted them", "group", string(s.group), "keys", len(s.Writes))
+	}
+}
+
+func (s *sheet) ended() bool { return s.keeper.sheets[s.group] != s }
+
+func (s *sheet) tick() (more bool) {
+	k := s.keeper
+	r := k.copies[s.group]
+	if s.ended() || s.offering || k.Now() < s.offerAt || k.Health.Isolated() || r != nil && r.ownerOutOfReach() {
+		return !s.ended()
+	}
+	s.offering = true
+	c, count := &route.Call{Group: s.group, Op: route.HandIn, Argument: wire.Encode(&s.Sheet)}, s.Count
+	k.Await(s.synced, func() {
+		k.rooms.Send(c, route.Options{Timeout: 4 * offerEvery}, func(a *route.Answer) { s.offered(count, a) })
+	})
+	return true
+}
+
+// offered leaves it to a copy to end the sheet, or its callers would miss the writes meanwhile.
+func (s *sheet) offered(count uint64, a *route.Answer) {
+	s.offering, s.offerAt = false, s.keeper.Now()+offerEvery
+	refused := a.Err != nil && (a.Err.Code == call.Conflict || a.Err.Code == call.NotFound)
+	switch r := s.keeper.copies[s.group]; {
+	case s.ended() || a.Err != nil && !refused:
+	case r != nil && r.Header.Exists():
+		r.renew(false)
+	case refused || count == s.Count:
+		s.end(!refused)
+	}
+}
+
+// onSheetInquiry changes nothing: the token that the owner asks about may be false.
+func (k *Keeper) onSheetInquiry(from frames.Sender, inquiry *SheetInquiry) {
+	s := k.sheets[inquiry.Group]
+	if s == nil || !(session.SheetMarks{s.SheetMark}).Covers(inquiry.Mark) {
+		k.Links.Send(from.ID, (*SheetDenial)(inquiry))
+	}
+}
+
+// Sheets counts the groups with writes that only this node holds.
+func (k *Keeper) Sheets() int { return len(k.sheets) }
+
+// SheetInquiry asks a site whether it holds writes that a session has seen there.
+type SheetInquiry struct {
+	Group state.Group
+	Mark  state.SheetMark
+	Asked time.Duration // on the owner's clock
+}
+
+// Kind implements wire.Message.
+func (*SheetInquiry) Kind() wire.Kind { return wire.SheetInquiry }
+
+// Bucket keeps the message to its group's lane.
+func (m *SheetInquiry) Bucket() wire.Bucket { return m.Group.Bucket() }
+
+// Code implements wire.Value.
+func (m *SheetInquiry) Code(c *wire.Coder) {
+	wire.String(c, &m.Group)
+	m.Mark.Code(c)
+	wire.Int(c, &m.Asked)
+}
+
+// SheetDenial says that it doesn't. If it does, it hands them in.
+type SheetDenial SheetInquiry
+
+// Kind implements wire.Message.
+func (*SheetDenial) Kind() wire.Kind { return wire.SheetDenial }
+
+// Bucket keeps the message to its group's lane.
+func (m *SheetDenial) Bucket() wire.Bucket { return m.Group.Bucket() }
+
+// Code implements wire.Value.
+func (m *SheetDenial) Code(c *wire.Coder) { (*SheetInquiry)(m).Code(c) }

@@ -1,0 +1,70 @@
+package groups
+
+import (
+	"slices"
+	"strings"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/invoke"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+)
+
+// stamp puts the stamps of a causal write into its draft, and leaves in the run the effects that are to be applied.
+// If the write may not be, it answers the call, and reports false.
+func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft, run *function.Outcome) bool {
+	if c.Op == route.Migrate { // which begins an era
+		return true
+	}
+	request := s.Invoker.RequestOf(c, job)
+	if c.Order.GivenUp && !request.Portable(run) {
+		s.fence(g, c, givenUp(), 0)
+		return false
+	}
+	if request.Prefix == "" {
+		return true
+	}
+	now, doubt := s.Health.Time().UnixMilli(), s.Health.TimeDoubt()
+	if doubt != "" {
+		now = 0 // a raised stamp needs no date, and a wrong one would lock its key
+	} else if jumps := s.Health.Generation(); jumps > 0 && !mutant.On("a stamp stays ahead after a jump") {
+		d.ForgiveJumps(jumps, now)
+	}
+	var err *call.Error
+	switch run.Effects, err = d.Stamp(&request, run, now, s.Invoker.LatestID()); {
+	case err == nil:
+		return true
+	case err.Code == call.BadRequest && doubt != "":
+		s.Router.Answer(c, s.Invoker.Untimely(doubt))
+	case err.Code == call.StaleID && !mutant.On("a stale write is fenced off"): // its client calls again, ahead of those that wait behind it
+		a := s.answer(g)
+		a.Err = err
+		s.replyFromRecords(g, c, a)
+	default:
+		s.refuse(g, c, job, function.Outcome{Err: err})
+	}
+	return false
+}
+
+// settlesByRunning reports whether a write that was given up may be on a sheet. No fence would reach it there, so if it proves to be portable it runs.
+func (s *Server) settlesByRunning(g *group, c *route.Call, job *invoke.Job) bool {
+	return c.Order.GivenUp && !c.Order.CallOff && job.Write && g.Header.Level == call.Causal && c.ID.Dated() &&
+		s.Invoker.LocalKeys(g.Group, job.Version) != "" && !mutant.On("a given-up portable write is fenced off")
+}
+
+func (s *Server) runsThoughExpired(g *group, c *route.Call, job *invoke.Job) bool {
+	return s.settlesByRunning(g, c, job) && g.Header.Requests.LetsGivenUpRun(g.Keys(), c.ID)
+}
+
+// noteEra begins an era with a causal group's write that replaces its keys, or is the first by other code.
+func (s *Server) noteEra(g *group, d *state.Draft) {
+	was, h := &g.Header, &d.Header
+	if was.TakesWritesOf(h.FunctionVersion) && !strings.HasPrefix(d.Cause.Method, "$migrate") && d.Cause.Method != state.ImportMethod {
+		return
+	}
+	if slices.ContainsFunc(s.Catalog.Versions(g.Group.Public().Function), func(v function.Deployment) bool { return s.Invoker.LocalKeys(g.Group, v.Version) != "" }) {
+		d.BeginEra(s.Health.Time().UnixMilli())
+	}
+}

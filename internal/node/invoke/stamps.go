@@ -1,0 +1,28 @@
+package invoke
+
+import (
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/version"
+)
+
+// LocalKeys gives the prefix of a causal group's stamped keys under a version of its function, or nothing.
+func (iv *Invoker) LocalKeys(group state.Group, functionVersion uint64) string {
+	versions := iv.Catalog.Versions(group.Public().Function)
+	if functionVersion == 0 || functionVersion > uint64(len(versions)) || iv.Links.Version() < version.Fourth {
+		return ""
+	}
+	return versions[functionVersion-1].Manifest.LocalKeys
+}
+
+// RequestOf describes a causal write for its stamp.
+func (iv *Invoker) RequestOf(c *route.Call, job *Job) state.Request {
+	prefix := iv.LocalKeys(c.Group, job.Version)
+	if prefix == "" {
+		return state.Request{}
+	}
+	return state.Request{Prefix: prefix, ID: c.ID, Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Raise: c.Raise, GivenUp: c.Order.GivenUp}
+}
+
+// LatestID is the latest date that an ID may have now, if it is to stamp a key.
+func (iv *Invoker) LatestID() int64 { return iv.Health.Time().UnixMilli() + state.MaxStampLead }

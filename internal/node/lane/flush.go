@@ -1,0 +1,45 @@
+package lane
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
+	"tagalong/internal/session"
+	"tagalong/internal/version"
+)
+
+// flush asks a group's owner whether all that a session names has been saved, if that is what a request is for, and reports whether it is.
+func (l *Lane) flush(req *call.Request, token session.Token, began time.Duration, done func(call.Reply)) bool {
+	d := l.catalog.Current(req.Group.Function)
+	if req.Method != call.FlushMethod || d == nil {
+		return false
+	}
+	if !d.Manifest.Opens(req.Caller, req.Group.Name) {
+		done(call.Reply{Err: call.Errorf(call.Forbidden, "player %q may call nothing on %q", req.Caller.ID, req.Group)})
+		return true
+	}
+	if req.Watch {
+		done(call.Reply{Err: call.Errorf(call.BadRequest, "%s can't be watched", call.FlushMethod)})
+		return true
+	}
+	if l.Links.Version() < version.Fourth { // which has no sheets
+		done(call.Reply{Result: []byte("{}"), Session: req.Session})
+		return true
+	}
+	place, full := l.takePlace(req.Group, req.Caller.Player())
+	if full != nil {
+		done(call.Reply{Err: full})
+		return true
+	}
+	c := &route.Call{Group: state.GroupOf(req.Group), Op: route.Flush, Caller: req.Caller, Past: token.Past}
+	options := route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Eviction: req.Eviction}
+	l.Router.Send(c, options, func(a *route.Answer) {
+		if l.places.Give(place); a.Err != nil && a.Err.Code == call.Timeout && len(token.Past.Sheets) > 0 {
+			a.Err = call.Errorf(call.SessionBehind, "writes that this session has seen at a cut-off site are yet to be saved")
+		}
+		done(l.reply(a))
+	})
+	return true
+}

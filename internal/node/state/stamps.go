@@ -1,0 +1,291 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strings"
+
+	"tagalong/internal/call"
+	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
+)
+
+// In a causal group, each key under its function's LocalKeys has a stamp, and only a write with a higher one changes it.
+// So writes may reach a key in any order, and any number of times, and leave it the same everywhere.
+//
+//   - A portable write is stamped by its request alone, so every node that runs it does exactly the same. Only those may go on a sheet.
+//   - Any other runs only at the owner, and is stamped above what it replaces.
+//   - A key's stamp never falls. Once the key is gone, the stamp stays until it is StampLasts old, and is then folded into the group's floor.
+//     An absent key with no stamp counts as deleted at the floor. A present one was written before there were stamps, and any stamp beats it.
+//
+// See journal/decisions/bounded-and-causal/writes-in-a-cut.md.
+
+const (
+	// StampLasts, in milliseconds, is also the longest life of a player's portable put. One that is below the floor has therefore ended.
+	StampLasts = 15 * 60_000
+	// MaxStampLead keeps a false ID from locking a key for long.
+	MaxStampLead = 10_000
+)
+
+// stamp is a UUIDv7 and then a digest, compared as bytes. Its first six are a date.
+type stamp [24]byte
+
+func stampOf(id RequestID, digest uint64) (s stamp) {
+	copy(s[:], id[len(timedKeys):])
+	binary.BigEndian.PutUint64(s[16:], digest)
+	return s
+}
+
+func stampAt(millis int64) (s stamp) {
+	binary.BigEndian.PutUint64(s[:], uint64(max(millis, 0))<<16)
+	return s
+}
+
+func (s stamp) date() int64 { return int64(binary.BigEndian.Uint64(s[:]) >> 16) }
+
+// lastsUntil is when the stamp of a key that is gone may be forgotten.
+func (s stamp) lastsUntil() int64 {
+	return s.date() + mutant.Zero[int64]("a stamp is forgotten early", StampLasts)
+}
+
+func (s stamp) above(other stamp) bool { return bytes.Compare(s[:], other[:]) > 0 }
+
+// raisedAbove gives the stamp itself, or else the least that beats another.
+func (s stamp) raisedAbove(other stamp) stamp {
+	if s.above(other) {
+		return s
+	}
+	for i := len(other) - 1; i >= 0; i-- {
+		if other[i]++; other[i] != 0 {
+			break
+		}
+	}
+	return other
+}
+
+// stampOfKey gives the stamp that a write of a function's key must beat, and whether that is only the floor.
+func stampOfKey(keys Keys, key string) (_ stamp, floored bool) {
+	if stored, ok := keys.Get(stampKeys + key); ok {
+		return stamp(stored), false
+	}
+	if _, present := keys.Get(valueKeys + key); present {
+		return stamp{}, false
+	}
+	if mutant.On("an absent key has no floor") {
+		return stamp{}, false
+	}
+	return barriersOf(keys).floor, true
+}
+
+// A Request is what a write's stamp may depend on.
+type Request struct {
+	Prefix  string // the LocalKeys of the code that has run it
+	ID      RequestID
+	Digest  uint64
+	Player  string
+	Raise   bool
+	GivenUp bool
+}
+
+// Dated reports whether the ID is a UUIDv7 that a caller has given.
+func (id RequestID) Dated() bool {
+	_, timed := id.time()
+	return timed && !id.Minted()
+}
+
+func (r *Request) date() (_ int64, dated bool) {
+	date, _ := r.ID.time()
+	return date, r.ID.Dated()
+}
+
+func (r *Request) covers(e *function.Effect) bool {
+	return (e.Op == function.Put || e.Op == function.Delete) && strings.HasPrefix(e.Key, r.Prefix)
+}
+
+func (r *Request) isOwn(key string) bool { return r.Player != "" && key[len(r.Prefix):] == r.Player }
+
+// Portable reports whether a run would have been the same on any state, at any time, and may be stamped by its ID.
+// It has one effect: a write of several keys could be stale in part, and neither tearing it nor dropping it keeps its client's order.
+func (r *Request) Portable(run *function.Outcome) bool {
+	date, dated := r.date()
+	if !dated || r.Raise || len(run.Effects) == 0 || !r.covers(&run.Effects[0]) {
+		return false
+	}
+	if len(run.Effects) > 1 && !mutant.On("a write of several keys is portable") {
+		return false
+	}
+	if !run.Blind && !mutant.On("a write that reads is portable") {
+		return false
+	}
+	e := &run.Effects[0]
+	if r.Player != "" && !r.isOwn(e.Key) && !mutant.On("a player stamps any key by its ID") {
+		return false
+	}
+	return r.Player == "" || isBrief(e.Op, endFrom(e, date), date)
+}
+
+// isBrief reports whether an effect leaves nothing by the time that a stamp of its date can be forgotten.
+func isBrief(op function.Op, end, date int64) bool {
+	return op == function.Delete || end != 0 && end <= date+StampLasts
+}
+
+// endFrom gives a put's end, if its lifetime runs from a date.
+func endFrom(put *function.Effect, date int64) int64 {
+	if put.N <= 0 || mutant.On("a lifetime runs from the node's clock") {
+		return put.At
+	}
+	return date + min(put.N, endOfTime)
+}
+
+// Admit holds a portable run's effect against a state's stamps, and gives it with its final end. Latest is the highest date that an ID may have now.
+// A write that was given up is never stale: it may be on a sheet, so it does now what a merge of that would do later, which may be nothing.
+func (r *Request) Admit(keys Keys, effect function.Effect, latest int64) (winning []function.Effect, _ *call.Error) {
+	own := stampOf(r.ID, r.Digest)
+	if own.date() > latest && !mutant.On("an ID may be far ahead") {
+		return nil, call.Errorf(call.BadRequest, "the request ID would stamp a key, and is over %d s ahead of the cluster's clock", MaxStampLead/1000)
+	}
+	// An equal stamp is left of a request that an import has undone.
+	if last, _ := stampOfKey(keys, effect.Key); last.above(own) && !mutant.On("a stale write wins") {
+		if r.GivenUp || mutant.On("a stale write just loses") {
+			return nil, nil
+		}
+		return nil, staleID(effect.Key, last)
+	}
+	effect.At = endFrom(&effect, own.date())
+	return []function.Effect{effect}, nil
+}
+
+func staleID(key string, last stamp) *call.Error {
+	err := call.Errorf(call.StaleID, "%.100q was last written under a later request ID: call again with an ID that is dated after %d", key, last.date())
+	err.StampMs = last.date()
+	return err
+}
+
+// Stamp stores the stamps of a run at the owner, and gives the effects that are then to be applied. After an error the draft must be dropped.
+func (d *Draft) Stamp(r *Request, run *function.Outcome, now, latest int64) ([]function.Effect, *call.Error) {
+	if !r.Portable(run) {
+		return run.Effects, d.stampRaised(r, run.Effects, now, latest)
+	}
+	effects, err := r.Admit(d, run.Effects[0], latest)
+	for i := range effects {
+		d.setStamp(&effects[i], stampOf(r.ID, r.Digest), latest)
+	}
+	return effects, err
+}
+
+// stampRaised gives all keys one stamp, so that a sheet's write comes wholly before or wholly after. The exception is a player's own key:
+// it goes by the player's IDs alone, so that the player's next write in a cut is sure to beat it.
+func (d *Draft) stampRaised(r *Request, effects []function.Effect, now, latest int64) *call.Error {
+	date, dated := r.date()
+	own, raised := stamp{}, stampAt(now)
+	if dated = dated && date <= latest; dated {
+		own = stampOf(r.ID, r.Digest)
+	}
+	if dated && r.Player == "" {
+		raised = mutant.Zero("a raised write ignores its own ID", own)
+	}
+	keepsOwn := func(key string) bool { return dated && r.isOwn(key) && !mutant.On("a player's own key is raised") }
+	for i := range effects {
+		e := &effects[i]
+		if (e.Op == function.Add || e.Op == function.AddFor) && strings.HasPrefix(e.Key, r.Prefix) {
+			return call.Errorf(call.FunctionError, "can't add to %.100q: in a causal group, a key that begins with %q is only put or deleted", e.Key, r.Prefix)
+		}
+		if !r.covers(e) {
+			continue
+		}
+		last, _ := stampOfKey(d, e.Key)
+		if keepsOwn(e.Key) && last.above(own) {
+			return staleID(e.Key, last)
+		}
+		if !keepsOwn(e.Key) && !mutant.On("a write is not raised") {
+			raised = raised.raisedAbove(last)
+		}
+	}
+	for i := range effects {
+		if e := &effects[i]; r.covers(e) && keepsOwn(e.Key) {
+			d.setStamp(e, own, latest)
+		} else if r.covers(e) {
+			d.setStamp(e, raised, latest)
+		}
+	}
+	return nil
+}
+
+// StampChanges stamps the values that an operator has changed in the draft.
+func (d *Draft) StampChanges(prefix string, now int64) {
+	var effects []function.Effect
+	for _, ch := range d.Changes() {
+		if key, isValue := ch.ValueKey(); isValue && ch.Deleted {
+			effects = append(effects, function.Effect{Op: function.Delete, Key: key})
+		} else if isValue {
+			effects = append(effects, function.Effect{Op: function.Put, Key: key})
+		}
+	}
+	_ = d.stampRaised(&Request{Prefix: prefix}, effects, now, now) // which refuses only a player, or an add
+}
+
+// setStamp comes before its effect is applied. The index of due keys has the stamps whose keys may be gone: an ended put leaves nothing either.
+func (d *Draft) setStamp(e *function.Effect, s stamp, by int64) {
+	key := stampKeys + e.Key
+	old, existed := d.Get(key)
+	var last stamp
+	copy(last[:], old)
+	if d.change(Change{Key: key, Value: s[:]}, old, existed); existed {
+		d.unschedule(last.lastsUntil(), key)
+	}
+	if e.Op == function.Delete || entryOf(e).Ended(by) {
+		d.schedule(s.lastsUntil(), key)
+	}
+}
+
+// orphanStamp follows the removal of a causal group's value, whatever its cause.
+func (d *Draft) orphanStamp(valueKey string) {
+	key := stampKeys + valueKey[len(valueKeys):]
+	if stored, ok := d.Get(key); ok {
+		d.schedule(stamp(stored).lastsUntil(), key)
+	}
+}
+
+// forgetStamp takes a key of the index whose time has come.
+func (d *Draft) forgetStamp(key string, now int64) {
+	stored, ok := d.Get(key)
+	if !ok {
+		return
+	}
+	forgotten := stamp(stored)
+	if _, present := d.Get(valueKeys + key[len(stampKeys):]); present || forgotten.lastsUntil() > now {
+		return
+	}
+	if b := barriersOf(d); forgotten.above(b.floor) {
+		b.floor = forgotten
+		d.setBarriers(&b)
+	}
+	d.delete(key)
+}
+
+// ForgiveJumps lowers the stamps that a wrong time has left in the future, once an operator has put the time back.
+// It begins an era, since a sheet relies on stamps that never fall.
+func (d *Draft) ForgiveJumps(jumps uint64, now int64) {
+	b := barriersOf(d)
+	if jumps <= b.jumps {
+		return
+	}
+	var ahead []function.Effect
+	d.Scan(stampKeys, after(stampKeys), func(key, stored []byte) bool {
+		if stamp(stored).date() > now+MaxStampLead {
+			ahead = append(ahead, function.Effect{Op: function.Delete, Key: string(key[len(stampKeys):])})
+		}
+		return true
+	})
+	lowered := stampAt(now - MaxStampLead)
+	for i := range ahead {
+		d.setStamp(&ahead[i], lowered, now)
+	}
+	lowers := len(ahead) > 0
+	if b.jumps = jumps; b.floor.date() > now-StampLasts {
+		b.floor, lowers = stampAt(now-StampLasts), true
+	}
+	if d.setBarriers(&b); lowers {
+		d.BeginEra(now)
+	}
+}
