@@ -1,14 +1,12 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"tagalong/internal/tools/localtest"
@@ -18,41 +16,10 @@ func TestCausalWrites(t *testing.T) {
 	stories(t, up(t),
 		story{"a cut-off site refuses by default", cutOffSiteRefuses},
 		story{"a session is told of a lost write", sessionLosesAWrite},
-		story{"old code's writes are migrated", oldWritesAreMigrated},
 	)
 }
 
-func TestAFarSiteAnswersOnlyABlindWriteWithNoID(t *testing.T) {
-	const group, ann = "presence/far", `{"player":"ann","lat":1,"lon":2}`
-	c := up(t)
-	c.Must("conditions", "--radio", "29ms") // which leaves no time for a trip to the owner
-	c.Create("r1", group, "causal")
-	c.Create("r1", "kv/far", "causal")
-	keepOnRegionals(t, c, group)
-	keepOnRegionals(t, c, "kv/far")
-	ranAt := func(r localtest.Response) string { return r.Header.Get("Tagalong-Node") }
-	var early localtest.Response
-	localtest.Eventually(t, func() error {
-		early = c.Call("e1", group, "update", ann)
-		if put := c.Call("e1", "kv/far", "put", `{"key":"a","value":"b"}`); ranAt(early) != "e1" || ranAt(put) != "e1" {
-			return fmt.Errorf("the writes ran on %q and %q", ranAt(early), ranAt(put))
-		}
-		return nil
-	})
-	wantSaved(t, early, "yes")
-	wantJSON(t, c.MustCall("e2", group, "nearby", `{}`, early.Session()...), `{"players":[`+ann+`]}`)
-	for name, r := range map[string]localtest.Response{
-		"a write that reads":            c.Call("e1", "kv/far", "add", addOne),
-		"an ID that may have been used": c.Call("e1", group, "update", ann, localtest.NewID()...),
-		"an ID that is marked fresh":    c.Call("e1", group, "update", ann, append(localtest.NewID(), "Tagalong-Fresh-Key", "1")...),
-	} {
-		if ranAt(r) == "e1" && r.Header.Get("Tagalong-Saved") == "yes" {
-			t.Errorf("%s was answered early", name)
-		}
-	}
-}
-
-// A run that goes by map order is blind, so a far site's and the owner's must agree. A refused write shows its runs, since each repeat is one.
+// A run that goes by map order is blind, so a cut-off site's and the owner's must agree. A refused write shows its runs, since each repeat is one.
 func TestRunsOfOneCausalWriteShareTheirMapOrder(t *testing.T) {
 	c, id := up(t), localtest.NewID()
 	c.Must("deploy", "../internal/sandbox/testdata/shuffle")
@@ -175,53 +142,4 @@ func sessionLosesAWrite(t *testing.T, c *localtest.Cluster) {
 		again := c.MustCall("e3", group, "add", addOne, slices.Concat(id, lost.Session())...)
 		wantJSON(t, c.MustCall("e4", group, "dump", `{}`, again.Session()...), `{"values":{},"counts":{"k":2}}`)
 	}
-}
-
-func oldWritesAreMigrated(t *testing.T, c *localtest.Cluster) {
-	const group = "tally/a"
-	source := scaffold(t, "tally")
-	edit(t, source, "testdata/tally.go", "", "")
-	c.Must("deploy", source, "--export", "first")
-	for _, edge := range edges {
-		openSite(t, c, group, "count", edge)
-	}
-	c.Fault("partition", "e1")
-	var added atomic.Int64
-	add := func(edge string) localtest.Response {
-		defer added.Add(1)
-		return c.MustCall(edge, group, "add", "", localtest.NewID()...)
-	}
-	var cutOff localtest.Response
-	for range 3 {
-		cutOff = add("e1")
-	}
-	var deployed atomic.Bool
-	inParallel(len(edges), len(edges), func(i int) {
-		if i == 0 {
-			defer deployed.Store(true)
-			c.Must("deploy", source, "--export", "second")
-			return
-		}
-		for after := 0; after < 20; add(edges[i]) {
-			if deployed.Load() {
-				after++
-			}
-		}
-	})
-	awaitCount(t, c, group, added.Load()-3, "r2") // the old code serves while e1 holds up the migration
-	c.Fault("heal")
-	// The session has every add at once, whichever code answers.
-	healed := c.MustCall("r2", group, "count", countIt, cutOff.Session()...)
-	euro := map[string]int64{"1": 1, "2": 100}[healed.Header.Get("Tagalong-Function-Version")]
-	wantJSON(t, healed, fmt.Sprintf(`{"count":%d}`, euro*added.Load()))
-	awaitCount(t, c, group, 100*added.Load(), append(slices.Clone(edges), "r2")...)
-	localtest.Eventually(t, func() error { // the owner's own site may be the last to hear of the migration
-		r := c.MustCall("r2", group, "count", countIt, cutOff.Session()...)
-		if r.Header.Get("Tagalong-Function-Version") == "1" {
-			wantJSON(t, r, fmt.Sprintf(`{"count":%d}`, added.Load()))
-			return errors.New("the old code still answers")
-		}
-		wantJSON(t, r, fmt.Sprintf(`{"count":%d}`, 100*added.Load()))
-		return nil
-	})
 }

@@ -15,7 +15,7 @@ func TestCounters(t *testing.T) {
 	c.Must("deploy", dir)
 	stories(t, c,
 		story{"puts and adds mix rightly or not at all", putsAndAddsMix}, story{"a watch sees a counter end", watchSeesAnEnd},
-		story{"a cut-off site lets counters end, and takes only what it saw", countersAtACutOffSite},
+		story{"a cut-off site lets counters end, and takes none", countersAtACutOffSite},
 	)
 }
 
@@ -77,24 +77,27 @@ func countersAtACutOffSite(t *testing.T, c *localtest.Cluster) {
 	c.MustCall("r2", pot, "add", `{"key":"k","n":10}`)
 	awaitCount(t, c, pot, 10, "e1", "r2")
 
+	first := c.MustCall("e1", window, "hit", `{"key":"k","n":1,"lastsMs":3000}`)
 	c.Fault("partition", "e1")
-	first := c.MustCall("e1", window, "hit", `{"key":"k","n":1,"lastsMs":1000}`)
 	localtest.Eventually(t, func() error {
 		r := c.MustCall("e1", window, "count", countIt, first.Session()...)
-		if ended := r.Int("now") >= first.Int("now")+1000; ended != (r.Int("got") == 0) {
-			t.Fatalf("a counter for 1 s began with %v, and then gave %v", first, r)
+		if ended := r.Int("now") >= first.Int("now")+3000; ended != (r.Int("got") == 0) {
+			t.Fatalf("a counter for 3 s began with %v, and then gave %v", first, r)
 		} else if !ended {
 			return fmt.Errorf("it has yet to end: %v", r)
 		}
 		return nil
 	})
-	wantJSON(t, c.MustCall("e1", pot, "take", countIt), `{"count":10}`)
+	for _, method := range []string{"take", "add"} {
+		refused := c.Call("e1", pot, method, addOne)
+		if wantRefusal(t, refused, http.StatusServiceUnavailable, "no_quorum"); refused.Applied != "no" {
+			t.Errorf("the cut-off site is in doubt: %v", refused)
+		}
+	}
 	wantJSON(t, c.MustCall("r2", pot, "take", countIt), `{"count":10}`)
-	seven := c.MustCall("r2", pot, "add", `{"key":"k","n":7}`)
-	last := c.MustCall("e1", pot, "add", addOne)
+	c.MustCall("r2", pot, "add", `{"key":"k","n":7}`)
 	c.Fault("heal")
 
-	both := seven.Header.Get("Tagalong-Session") + "," + last.Header.Get("Tagalong-Session")
-	wantJSON(t, c.MustCall("r2", pot, "count", countIt, "Tagalong-Session", both), `{"count":8}`)
+	awaitCount(t, c, pot, 7, "e1", "r2")
 	wantGot(t, c.MustCall("r2", window, "count", countIt, first.Session()...), "0")
 }

@@ -128,13 +128,7 @@ func replyHeaders(t *testing.T, c *localtest.Cluster) {
 	}
 	for _, level := range levels {
 		c.Create("e1", "kv/saved-"+level, level)
-		// A causal site says "local" if its buddy is slow, so a busy machine may take some tries.
-		localtest.Eventually(t, func() error {
-			if saved := c.MustCall("e1", "kv/saved-"+level, "add", addOne).Header.Get("Tagalong-Saved"); saved != "yes" {
-				return fmt.Errorf("a %s write is saved %q", level, saved)
-			}
-			return nil
-		})
+		wantSaved(t, c.MustCall("e1", "kv/saved-"+level, "add", addOne), "yes")
 	}
 }
 

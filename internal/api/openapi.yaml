@@ -1011,7 +1011,6 @@ components:
                 sheets: {$ref: "#/components/schemas/Count"}
                 streams: {$ref: "#/components/schemas/Count"}
                 unfed: {type: integer}
-                holding_up: {type: array, items: {type: string}}
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
                 clock_ahead_ms: {type: integer, description: How far its clock is beyond the cluster's time. Absent within a second.}

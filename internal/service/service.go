@@ -133,12 +133,11 @@ type Status struct {
 	Owned         int64           `json:"owned"`
 	Resident      int64           `json:"resident"`
 	Copies        int64           `json:"copies"`
-	UnderStrength int64           `json:"under_strength"`       // groups that it must still repair
-	Failed        int64           `json:"failed"`               // messages and timers, in the groups that it owns
-	Draining      bool            `json:"draining,omitempty"`   // it knows that it is to take no more
-	Sheets        int64           `json:"sheets"`               // groups with writes that it has taken in a cut, and that are yet to be saved
-	Streams       int64           `json:"streams"`              // of causal writes, that it has open as a site or holds uncommitted writes of
-	HoldingUp     []string        `json:"holding_up,omitempty"` // nodes for which the migration of a group that it owns is postponed
+	UnderStrength int64           `json:"under_strength"`     // groups that it must still repair
+	Failed        int64           `json:"failed"`             // messages and timers, in the groups that it owns
+	Draining      bool            `json:"draining,omitempty"` // it knows that it is to take no more
+	Sheets        int64           `json:"sheets"`             // groups with writes that it has taken in a cut, and that are yet to be saved
+	Streams       int64           `json:"streams"`            // of which it holds writes that an earlier release has left
 	InFlight      int64           `json:"in_flight"`
 	SyncMicros    int64           `json:"sync_us"`             // about the median of its last few dozen syncs
 	DiskHung      bool            `json:"disk_hung,omitempty"` // a sync has taken over a second so far, which SyncMicros then gives
@@ -169,7 +168,7 @@ type Status struct {
 	// Stranded counts the groups, in its shards of the directory or with voters on it, most of whose disks are retired.
 	Stranded     int      `json:"stranded,omitempty"`
 	SomeStranded []string `json:"some_stranded,omitempty"`
-	// Remnants counts its Voters and Streams in such groups, which nobody can take over.
+	// Remnants counts its Voters in such groups, which nobody can take over.
 	Remnants int64 `json:"remnants,omitempty"`
 
 	// Waiting are the messages in the groups that it owns.

@@ -9,6 +9,7 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/member"
+	"tagalong/internal/version"
 )
 
 // Health is what the nodes say of themselves, and what it means.
@@ -137,7 +138,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	h.noteRestore()
 	h.noteStranded()
 	h.noteDomains(members)
-	h.notePostponedMigrations()
+	h.noteLeftoverWrites()
 	h.noteSlowDisks()
 	h.noteNarrowPaths()
 	h.noteBacklog()
@@ -204,17 +205,13 @@ func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.No
 	}
 }
 
-// notePostponedMigrations leaves the cluster Healthy: those groups are served.
-func (h *Health) notePostponedMigrations() {
-	var awaited []string
+// noteLeftoverWrites leaves the cluster Healthy. A node of the fifth release counts its open streams too, so it is left out.
+func (h *Health) noteLeftoverWrites() {
 	for _, n := range h.Nodes {
-		if n.Status != nil {
-			awaited = append(awaited, n.Status.HoldingUp...)
+		if n.Status != nil && n.Status.Streams > 0 && n.Status.Release.Latest >= version.Fourth {
+			h.note("still holds causal writes from before the upgrade, which it hands to their groups",
+				"wait, and keep its disk; if it lasts, check that those groups answer", n.Name)
 		}
-	}
-	if slices.Sort(awaited); len(awaited) > 0 {
-		h.note("may hold writes of causal groups, which run their old code until they have those and can migrate",
-			"bring it back; if it is gone for good: tagalong remove --dead NODE", slices.Compact(awaited)...)
 	}
 }
 

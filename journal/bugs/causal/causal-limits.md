@@ -1,6 +1,6 @@
 # What a causal group still can't do
 
-A review (by a model) of what the docs admitted listed these as broken promises. We looked for a fix to each, and each has a test in the simulator that is expected to fail.
+A review (by a model) of what the docs admitted listed these as broken promises. We looked for a fix to each, and each has a test in the simulator that was expected to fail.
 
 ## A session that saw a cut-off site's writes is refused elsewhere
 
@@ -76,3 +76,5 @@ A spare stream, opened ahead and used by one later run, would do if the node cou
 No way is safe in every case. A node that starts in a cut sees the same whether its disk is the latest, or an old copy whose later self has ended all its streams. In the second case a migration, a delete or an import may have committed since, and the write that it took would be dropped or merged wrongly. To prevent that, no stream could ever end. A fix would need proof of the disk's age from outside the disk. After a boot in a cut there is none. After a mere restart the watermark may be one, so that case could be narrowed, though our attempt failed.
 
 Test: `TestASiteThatRestartsWhileCutOffTakesLocalWrites`.
+
+**Ended.** Writes of any kind at a cut-off site were [removed](../../decisions/bounded-and-causal/leftover-writes.md), and resends with them. `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands refusals. That a session which has seen a local write waits for its site, or is given up, is now a stated rule, and so is that a request ID belongs to one call. A node that is full of copies still keeps no site, and the test of that is expected to fail.

@@ -14,8 +14,10 @@ Take two runs in which the site and its buddy are cut off, and the buddy stays o
 Every node in reach, the site too, sees the same in both. So a backup that calls itself whole in the first, or a delete or migration that goes ahead, loses a saved write in the second.
 Waiting for more buddies would slow every early answer, and the same two runs would exist with that many out. `--trust-disk` rules the second run out.
 
-**Test.** The simulator's stories "a site is killed twice while its buddy is out", "a site goes back to before a write that only its absent buddy holds" and "a site's machine goes back with its memory, to before such a write". `TestAFarSitesPowerCutBesideAnAbsentBuddyHoldsNothingUp` is expected to fail.
+**Test.** The simulator's stories "a site is killed twice while its buddy is out", "a site goes back to before a write that only its absent buddy holds" and "a site's machine goes back with its memory, to before such a write". `TestAFarSitesPowerCutBesideAnAbsentBuddyHoldsNothingUp` was expected to fail.
 
 **What we got wrong.** The count of a disk's breaks looked like a name for its lineage. But a copy from before one break reaches the same count by the next.
 
 **Cost.** Eight bytes for each open stream. If a machine is [put back with its memory](../disks/machine-put-back-with-its-memory.md), and only the absent buddy has heard from it since, a saved write may be lost. The copy must have been taken while the stream's own run was writing, since no later run adds to it. So that process went back too, and could already end the stream by its word. What is new is that killing it at once no longer prevents the loss.
+
+**Ended.** Streams and buddies were [removed](../../decisions/bounded-and-causal/leftover-writes.md), and nothing waits for a site.

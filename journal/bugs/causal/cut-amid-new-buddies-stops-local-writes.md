@@ -6,4 +6,6 @@
 
 **Not built.** The owner could change the buddies of an open stream. But a delayed request might then replace some that hold saved writes, and lose those. That is a bad trade for a refusal in so short a window.
 
-**Test.** `TestASiteThatIsCutOffAsItReplacesABuddyTakesLocalWrites` is expected to fail.
+**Test.** `TestASiteThatIsCutOffAsItReplacesABuddyTakesLocalWrites` was expected to fail.
+
+**Ended.** Streams and buddies were [removed](../../decisions/bounded-and-causal/leftover-writes.md), and nothing waits for a site.

@@ -8,4 +8,6 @@
 
 **No fix.** The owner commits a delete on the site's last message. If the cut follows that message, the site sees the same whether or not the delete commits. A write that it takes would in one case go to a group whose delete has been confirmed, which [was a bug](deleted-causal-group-still-takes-writes.md). More rounds only change which message is the last. So either the site refuses, or no group with a site is ever deleted.
 
-**Test.** `TestASiteThatIsCutOffBetweenTwoStreamsTakesLocalWrites` is expected to fail.
+**Test.** `TestASiteThatIsCutOffBetweenTwoStreamsTakesLocalWrites` was expected to fail.
+
+**Ended.** Streams and buddies were [removed](../../decisions/bounded-and-causal/leftover-writes.md), and nothing waits for a site.

@@ -12,6 +12,8 @@
 
 That is a choice, and no proof that a fix can't exist. Reserved room would refuse writes only in a nearly full group, and a write that goes to the owner is slower, but isn't refused.
 
-**Test.** `TestAFarSiteLeavesALargeShareOfItsGroupsRoomToTheOwner`. For the rest, `TestASmallEarlyWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled` is expected to fail.
+**Test.** `TestAFarSiteLeavesALargeShareOfItsGroupsRoomToTheOwner`. For the rest, `TestASmallEarlyWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled` was expected to fail.
 
 **Cost.** A far write that adds much, or adds to a nearly full group, waits for the owner.
+
+**Ended.** Early answers were [removed](../../decisions/bounded-and-causal/leftover-writes.md), so the owner checks every write. `TestAFarSitesWriteKeepsToTheLimitOfAGroupThatHasJustBeenFilled` demands that.

@@ -10,4 +10,6 @@
 
 **Not built.** The doubt could be narrowed. Two attempts of one request are never both marked fresh, so a group that pinned only the records of unmarked calls could still merge the site's fresh ones. But a cut's first local writes are usually those that the site had forwarded, and all that follow may rest on them.
 
-**Test.** `TestAWriteFromALongAbsentSiteNeedsNoOperator` is expected to fail. It checks the owner's rule, with no network.
+**Test.** `TestAWriteFromALongAbsentSiteNeedsNoOperator` was expected to fail. It checks the owner's rule, with no network.
+
+**Ended.** Streams were [removed](../../decisions/bounded-and-causal/leftover-writes.md). It can now befall only what an earlier release has left.

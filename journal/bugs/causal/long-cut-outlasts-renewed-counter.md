@@ -11,4 +11,6 @@
 
 That proves that there is a limit, and not that it must be ours: one small counter can be lost after 200,000 writes to other keys. So a fix may exist for such cases, and none has been tried. The counters of the site's own copy could be held for longer, but kept writes would have to be retried on retained values.
 
-**Test.** `TestATimelyRenewalSavesACounterThatBeganAfterTheRoomFilled` is expected to fail.
+**Test.** `TestATimelyRenewalSavesACounterThatBeganAfterTheRoomFilled` was expected to fail.
+
+**Ended.** The writes at a cut-off site that this needs were [removed](../../decisions/bounded-and-causal/leftover-writes.md). `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands their refusal.

@@ -30,7 +30,7 @@ The site can't tell her repeat from one whose first attempt never arrived. The o
 
 It could be made rarer: if both of the site's puts arrive in one commit, the merge could drop Bob's. We didn't build that. It tears his write, and any boundary between commits defeats it.
 
-**Test.** The simulator's stories "a put is repeated at a site that has another pending", "a repeat overtakes…" and "a client overwrites its own pending puts…". The three `TestNoReaderGoesBack…` tests, with local writes and either site cut off, are expected to fail.
+**Test.** The simulator's stories "a put is repeated at a site that has another pending", "a repeat overtakes…" and "a client overwrites its own pending puts…". The three `TestNoReaderGoesBack…` tests, with local writes and either site cut off, were expected to fail.
 
 **What we got wrong.** Sending repeats to the owner isn't enough: the owner's run may commit before the first site's earlier writes, and send that site's readers back. And we long looked for a rule that makes one of the two attempts pay, where it is the reader who must.
 
@@ -44,3 +44,5 @@ It could be made rarer: if both of the site's puts arrive in one commit, the mer
 **What the first fix cost.** A round trip or two to the owner, in two cases: for a put or delete with an ID that isn't marked fresh, if its site wrote that key in the last half second or so; and for a client's call within that time of its last, if another client has overwritten a pending write in between. As a cut begins such a call may wait for up to 2 s. Clients that keep to their own keys and mark their IDs fresh never wait.
 
 A tester measured it with no fault, on one key that four writers share at 30 Hz. With the owner 60 ms away, the median read went from 1 to 52 ms, and the median write from 9 to 35 ms. At 200 ms, the median write went from 12 to 105 ms.
+
+**Ended.** The writes at a cut-off site that this needs were [removed](../../decisions/bounded-and-causal/leftover-writes.md). `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands their refusal.

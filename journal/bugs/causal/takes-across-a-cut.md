@@ -10,7 +10,7 @@ Each reads a counter and deletes it, unseen by the other. Both callers get the w
 
 If that is the owner, one edge's outage stops the takes of every player who is in reach. If it is the site, the function has no local writes, which is the default. The merge could run the second take again, but its caller has had the count by then.
 
-`TestTwoSitesTakeNoMoreThanACounterHeld` is expected to fail.
+`TestTwoSitesTakeNoMoreThanACounterHeld` was expected to fail.
 
 ## A skipped delete gives adds back
 
@@ -20,4 +20,6 @@ One delete runs on both sides, and only the run that commits first counts. Adds 
 
 To prevent that, the site must refuse deletes and puts of counters, or the owner must hold every retried write while a site is out. The first is a function without local writes. The second stops each client that has retried after an edge's failure.
 
-`TestAnAddThatASkippedRunDeletedStaysDeleted` is expected to fail.
+`TestAnAddThatASkippedRunDeletedStaysDeleted` was expected to fail.
+
+**Ended.** The writes at a cut-off site that this needs were [removed](../../decisions/bounded-and-causal/leftover-writes.md). `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands their refusal.

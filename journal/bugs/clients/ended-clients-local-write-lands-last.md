@@ -10,4 +10,6 @@
 With no session, a failed repeat looks just like a failed first call. So that wait would follow any refusal under a program's own ID. It was tried, and [stopped such apps](refused-own-id-blocks-later-writes.md) whenever one site was out.
 A program that hands its session to the next client is safe.
 
-**Test.** `TestAWriteStopsAnAttemptThatACutOffSiteHasRun` is expected to fail.
+**Test.** `TestAWriteStopsAnAttemptThatACutOffSiteHasRun` was expected to fail.
+
+**Ended.** The writes at a cut-off site that this needs were [removed](../../decisions/bounded-and-causal/leftover-writes.md). `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands their refusal.

@@ -8,4 +8,6 @@
 
 **Not fixed.** No fix has been tried. The site could turn back an attempt whose session lacks a pending write that stops it. But a client repeats its stops with each local write. One that stops all IDs would then keep turning back its caller's other clients.
 
-**Test.** `TestALocalWriteStopsAnAttemptAtItsOwnSite` is expected to fail.
+**Test.** `TestALocalWriteStopsAnAttemptAtItsOwnSite` was expected to fail.
+
+**Ended.** The writes at a cut-off site that this needs were [removed](../../decisions/bounded-and-causal/leftover-writes.md). `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands their refusal.

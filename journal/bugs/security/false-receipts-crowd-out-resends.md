@@ -15,4 +15,6 @@
 **Cost.** Cluster version 7. A `local` answer takes an HMAC, and its token about 19 bytes more. The end of a lost stream stores 8 more.
 
 **What is left.** A site signs nothing until it has heard of version 7, so its earlier receipts can still be crowded out. No fix exists for those that an earlier release gave: they hold nothing that a player can't make up, so the owner can't tell a true one from a false one, and can't keep all. A limit for each player would refuse an honest one who made most of a site's writes.
-That doesn't cover a site that runs this release before the upgrade is finished. Signing there has not been tried. `TestFalseReceiptsLeaveRoomForOneOfAnEarlierRelease` is expected to fail.
+That doesn't cover a site that runs this release before the upgrade is finished. Signing there has not been tried. `TestFalseReceiptsLeaveRoomForOneOfAnEarlierRelease` was expected to fail.
+
+**Ended.** The writes at a cut-off site that this needs were [removed](../../decisions/bounded-and-causal/leftover-writes.md). `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands their refusal.

@@ -31,6 +31,8 @@ We tried counting the whole stop as a freeze after a boot, in the simulator, wit
 For a boot after the time has followed the clocks ahead, the regionals could keep a record of their steering. That has not been built.
 
 **Before an upgrade is finished.** An independent tester (a model) found that [a second run still keeps its site's lagging time](rerun-keeps-lagging-time.md) at cluster version 6: a key, a counter and a timer of 30 s had ended after 10 s, in 8 of 8 groups.
-The owner runs writes again at that version too, but only version 7 carries the site's leap. That bug has [its own entry](rerun-lags-before-upgrade-finish.md), with what was tried. `TestAFrozenSitesKeyOutlivesASecondRunBeforeTheUpgradeIsFinished` is expected to fail.
+The owner runs writes again at that version too, but only version 7 carries the site's leap. That bug has [its own entry](rerun-lags-before-upgrade-finish.md), with what was tried. `TestAFrozenSitesKeyOutlivesASecondRunBeforeTheUpgradeIsFinished` was expected to fail.
 
-**Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks", "… after the time has followed the clocks ahead", "… and its process restarts", and three mutants. `TestALocalKeyOutlivesAFreezeAndABootOfItsSite` is expected to fail. So is `TestALocalKeyOutlivesABootOfItsSiteAfterTheTimeHasFollowedTheClocks`.
+**Tests.** The stories "a cut-off site sets a key after a freeze of all its clocks", "… after the time has followed the clocks ahead", "… and its process restarts", and three mutants. `TestALocalKeyOutlivesAFreezeAndABootOfItsSite` was expected to fail. So was `TestALocalKeyOutlivesABootOfItsSiteAfterTheTimeHasFollowedTheClocks`.
+
+**Ended.** The writes at a cut-off site that this needs were [removed](../../decisions/bounded-and-causal/leftover-writes.md). `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands their refusal.

@@ -11,4 +11,6 @@
 **Tried.** The leap was carried in an offset field that the earlier release ignores. In the simulator, in one take of each story, both tests stopped showing the bug.
 It wasn't kept, since it changes a format below cluster version 7. By reading, the bug would also stay if the owner or a relaying buddy ran the earlier release.
 
-**Test.** `TestASecondRunOfAFrozenSitesWriteKeepsItsKeysAmidAnUpgrade` is expected to fail.
+**Test.** `TestASecondRunOfAFrozenSitesWriteKeepsItsKeysAmidAnUpgrade` was expected to fail.
+
+**Ended.** The writes at a cut-off site that this needs were [removed](../../decisions/bounded-and-causal/leftover-writes.md). `TestACutOffSiteTakesNoWriteThatCouldGoWrong` demands their refusal.
