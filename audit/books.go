@@ -21,6 +21,7 @@ type books struct {
 	writers   []*writer
 	followers []*follower
 	bank      *bank
+	steps     int // of the ledgers' migrations
 	backups   int
 }
 
@@ -115,18 +116,22 @@ func (p *payer) work() {
 // release deploys code that moves every key, code that fails, and rollbacks. After the bad code it takes a backup, with the bank closed.
 func (b *books) release() {
 	insist := func(what string, do func() error) { b.eventually(answers, time.Minute, what, do) }
-	for !b.over.Load() {
-		for _, release := range []string{"b", "a", "broken"} {
-			time.Sleep(2 * time.Second)
-			insist("deploying "+release, func() error { return b.cluster.deploy(release) })
+	for version := 1; !b.over.Load(); version += 4 {
+		for _, broken := range []bool{false, false, true} {
+			if time.Sleep(2 * time.Second); !broken {
+				b.steps++
+			}
+			insist("deploying", func() error { return b.cluster.deploy(b.steps, broken) })
 		}
 		b.bank.closed.Store(true)
 		time.Sleep(4 * time.Second)
 		b.backUp()
 		b.bank.closed.Store(false)
 		for _, function := range ledgers {
+			_, err := b.cluster.command("rollback", function, "1")
+			b.try(migrates, err != nil, "%s was rolled back across its migrations", function)
 			insist("rolling back", func() error {
-				_, err := b.cluster.command("rollback", function, "1")
+				_, err := b.cluster.command("rollback", function, fmt.Sprint(version+2))
 				return err
 			})
 		}
@@ -226,10 +231,8 @@ func (b *books) restoreInto(c *cluster, when string, flags ...string) error {
 	if err := b.bank.release(c, when, before); err != nil {
 		return err
 	}
-	for _, function := range ledgers {
-		if _, err := c.command("deploy", filepath.Join(b.cluster.dir, "a"), "--name", function); err != nil {
-			return err
-		}
+	if err := c.deploy(b.steps, false); err != nil {
+		return err
 	}
 	each(b.payers, func(p *payer) {
 		if p.backedUp > 0 { // a repeat must count once

@@ -19,27 +19,21 @@ var ledgerSource string
 // ledgers are the functions of that module: one at each level, and a causal one that declares local writes.
 var ledgers = []string{"strict", "bounded", "causal", "local"}
 
-// releases are edits of the source. In b every key has moved; in broken every message and timer also fails.
-var releases = map[string]*strings.Replacer{
-	"a":      strings.NewReplacer(),
-	"b":      strings.NewReplacer(`shelf  = "a/"`, `shelf  = "b/"`),
-	"broken": strings.NewReplacer(`shelf  = "a/"`, `shelf  = "b/"`, "broken = false", "broken = true"),
-}
-
 const tickMs = 200
 
-// installLedgers writes the releases' folders, and deploys the first.
-func (c *cluster) installLedgers() error {
-	for name, edit := range releases {
-		_, err := c.command("init", name)
-		if err := errors.Join(err, os.WriteFile(filepath.Join(c.dir, name, "main.go"), []byte(edit.Replace(ledgerSource)), 0o600)); err != nil {
+func (c *cluster) installLedgers() error { return c.deploy(0, false) }
+
+// deploy ships ledgers that have some migrations. If they are broken, every message and timer fails.
+func (c *cluster) deploy(steps int, broken bool) error {
+	release := fmt.Sprint("release-", steps, "-", broken)
+	source := filepath.Join(c.dir, release, "main.go")
+	if _, err := os.Stat(source); err != nil {
+		edit := strings.NewReplacer("steps  = 0", fmt.Sprint("steps  = ", steps), "broken = false", fmt.Sprint("broken = ", broken))
+		_, err := c.command("init", release)
+		if err := errors.Join(err, os.WriteFile(source, []byte(edit.Replace(ledgerSource)), 0o600)); err != nil {
 			return err
 		}
 	}
-	return c.deploy("a")
-}
-
-func (c *cluster) deploy(release string) error {
 	for _, function := range ledgers {
 		if _, err := c.command("deploy", release, "--name", function); err != nil {
 			return err

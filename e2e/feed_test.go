@@ -141,19 +141,19 @@ func patchPutsADumpBack(t *testing.T, c *localtest.Cluster) {
 
 func scriptOptsInLater(t *testing.T, c *localtest.Cluster) {
 	deploy := func(settings string) {
-		c.Must("deploy", "--name", "purse", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, write } from "tagalong";
+		c.Must("deploy", "--name", "purse", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, migration, write } from "tagalong";
 define("purse", { consistency: "strict", `+settings+` methods: { earn: write("none", (call) => call.add("coins", 1)) } });`)))
 	}
 	deploy("")
 	c.MustCall("e1", "purse/ann", "earn", "")
 	old := c.Must("dump", "purse/ann")
-	deploy(`feed: true, migrate(call) { call.add("gems", 5); },`)
+	deploy(`feed: true, migrations: [migration("gems", (call) => call.add("gems", 5))],`)
 	c.MustCall("e1", "purse/ann", "earn", "")
 	lines := awaitFeed(t, c, "purse", "ann")
 	if first := lines[0]; !first.Gap || !first.Reset || first.Version != 1 || *first.Keys[0].Count != 1 {
 		t.Errorf("the feed begins with %+v", first)
 	}
-	wantFailure(t, c.Run("patch", "purse/ann", localtest.WriteFile(t, "old.json", old), "--if-version", "3"), "has a migration")
+	wantFailure(t, c.Run("patch", "purse/ann", localtest.WriteFile(t, "old.json", old), "--if-version", "3"), `has had the migrations ["gems"]`)
 }
 
 func feedOutlastsFaults(t *testing.T, c *localtest.Cluster) {

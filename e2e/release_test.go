@@ -82,9 +82,9 @@ func TestTheFirstReleasesBackupIsRestoredWhole(t *testing.T) {
 		t.Fatalf("the restore doesn't name the groups that may be migrated again: %v", asked)
 	}
 	wantFailure(t, c.Run("inspect", "book/strict"), "no function")
-	c.Must("restore", backup, "--unsure", "migrate")
+	c.Must("restore", backup, "--hooks", "current")
 	wantRestoredBooks(t, c, clients)
-	c.Must("restore", backup, "--unsure", "keep", "--overwrite")
+	c.Must("restore", backup, "--hooks", "none", "--overwrite")
 	if got := show(c, "dormant-strict"); got["#coins"] != "77" {
 		t.Errorf("a group that was to be kept as it is has %v", got)
 	}
@@ -221,17 +221,17 @@ func TestGroupsThatTheFirstReleaseRestoredAreNotMigratedAgain(t *testing.T) {
 	c.Must("backup", backup)
 	c.Must("deploy", walletSource(t), "--export", "second") // as built today, so it is a third version
 	wantWallet(t, c, "wallet/written", "78 1>2 2>3")
-	for group, test := range map[string]struct{ answer, want string }{"wallet/read": {"keep", "77 1>2 2>3"}, "wallet/dormant": {"migrate", "77 1>3"}} {
+	for group, test := range map[string]struct{ answer, want string }{"wallet/read": {"none", "77 1>2 2>3"}, "wallet/dormant": {"current", "77 1>3"}} {
 		wantRefusal(t, c.Insist("e1", group, "show", ""), http.StatusUnprocessableEntity, "function_error")
 		file := localtest.WriteFile(t, "export", c.Must("export", group, "-"))
-		wantFailure(t, c.Run("import", group, file), "--unsure")
-		c.Must("import", group, file, "--unsure", test.answer)
+		wantFailure(t, c.Run("import", group, file), "--hooks")
+		c.Must("import", group, file, "--hooks", test.answer)
 		wantWallet(t, c, group, test.want)
 	}
 
 	fresh := localtest.Up(t, "")
 	wantFailure(t, fresh.Run("restore", backup), "whether 2 groups")
-	fresh.Must("restore", backup, "--unsure", "keep")
+	fresh.Must("restore", backup, "--hooks", "none")
 	wantWallet(t, fresh, "wallet/written", "78 1>2")
 	wantWallet(t, fresh, "wallet/read", "77 1>2")
 }

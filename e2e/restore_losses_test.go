@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"tagalong/client"
 	"tagalong/internal/api/schema"
@@ -158,8 +157,6 @@ func TestImportsAndPatchesUndoNothingUnseen(t *testing.T) {
 	stories(t, up(t),
 		story{"a late import is refused", lateImportIsRefused},
 		story{"an undone request isn't answered as saved", undoneRequestIsRefused},
-		story{"a patch takes no keys of an undone migration", patchTakesNoUndoneForm},
-		story{"an import asks about a hook that has been dropped", importAsksAboutDroppedHook},
 	)
 }
 
@@ -198,71 +195,4 @@ func undoneRequestIsRefused(t *testing.T, c *localtest.Cluster) {
 	c.Must("import", "kv/undone", filepath.Join(dir, "second"))
 	wantJSON(t, add("second"), `{"count":2}`)
 	wantJSON(t, c.MustCall("e1", "kv/undone", "count", countIt), `{"count":2}`)
-}
-
-func patchTakesNoUndoneForm(t *testing.T, c *localtest.Cluster) {
-	source := walletSource(t)
-	c.Must("deploy", source, "--export", "first")
-	c.MustCall("e1", "wallet/ann", "credit", "40")
-	c.Must("deploy", source, "--export", "second")
-	c.MustCall("e1", "wallet/bob", "credit", "500")
-	migrated := localtest.WriteFile(t, "dump.json", c.Must("dump", "wallet/bob"))
-	c.Must("rollback", "wallet")
-	version := c.MustCall("e1", "wallet/ann", "credit", "0").Number("Tagalong-Version")
-	wantFailure(t, c.Run("patch", "wallet/ann", migrated, "--if-version", fmt.Sprint(version)), "has a migration")
-}
-
-func importAsksAboutDroppedHook(t *testing.T, c *localtest.Cluster) {
-	file := filepath.Join(t.TempDir(), "export")
-	deploy := func(key, hook string) {
-		c.Must("deploy", filepath.Dir(localtest.WriteFile(t, "main.ts", `import { define, read, write } from "tagalong";
-			define("bag", { consistency: "strict", `+hook+` methods: {
-				add: write("any", (call) => call.add("`+key+`", 100)),
-				show: read("any", (call) => call.count("`+key+`")),
-			} });`)), "--name", "bag")
-	}
-	hook := func(check string) string {
-		return `migrate: (call) => { ` + check + ` call.add("new", call.count("old")); call.delete("old"); },`
-	}
-	deploy("old", "")
-	c.MustCall("e1", "bag/ann", "add", "")
-	c.Must("export", "bag/ann", file)
-	c.MustCall("e1", "bag/ann", "add", "")
-	c.Must("export", "bag/ann", file+"2")
-	deploy("new", hook(`if (call.count("old") > 100) throw new Error("too rich");`))
-	deploy("new", "")
-	c.Must("import", "bag/ann", file, "--unsure", "migrate")
-	wantWallet(t, c, "bag/ann", "100")
-	wantFailure(t, c.Run("import", "bag/ann", file+"2"), "migration of version 2")
-	wantWallet(t, c, "bag/ann", "100")
-	c.Must("import", "bag/ann", file+"2", "--unsure", "keep")
-	wantWallet(t, c, "bag/ann", "0")
-
-	c.Must("import", "bag/ann", file+"2", "--unsure", "migrate")
-	wantFailure(t, c.Run("call", "bag/ann", "show"), "too rich")
-	deploy("new", hook(""))
-	wantWallet(t, c, "bag/ann", "200")
-
-	deploy("old", "deadlineMs: 90,") // withdraws the hooks
-	c.Must("import", "bag/ann", file, "--unsure", "keep")
-	wantWallet(t, c, "bag/ann", "100")
-	deploy("old", "") // a rollback leaves nothing to ask
-	c.Must("import", "bag/ann", file+"2")
-	wantWallet(t, c, "bag/ann", "200")
-
-	deploy("new", hook("void 0;"))
-	deploy("new", "deadlineMs: 91,")
-	deploy("new", `migrate: (call) => { call.add("new", 1); },`)
-	wantFailure(t, c.Run("import", "bag/ann", file), "migration of version 7")
-	c.Must("import", "bag/ann", file, "--unsure", "migrate")
-	wantWallet(t, c, "bag/ann", "101")
-
-	deploy("old", "lifespanMs: 86_400_000,")
-	c.MustCall("e1", "bag/bob", "add", "")
-	c.Must("export", "bag/bob", file+"3")
-	deploy("old", "lifespanMs: 86_400_000,"+hook(""))
-	deploy("old", "lifespanMs: 1000,")
-	c.Must("import", "bag/bob", file+"3", "--unsure", "keep")
-	time.Sleep(4 * time.Second)
-	wantWallet(t, c, "bag/bob", "100")
 }

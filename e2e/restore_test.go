@@ -321,7 +321,7 @@ func levelStaysTrue(t *testing.T, c *localtest.Cluster) {
 		t.Errorf("an import that names no code gave %q", r.Body)
 	}
 	early := localtest.WriteFile(t, "early", string(unnamed.Bytes()))
-	wantFailure(t, c.Run("import", "kv/dog", early, "--unsure", "keep"), "is strict")
+	wantFailure(t, c.Run("import", "kv/dog", early, "--hooks", "none"), "is strict")
 	c.Create("r1", "kv/dog", "causal")
 	c.Must("import", "kv/dog", early)
 }

@@ -9,12 +9,9 @@ import (
 
 var (
 	_ = define("first", "euros", 1)
-	_ = define("second", "cents", 100).Migrate(func(c *guest.Call, _, _ uint64) error {
-		if _, done := c.Get("in cents"); !done {
-			c.Put("in cents", []byte("yes"))
-			c.Add("cents", 100*c.Count("euros"))
-			c.Delete("euros")
-		}
+	_ = define("second", "cents", 100).Migration("cents", func(c *guest.Call) error {
+		c.Add("cents", 100*c.Count("euros"))
+		c.Delete("euros")
 		return nil
 	})
 )

@@ -822,6 +822,7 @@ components:
         consistency: {$ref: "#/components/schemas/Level"}
         version: {$ref: "#/components/schemas/Count"}
         function_version: {$ref: "#/components/schemas/Count"}
+        migrations: {$ref: "#/components/schemas/Names", description: The named steps that the keys have had.}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         timers:
           type: array

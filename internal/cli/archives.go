@@ -57,7 +57,7 @@ func importCommand() *cobra.Command {
 	}
 	despiteMessages := cmd.Flags().Bool("despite-messages", false, "go on though the group has sent or taken messages since, and double or lose what those have moved")
 	from := cmd.Flags().String("from", "", "take the state of this other `function`, whose keys the group's own understands")
-	unsure := unsureFlag(cmd)
+	hooks := hooksFlag(cmd, "if import asks: the `versions` whose Migrate hooks the state needs, such as 2,5, or current, or none")
 	cmd.RunE = targetFlags(cmd).onGroup(func(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, rest []string) error {
 		state, err := readImport(cmd, g, *backup, rest)
 		if err != nil {
@@ -67,7 +67,7 @@ func importCommand() *cobra.Command {
 		if err != nil {
 			return call.Errorf(call.BadRequest, "%v", err)
 		}
-		if err := cluster.AskWriter(cmd.Context(), archive, g.Function, *unsure); err != nil {
+		if err := cluster.AnswerHooks(cmd.Context(), archive, g.Function, *hooks); err != nil {
 			return err
 		}
 		if err := handOver(archive, cmp.Or(*from, g.Function), g.Function); err != nil {

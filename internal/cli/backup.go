@@ -115,7 +115,7 @@ Only a new cluster that has no login service gets the backup's.`,
 		}
 		return nil
 	})
-	unsure := unsureFlag(cmd)
+	hooks := hooksFlag(cmd, "if restore asks: whether groups from the first release need their Migrate hook, `current|none`")
 	abandon := cmd.Flags().Bool("abandon", false, "give up the unfinished restore, and reopen its functions as they stand")
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
 		switch {
@@ -135,9 +135,9 @@ Only a new cluster that has no login service gets the backup's.`,
 			return err
 		}
 		defer func() { _ = file.Close() }()
-		options.Unsure = *unsure
+		options.Hooks = *hooks
 		result, err := cluster.Restore(cmd.Context(), file, options)
-		if question, ok := errors.AsType[*operate.UnsureError](err); ok && *asJSON {
+		if question, ok := errors.AsType[*operate.HooksError](err); ok && *asJSON {
 			return errors.Join(err, printJSON(cmd, question))
 		}
 		if question, ok := errors.AsType[*operate.Question](err); ok && *asJSON {

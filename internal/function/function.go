@@ -79,6 +79,8 @@ type Deployment struct {
 	Secret Secret `json:"-"`
 	// rollsBackTo is the first version that had the same code, or zero. Append sets it.
 	rollsBackTo uint64
+	// lastHook is LastHook. Append sets it.
+	lastHook uint64
 	// shared takes the place of the Manifest's Methods once Append has added a later version. See Method and Whole.
 	shared *sharedMethods
 }

@@ -22,6 +22,23 @@ func Follows(list, earlier []string) bool {
 	return len(list) >= len(earlier) && slices.Equal(list[:len(earlier)], earlier)
 }
 
+// Migrates reports whether a version has any migration.
+func (d *Deployment) Migrates() bool { return len(d.steps()) > 0 }
+
+// AddsMigration reports whether a state of the version before must be migrated for this one.
+func (d *Deployment) AddsMigration(before *Deployment) bool {
+	return d.HasHook() || len(d.Manifest.Migrations) > len(before.Manifest.Migrations)
+}
+
+// CheckNext is CheckSuccessor for one who has all of a function's versions.
+func CheckNext(versions []Deployment, next *Deployment) *call.Error {
+	if len(versions) == 0 {
+		return nil
+	}
+	last := len(versions) - 1
+	return CheckSuccessor(&versions[last], next, slices.ContainsFunc(versions[:last], func(d Deployment) bool { return d.Code == next.Code }))
+}
+
 // CheckSuccessor refuses a function's next version unless it can take every state that the current one may have written.
 // RollsBack says that an earlier version had the same code.
 func CheckSuccessor(current, next *Deployment, rollsBack bool) *call.Error {

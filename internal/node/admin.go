@@ -13,6 +13,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -143,6 +144,9 @@ func (n *Node) DeployVersion(next function.Deployment, done func(function.Deploy
 	if err == nil && (strings.HasPrefix(name, "$") || strings.Contains(name, "/")) {
 		err = call.Errorf(call.BadRequest, "a function's name can't begin with $ or hold a slash: %q", name)
 	}
+	if err == nil && len(next.Manifest.Migrations) > 0 {
+		err = n.needs(version.Fourth, "a list of migrations")
+	}
 	if err != nil {
 		done(function.Deployment{}, err)
 		return
@@ -161,7 +165,8 @@ func (n *Node) deploy(next function.Deployment, done func(function.Deployment, *
 	n.catalog.Deploy(next, nil, func(deployed function.Deployment, err *call.Error) {
 		if err != nil && err.Code == call.Conflict {
 			n.catalog.Refresh(func(*call.Error) {
-				if next.Version != 0 && next.Version <= uint64(len(n.catalog.Versions(next.Name))) {
+				versions := n.catalog.Versions(next.Name)
+				if next.Version != 0 && next.Version <= uint64(len(versions)) || next.Barrier == 0 && function.CheckNext(versions, &next) != nil {
 					done(deployed, err)
 				} else {
 					n.changeLevel(next, err, done)

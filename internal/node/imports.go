@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -79,22 +78,13 @@ func parsePart(group call.Group, data []byte) (*state.Archive, *call.Error) {
 
 // importPart first holds the group's messages, unless hold is zero.
 func (n importer) importPart(group call.Group, data []byte, part *state.Archive, hold time.Duration, options route.Options, done func(*call.Error)) {
-	writer := func() uint64 { return part.WriterAmong(n.catalog.Versions(group.Function)) }
 	send := func(unread *call.Error) {
 		if unread != nil {
 			done(unread)
 			return
 		}
-		if len(part.Keys) > 0 && part.NamesNoWriter() && slices.ContainsFunc(n.catalog.Versions(group.Function), function.Deployment.Migrates) {
-			done(new(*function.ErrMayBeMigrated))
-			return
-		}
-		if n.barrier == 0 && part.LacksMigrationAmong(n.catalog.Versions(group.Function)) {
-			done(call.Errorf(call.Conflict, "the archive has yet to get a migration that was postponed, and %q lacks it here: first deploy the code that wrote the archive, and then the code with that migration", group.Function))
-			return
-		}
-		if dropped := part.DroppedMigrations(n.catalog.Versions(group.Function)); len(dropped) > 0 && !part.Migrate && !part.Keep && n.barrier == 0 && n.catalog.Version() >= version.Third {
-			done(askAboutHooks(dropped, *part, n.catalog.Versions(group.Function)))
+		if err := n.checkMigrations(group.Function, part); err != nil {
+			done(err)
 			return
 		}
 		d := n.catalog.Current(group.Function)
@@ -111,7 +101,7 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			})
 			return
 		}
-		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: writer(), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
+		c := &route.Call{Op: route.Import, Argument: data, FunctionVersion: part.VersionAmong(n.catalog.Versions(group.Function)), ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand), Lazy: options.Bulk}
 		c.Began, c.Restores, c.SameMail = n.barrier, n.barrier != 0, n.sameMail
 		n.manage(group, c, options, func(a *route.Answer) {
 			if a.Absent && options.Create == 0 {
@@ -125,26 +115,24 @@ func (n importer) importPart(group call.Group, data []byte, part *state.Archive,
 			n.manage(group, &route.Call{Op: route.Touch}, route.Options{Timeout: installTimeout}, func(*route.Answer) { done(nil) })
 		})
 	}
-	if part.HandedOver || part.Postponed || part.Migrate || part.WriterVersion != 0 && writer() == 0 { // this node may have yet to hear of that level, or that code
+	unknown := part.WriterVersion != 0 && part.WriterAmong(n.catalog.Versions(group.Function)) == 0
+	if unknown || part.HandedOver || part.Postponed || part.Answered || n.checkMigrations(group.Function, part) != nil { // this node may have yet to hear of that level, or that code
 		n.catalog.Refresh(send)
 	} else {
 		send(nil)
 	}
 }
 
-func askAboutHooks(dropped []uint64, part state.Archive, versions []function.Deployment) *call.Error {
-	err := call.Errorf(call.Conflict, "the archive has not had the migration of version %d, which a later deploy has dropped: "+
-		"use `tagalong import --unsure migrate` if the current code needs it, and `--unsure keep` if it was withdrawn", dropped[0])
-	if len(dropped) > 1 && (part.Postponed || part.Undone) {
-		err.Detail += fmt.Sprintf(". The answer also holds for those of versions %v", dropped[1:])
-	} else if len(dropped) > 1 {
-		err.Detail += fmt.Sprintf(". Neither runs those of versions %v: if the keys need one, first deploy a migration that has all the steps, and use `--unsure keep`", dropped[1:])
+// checkMigrations asks a restore nothing about hooks, since that brings back the versions too.
+func (n importer) checkMigrations(name string, part *state.Archive) *call.Error {
+	versions := n.catalog.Versions(name)
+	if len(versions) == 0 {
+		return nil // the import is refused for that
 	}
-	part.Keep = true
-	if others := part.Gets(versions); len(others) > 0 {
-		err.Detail += fmt.Sprintf(". It was saved while a migration was postponed, and gets those of versions %v either way", others)
+	if err := part.CheckMigrations(&versions[len(versions)-1]); err != nil || n.barrier != 0 && !part.NamesNoWriter() {
+		return err
 	}
-	return err
+	return part.CheckHooks(versions)
 }
 
 // mayBeFunctionsLevel reports whether an archive may have its level from another function or version, rather than by choice for its group.

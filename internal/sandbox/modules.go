@@ -42,7 +42,7 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 	for i, d := range slices.Backward(deployments) {
 		if _, superseded := r.deployed[d.Name]; !superseded {
 			r.deployed[d.Name] = d
-		} else if kept[d.Name] < keptBeforeMigrations && deployments[i+1].Migrates() {
+		} else if kept[d.Name] < keptBeforeMigrations && deployments[i+1].AddsMigration(&d) {
 			kept[d.Name]++
 		} else {
 			r.superseded[d.Code.Module] = true

@@ -17,8 +17,10 @@ type Contents struct {
 	// FunctionVersion last wrote the group. If it isn't the current one, the keys are yet to be migrated.
 	// Zero is code that the cluster never had. It is nil if nothing has written the group.
 	FunctionVersion *uint64 `json:"function_version,omitempty"`
-	Keys            []Key   `json:"keys,omitzero"`
-	Timers          []Timer `json:"timers,omitzero"`
+	// Migrations are the named steps that the keys have had.
+	Migrations []string `json:"migrations,omitzero"`
+	Keys       []Key    `json:"keys,omitzero"`
+	Timers     []Timer  `json:"timers,omitzero"`
 }
 
 // Key is a value or a counter, or in a Change the end of one.

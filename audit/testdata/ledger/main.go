@@ -12,10 +12,15 @@ import (
 )
 
 const (
-	shelf  = "a/" // where this release keeps its keys
+	steps  = 0 // of its migrations, each of which moves every key to the other shelf
 	broken = false
 
 	period, lifetime = 200 * time.Millisecond, 700 * time.Millisecond
+)
+
+var (
+	shelves = [2]string{"a/", "b/"}
+	shelf   = shelves[steps%2] // where this release keeps its keys
 )
 
 type order struct {
@@ -92,8 +97,7 @@ func show(c *guest.Call) ([]byte, error) {
 	return json.Marshal(keys)
 }
 
-func migrate(c *guest.Call, _, _ uint64) error {
-	other := map[string]string{"a/": "b/", "b/": "a/"}[shelf]
+func move(c *guest.Call, other, shelf string) error {
 	var keys []string
 	for key := range c.Scan(other) {
 		keys = append(keys, key)
@@ -110,7 +114,11 @@ func migrate(c *guest.Call, _, _ uint64) error {
 }
 
 func define(name string, level guest.Level) *guest.Function {
-	return guest.Define(name, level).Migrate(migrate).Feed().
+	f := guest.Define(name, level)
+	for i := range steps {
+		f.Migration(strconv.Itoa(i), func(c *guest.Call) error { return move(c, shelves[i%2], shelves[(i+1)%2]) })
+	}
+	return f.Feed().
 		Read("show", guest.AnyPlayer, show).
 		Write("note", guest.AnyPlayer, handler(note)).
 		Write("pay", guest.AnyPlayer, handler(pay)).

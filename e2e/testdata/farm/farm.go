@@ -22,7 +22,7 @@ func Define(name string, second bool) *guest.Function {
 		Read("grain", guest.NoPlayers, do(func(*guest.Call) {})).
 		Write("sow", guest.NoPlayers, do(func(c *guest.Call) { c.After("crop", 0, c.Group(), nil) })).
 		Write("thank", guest.NoPlayers, do(func(c *guest.Call) { c.Send("farm", c.Caller().ID, "sow", nil) })).
-		Write("meddle", guest.NoPlayers, do(func(c *guest.Call) { c.Send("farm", "barn", "$migrate", nil) })).
+		Write("meddle", guest.NoPlayers, do(func(c *guest.Call) { c.Send("farm", "barn", "$reap", nil) })).
 		Write("nameless", guest.NoPlayers, do(func(c *guest.Call) { c.After("", 0, "sow", nil) })).
 		Write("blank", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
 			c.Put("blank", nil)
@@ -35,7 +35,7 @@ func Define(name string, second bool) *guest.Function {
 	return f.Write("harvest", guest.NoPlayers, do(func(c *guest.Call) { c.Add("grain", 100) })).
 		Write("reap", guest.NoPlayers, do(func(c *guest.Call) { c.Send("farm", "barn", "store", nil) })).
 		Write("store", guest.NoPlayers, do(func(c *guest.Call) { c.Add("grain", 1) })).
-		Migrate(func(c *guest.Call, _, _ uint64) error {
+		Migration("reap", func(c *guest.Call) error {
 			c.Add("grain", 10)
 			c.After("crop", 0, "reap", nil)
 			return nil

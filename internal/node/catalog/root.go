@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -268,8 +269,10 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	}
 	next := req.Deployment
 	var stored []byte
+	rollsBack, code := false, toJSON(next.Code)
 	prefix := functionNames + next.Name + "/"
 	r.Scan(entryKeys+prefix, "", func(_, value []byte) bool {
+		rollsBack = rollsBack || bytes.Contains(stored, code)
 		stored = append(stored[:0], value...)
 		return true
 	})
@@ -287,6 +290,10 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	if next.Version != 0 && next.Version != current.Version+1 {
 		return refuse(call.Conflict, "version %d of %q was deployed meanwhile", current.Version, next.Name)
 	}
+	// A restore replaces the groups too. One that it misses is refused by its own count.
+	if err := function.CheckSuccessor(&current, &next, rollsBack); err != nil && req.Restoring == 0 && !mutant.On("a deploy may drop a migration") {
+		return function.Outcome{Err: err}
+	}
 	if current.Version > 0 && current.Manifest.Level != next.Manifest.Level {
 		if req.Notice == nil {
 			return refuse(call.Conflict, "%q is %s, and this version is %s", next.Name, current.Manifest.Level, next.Manifest.Level)
@@ -300,7 +307,7 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	if current.Version > 0 && lowersBound(bound, &next) && !r.stands(boundNotices+next.Name, req.BoundNotice) {
 		return refuse(call.NoQuorum, "this version lowers the bound of %q, and not every node has had notice of that: deploy it again", next.Name)
 	}
-	next.Version, next.Recent = current.Version+1, true
+	next.Version, next.Recent, next.Listed = current.Version+1, true, r.version() >= version.Fourth
 	made := storedDeployment{Deployment: next, Date: req.Date, Key: req.Key}
 	if req.Restoring != 0 {
 		made.Held = heldBound{req.Restoring, bound}

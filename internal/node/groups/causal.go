@@ -50,6 +50,6 @@ func (s *Server) ridesBid(g *group, c *route.Call) bool {
 		return false
 	}
 	met := g.Header.Judge(&c.Past, g.Group, g.Keys()) == state.Met && len(c.Past.Sheets) == 0
-	migrates := s.Invoker.Migration(g.Group, &g.Header) != nil && !mutant.On("a call rides a bid though a migration is due")
+	migrates := s.Invoker.Outdated(g.Group, &g.Header) && !mutant.On("a call rides a bid though a migration is due")
 	return met && c.Follows.At == 0 && !migrates && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
 }

@@ -9,7 +9,6 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 )
 
 const (
@@ -61,17 +60,13 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	archive := state.NewArchive(&g.Header)
 	archive.Source, archive.Born = g.Group, g.Header.Born
 	archive.Lasting, archive.Mortal = s.lasts(g)
-	if s.Catalog.Version() >= version.Third {
-		archive.FirstOwed = state.PostponementOf(&g.Header, g.Keys()).Version
-		archive.Owed = s.Invoker.Queued(g.Group, &g.Header, g.Keys())
-	}
 	archive.Function, archive.Lineage = g.Group.Public().Function, state.LineageOf(&g.Header, g.Keys())
-	if versions := s.Catalog.Versions(archive.Function); archive.WriterVersion > uint64(len(versions)) {
+	if versions := s.Catalog.Versions(archive.Function); g.Header.Form() > uint64(len(versions)) {
 		s.Catalog.Refresh(nil)
 		s.Router.Answer(c, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", archive.Function))
 		return
-	} else if archive.WriterVersion > 0 {
-		archive.Writer = versions[archive.WriterVersion-1].Code
+	} else {
+		archive.NameWriter(&g.Header, g.Keys(), versions)
 	}
 	if self := s.Catalog.Member(s.Self); self != nil {
 		archive.Home = state.HomeAt(self.Lat, self.Lon)

@@ -4,7 +4,6 @@ import (
 	"strconv"
 
 	"tagalong/internal/call"
-	"tagalong/internal/function"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/mutant"
@@ -26,7 +25,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case part.Needs() > s.Catalog.Version():
 		s.Router.Answer(c, route.Refusal(call.Conflict, "the archive needs a cluster at version %d: finish the upgrade first", part.Needs()))
 		return
-	case s.Links.CatalogVersion() < c.Began && (part.Migrate || part.Keep || part.FirstOwed != 0 || len(part.Owed) > 0):
+	case s.Links.CatalogVersion() < c.Began && (part.Postponed || len(part.Owed) > 0), s.VersionOf(g.Group) < c.FunctionVersion:
 		s.wait(g, c, forCatalog)
 		return
 	case !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil):
@@ -50,7 +49,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		s.raiseBarrier(d, state.Barrier{Version: c.Began, Imported: part.Next == ""})
 	}
 	if part.Next == "" {
-		oweHooks(d, part, s.Catalog.Versions(g.Group.Public().Function))
+		d.TakeMigrations(part, s.Catalog.Versions(g.Group.Public().Function), c.Restores)
 	}
 	var result []byte
 	if d.Header.Importing {
@@ -63,16 +62,6 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))
 	}
 	s.install(g)
-}
-
-// oweHooks says which migrations imported keys get: those that the saved group would have, unless the operator has said otherwise.
-func oweHooks(d *state.Draft, part *state.Archive, versions []function.Deployment) {
-	missed, gets := part.MissedMigrations(versions), part.Gets(versions)
-	if d.Header.Postponed && len(gets) == len(missed) {
-		d.Postpone(state.Postponement{Version: part.FirstOwedAmong(versions)})
-	} else if !d.OweOnly(missed, uint64(len(versions)), func(m *function.Deployment) bool { return gets.Has(m.Version) }) {
-		d.EndMigration()
-	}
 }
 
 func (s *Server) answerIfMailHasMoved(g *group, c *route.Call, part *state.Archive) bool {

@@ -152,11 +152,11 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 		s.refuse(g, c, job, function.Outcome{Err: err})
 		return
 	}
-	if c.Op == route.Migrate {
-		g.migrating = migrating{}
-	}
 	d.Header.Version++
-	d.Header.FunctionVersion, d.Cause = job.Version, state.Cause{Method: job.Method, Caller: c.Caller}
+	d.Header.FunctionVersion, d.Header.Unmigrated, d.Cause = job.Version, job.Unmigrated, state.Cause{Method: job.Method, Caller: c.Caller}
+	if c.Op == route.Migrate {
+		g.migrating, d.Cause.Method = migrating{}, function.MigrateMethod
+	}
 	if c.Op == route.Deliver {
 		s.commitMessage(g, c, d)
 		return

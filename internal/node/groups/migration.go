@@ -1,13 +1,12 @@
 package groups
 
 import (
+	"fmt"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/node/groups/failures"
 	"tagalong/internal/node/invoke"
-	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 )
 
@@ -30,29 +29,39 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) {
 	}
 	if refusal := s.Invoker.LoadMigration(g.Group, &g.Header, g.Keys()); refusal != nil { // or the call would come round again for ever
 		s.Router.Answer(c, refusal)
-	} else if s.mayWrite(g, c) && s.hasTime(g, c) {
-		s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
-		s.serveNext(c)
+		return
 	}
+	if !s.mayWrite(g, c) || !s.hasTime(g, c) {
+		return
+	}
+	if g.Header.Postponed && s.Invoker.NextHook(g.Group, &g.Header, g.Keys()) == 0 {
+		d := g.Draft()
+		d.OweHooks(nil)
+		s.write(g, d, nil)
+	} else {
+		s.invoke(g, &route.Call{Group: c.Group, Op: route.Migrate})
+	}
+	s.serveNext(c)
 }
 
-// putOffMessage ends an attempt with no outcome, so that its sender's next wake makes it again. The answer shows that the group is in reach.
-func (s *Server) putOffMessage(g *group, c *route.Call, awaited string) {
-	a := s.answer(g)
-	a.Err = call.Errorf(call.Overloaded, "the message waits for %s %q", awaited, g.Group)
-	s.Router.Answer(c, a)
+// noteSkippedHook lets the copies of a group answer, though it has missed a hook that an earlier release let a deploy drop.
+func (s *Server) noteSkippedHook(g *group) {
+	if s.Invoker.SkipsHook(g.Group, &g.Header) && g.freeToWrite() {
+		d := g.Draft()
+		d.Header.SkippedTo = uint32(s.VersionOf(g.Group))
+		d.OweHooks(nil)
+		s.write(g, d, nil)
+	}
 }
 
 // noteFailedMigration remembers a failure for a moment, so that the calls behind it fail with its cause.
 func (s *Server) noteFailedMigration(g *group, job *invoke.Job, err *call.Error) {
-	g.migration, g.migrationOf, g.migrateAt = call.Errorf(err.Code, "the group's migration to version %d failed: %s", job.Version, err.Detail), job.Deployed, s.Now()+time.Second
-	if g.migration.Trace = err.Trace; err.Code == call.Overloaded {
-		return
+	detail := fmt.Sprintf("the group's migration %q failed: %s", job.Method[1:], err.Detail)
+	if job.Version != job.Deployed {
+		detail = fmt.Sprintf("the hook of version %d, which the group still owes, failed: %s. Patch the group, or export it and import it with other --hooks", job.Version, err.Detail)
 	}
-	s.Log.Warn("a migration has failed", "group", string(g.Group), "cause", err.Detail)
-	if (g.Header.Level == call.Causal || g.Header.Postponed) && !mutant.On("failed migration goes unlisted") {
-		d := g.Draft()
-		s.Failures.Report(g.Group, function.MigrateMethod, "the migration", d.FailMigration(failures.Cause(err), job.Version, job.Deployed, s.Health.Time().UnixMilli()))
-		s.write(g, d, nil)
+	g.migration, g.migrationOf, g.migrateAt = &call.Error{Code: err.Code, Detail: detail, Trace: err.Trace}, job.Deployed, s.Now()+time.Second
+	if err.Code != call.Overloaded {
+		s.Log.Warn("a migration has failed", "group", string(g.Group), "migration", job.Method[1:], "cause", err.Detail)
 	}
 }

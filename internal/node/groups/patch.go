@@ -3,6 +3,7 @@ package groups
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -17,6 +18,11 @@ import (
 // patch is an operator's write. Unlike an import, it turns back no message, request record or session.
 func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
 	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) {
+		return
+	}
+	if s.VersionOf(g.Group) < g.Header.Form() {
+		s.Catalog.Refresh(nil)
+		s.wait(g, c, forCatalog)
 		return
 	}
 	if err := s.checkPatch(g, p); err != nil {
@@ -63,13 +69,22 @@ func (s *Server) checkPatch(g *group, p *state.Patch) *call.Error {
 
 // checkForm refuses keys from the other side of a migration. Version zero is before every deploy.
 func (s *Server) checkForm(g *group, p *state.Patch) *call.Error {
-	if p.FunctionVersion == 0 && !p.Foreign {
+	if p.FunctionVersion == 0 && !p.Foreign && !p.HasMigrations {
 		return nil
 	}
-	own := s.writerAfter(g, p)
-	if d := function.MigrationBetween(s.Catalog.Versions(g.Group.Public().Function), min(p.FunctionVersion, own), max(p.FunctionVersion, own)); d != nil {
+	versions, after := s.Catalog.Versions(g.Group.Public().Function), g.Header
+	after.Version, after.Unwritten, after.FunctionVersion = 1, false, s.writerAfter(g, p)
+	theirs := &state.Header{Version: 1, FunctionVersion: min(p.FunctionVersion, uint64(len(versions)))}
+	if !p.HasMigrations {
+		p.Migrations = theirs.Migrations(versions)
+	}
+	if own := after.Migrations(versions); !slices.Equal(p.Migrations, own) {
+		return call.Errorf(call.Conflict, `the keys have had the migrations %.100q, and %q has had the migrations %q: `+
+			`bring them into the group's form, and set "migrations" to the group's`, []string(p.Migrations), g.Group, []string(own))
+	}
+	if hook := function.HookBetween(versions, p.FunctionVersion, after.FunctionVersion); hook != 0 && len(p.Migrations) == 0 && (p.FunctionVersion != 0 || p.Foreign) {
 		return call.Errorf(call.Conflict, `the keys are those of version %d of the function, %q has those of version %d, and version %d has a migration: `+
-			`bring them into the group's form, and set "function_version" to %[3]d`, p.FunctionVersion, g.Group, own, d.Version)
+			`bring them into the group's form, and set "function_version" to %[3]d`, p.FunctionVersion, g.Group, after.FunctionVersion, hook)
 	}
 	return nil
 }

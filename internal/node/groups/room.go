@@ -68,7 +68,10 @@ func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *s
 	}
 	relays := c.Op == route.Deliver && slices.ContainsFunc(effects, func(e function.Effect) bool { return e.Op == function.Send })
 	if tooLarge == nil && relays && (s.awaitsRoomForMail(g, c) || g.outrunsItsMail(c, d)) {
-		s.putOffMessage(g, c, "room in")
+		// This ends the attempt with no outcome, so that its sender's next wake makes it again. The answer shows that the group is in reach.
+		a := s.answer(g)
+		a.Err = call.Errorf(call.Overloaded, "the message waits for room in %q", g.Group)
+		s.Router.Answer(c, a)
 		return true
 	}
 	if relays {

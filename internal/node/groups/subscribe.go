@@ -18,6 +18,7 @@ func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
 	if g.Header.Level == call.Causal {
 		s.flushStreams(g, sub.Stream != nil && sub.Stream.ID != 0)
 	}
+	s.noteSkippedHook(g)
 	a := s.answer(g)
 	if sub.Stream != nil && sub.Stream.ID == 0 {
 		a.Result = []byte(noNewStream)

@@ -97,10 +97,6 @@ func (s messageTrigger) spend(d *state.Draft, c *route.Call, _ *invoke.Job) {
 }
 
 func (s messageTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
-	if job.Version < job.Deployed { // the new code may take it, so it keeps its place until that can run
-		s.putOffMessage(g, c, "the migration of")
-		return
-	}
 	s.bounce(g, c, &state.Bounce{Cause: failures.Cause(outcome.Err), Version: job.Deployed, Overran: outcome.Overran, Missing: outcome.Err.Code == call.NotFound})
 }
 
@@ -144,25 +140,23 @@ func (s timerTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome fun
 	}
 }
 
-// migrationTrigger is a deploy's migration, once a group that needs it is used.
+// migrationTrigger is the next step that a group lacks, once that group is used. Its call's FunctionVersion is that of an earlier hook, or zero.
 type migrationTrigger struct{ *Server }
 
 func (s migrationTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
-	c.FunctionVersion = s.Invoker.NextMigration(g.Group, &g.Header, g.Keys())
+	c.FunctionVersion = s.Invoker.NextHook(g.Group, &g.Header, g.Keys())
 	return true
 }
 
 // It may have waited, or come back from a worker, while the group was migrated.
-func (migrationTrigger) answerIfSpent(_ *group, _ *route.Call, job *invoke.Job) bool {
-	return !job.Outdated && !mutant.On("a migration runs again")
+func (migrationTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
+	noneLeft := !job.Outdated || g.Header.Postponed && c.FunctionVersion == 0
+	return noneLeft && !mutant.On("a migration runs again")
 }
 
-func (s migrationTrigger) spend(d *state.Draft, c *route.Call, job *invoke.Job) {
+func (s migrationTrigger) spend(d *state.Draft, c *route.Call, _ *invoke.Job) {
 	d.CutStreams("the group has since been migrated")
-	if d.Header.Postponed { // the retries after the deploy have run the old code
-		d.Retry(func(f state.Failed) bool { return f.Timer != nil }, s.Health.Time().UnixMilli())
-	}
-	s.Invoker.EndMigration(c.Group, d, job.Version)
+	d.EndMigration(c.FunctionVersion != 0)
 }
 
 func (s migrationTrigger) fail(g *group, _ *route.Call, job *invoke.Job, outcome function.Outcome) {

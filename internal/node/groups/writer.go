@@ -17,7 +17,7 @@ func (s *Server) nameWriter(g *group, c *route.Call, job *invoke.Job) {
 	if function.MayHaveMigrated(early, recorded) {
 		g.migrationOf, g.migrateAt = job.Deployed, s.Now()+time.Second
 		g.migration = call.Errorf(call.FunctionError, "the first release restored %q, and didn't record whether it had been migrated: "+
-			"export it and import it, or back up and restore the cluster, with --unsure migrate or --unsure keep", g.Group)
+			"export it and import it, or back up and restore the cluster, with --hooks current or --hooks none", g.Group)
 		s.refuse(g, c, job, function.Outcome{Err: g.migration})
 	} else if s.mayWrite(g, c) {
 		d := g.Draft()

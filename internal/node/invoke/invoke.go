@@ -45,6 +45,8 @@ type Job struct {
 	Bound    time.Duration
 	// Outdated says that the group must be migrated first.
 	Outdated bool
+	// Unmigrated is how many steps are left after the one that the job runs.
+	Unmigrated uint32
 	// Doubtful says that the owner may have migrated the group since this state, perhaps by code that is no longer current. No copy may run the job.
 	Doubtful bool
 	// MeetsEnds says that some key may have ended and not yet been removed, so that whatever the run finds depends on its Now.
@@ -88,7 +90,7 @@ func Check(d *function.Deployment, group call.Group, name string, caller call.Ca
 		return function.Method{}, call.Errorf(call.NotFound, "there is no function %q", group.Function)
 	}
 	method, ok := d.Method(name)
-	if !ok || name == function.MigrateMethod {
+	if !ok || function.IsMigration(name) {
 		return method, call.Errorf(call.NotFound, "function %q has no method %q", d.Name, name)
 	}
 	if !method.Access.Allows(caller, group.Name) {
@@ -127,13 +129,11 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 	}
 	d := &versions[len(versions)-1]
 	job.timing = timing{entry: c.Entry, sent: c.Sent, arrived: c.Arrived, wake: header.Wake, mortal: d.Manifest.Lifespan > 0, yields: c.Op == route.Invoke && !c.Dated}
-	migration, owed := missed(versions, header)
-	job.Deployed, job.Outdated = d.Version, owed
-	job.Doubtful = owed || migration != nil && !mutant.On("copy overlooks a dropped migration")
-	if c.Op == route.Migrate && job.Outdated {
-		if d = migration; c.FunctionVersion > function.CommonAncestor(versions, header.Form()) && versions[c.FunctionVersion-1].Migrates() { // it is the first of several
-			d = &versions[c.FunctionVersion-1]
-		}
+	if refusal := job.judge(versions, header); refusal != nil {
+		return nil, refusal
+	}
+	if job.Deployed = d.Version; c.Op == route.Migrate {
+		d = job.bindStep(versions, header, c.FunctionVersion)
 	}
 	if refusal := iv.load(d); refusal != nil {
 		return nil, refusal
@@ -142,8 +142,6 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 		job.Bound = iv.Catalog.LeasedBound(d)
 	}
 	if c.Op == route.Migrate {
-		job.Method, job.Write, job.Private = function.MigrateMethod, true, true
-		job.Argument = migrationArgument(writerBefore(versions, header, d), d.Version)
 		return job, nil
 	}
 	method, err := Check(d, job.Group, c.Method, c.Caller)
@@ -179,15 +177,6 @@ func (iv *Invoker) load(d *function.Deployment) *route.Answer {
 		return route.NotNow(call.Timeout, "function %q is still being loaded", d.Name)
 	}
 	return nil
-}
-
-// writtenByOther reports whether a group holds state that another version of its function wrote.
-// One that names no version is new, unless an import has filled it with the work of unknown code.
-func writtenByOther(header *state.Header, version uint64) bool {
-	if header.FunctionVersion == 0 {
-		return header.Version > 0 && header.Bytes > 0
-	}
-	return header.FunctionVersion != version
 }
 
 // Release says that nothing refers to a job any more, so that the next can use its memory.
@@ -229,7 +218,7 @@ func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 	if job.timed != nil {
 		job.timed.Ended = iv.Clock.Now()
 	}
-	outcome.Shareable = outcome.Shareable && (!job.narrowed || mutant.On("old code shares an answer that new code bars"))
+	outcome.Shareable = outcome.Shareable && !job.narrowed
 	if job.MeetsEnds {
 		outcome.Observed = job.Now.UnixMilli()
 	}

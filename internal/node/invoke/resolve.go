@@ -33,7 +33,7 @@ func (iv *Invoker) Allows(group call.Group, method string, caller call.Caller) b
 func (iv *Invoker) WasWrite(group call.Group, name string, caller call.Caller) bool {
 	return slices.ContainsFunc(iv.Catalog.Versions(group.Function), func(d function.Deployment) bool {
 		method, _ := d.Method(name)
-		return method.Write && name != function.MigrateMethod && method.Access.Allows(caller, group.Name)
+		return method.Write && !function.IsMigration(name) && method.Access.Allows(caller, group.Name)
 	})
 }
 

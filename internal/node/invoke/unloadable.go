@@ -6,13 +6,13 @@ import (
 )
 
 // CannotLoad reports whether this node has failed to load the code that a group needs next.
-func (iv *Invoker) CannotLoad(group state.Group, header *state.Header) bool {
+func (iv *Invoker) CannotLoad(group state.Group, header *state.Header, keys state.Keys) bool {
 	d := iv.Catalog.Current(group.Public().Function)
 	if d == nil {
 		return false
 	}
-	migration := iv.Migration(group, header)
-	return iv.Catalog.Unloadable(d.Code.Module) || migration != nil && iv.Catalog.Unloadable(migration.Code.Module)
+	hook := iv.NextHook(group, header, keys)
+	return iv.Catalog.Unloadable(d.Code.Module) || hook != 0 && iv.Catalog.Unloadable(iv.versionsOf(group)[hook-1].Code.Module)
 }
 
 // PrepareLoadable is Prepare for a site that is cut off. If it has failed to load the latest code, it goes on as if it had missed that deploy,

@@ -2,9 +2,7 @@ package state
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"tagalong/internal/call"
@@ -34,16 +32,16 @@ type Archive struct {
 	Exact bool
 	// HandedOver says that the state may be another function's, whose level need not suit this one.
 	HandedOver bool
-	// Postponed says that the state has yet to get a migration, even if a later version has dropped that.
+	// Migrations are the steps that the state has had.
+	Migrations Steps
+	// Postponed says that it has yet to get some hooks that may no longer be deployed. Owed lists their versions, in the group's cluster.
+	// In the fourth release's archives it is empty, and they are all since the writer's.
 	Postponed bool
-	// FirstOwed is the version with the first such migration, in the group's cluster, or zero if all since the writer wait. It needs version.Third.
-	FirstOwed uint64
-	// Owed lists all that waited when the group was saved, if that is known. It needs version.Third.
-	Owed Hooks
-	// Migrate and Keep are the operator's word that the state is to get its DroppedMigrations, or not: see Gets. They need version.Third.
-	Migrate, Keep bool
-	// Undone is as in Header.
-	Undone bool
+	Owed      Hooks
+	// Answered says that an operator has chosen Owed.
+	Answered bool
+	// migrate is an answer of the fifth release's command, which doesn't name the hooks.
+	migrate bool
 	// Lasting says that the function has a life span, which has not begun for this group. It is false before version.Third.
 	Lasting bool
 	// Mortal says that it has begun. It too is false before version.Third.
@@ -87,8 +85,9 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Int(c, &a.Horizon)
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
-	lacking, named, owes, lists := a.Unheard != "", a.Source != "", a.FirstOwed != 0, len(a.Owed) > 0
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.Undone, &a.Mortal, &a.Migrate, &a.Keep, &owes, &lists); lacking {
+	var keep, undone, owes bool // of the fifth release
+	lacking, named, lists, migrated := a.Unheard != "", a.Source != "", len(a.Owed) > 0, len(a.Migrations) > 0
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &undone, &a.Mortal, &a.migrate, &keep, &owes, &lists, &a.Answered, &migrated); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
@@ -96,13 +95,16 @@ func (a *Archive) Code(c *wire.Coder) {
 		wire.Fixed64(c, &a.Born)
 	}
 	if owes {
-		wire.Uint(c, &a.FirstOwed)
+		wire.Uint(c, new(uint64)) // the first of Owed
 	}
 	if lists {
 		a.Owed.Code(c)
 	}
 	if a.Fenced {
 		wire.Uint(c, &a.Seen)
+	}
+	if migrated {
+		a.Migrations.Code(c)
 	}
 	wire.Slice(c, &a.Keys)
 	c.Require(a.importable)
@@ -128,8 +130,8 @@ func (a *Archive) Lack() error {
 
 // NewArchive begins an archive with what a header says.
 func NewArchive(header *Header) Archive {
-	a := Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon, Postponed: header.Postponed}
-	if a.Undone = header.Undone; header.Unwritten && !mutant.On("an import makes a group old") {
+	a := Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon}
+	if header.Unwritten && !mutant.On("an import makes a group old") {
 		a.WriterVersion = 0
 	}
 	return a
@@ -236,66 +238,4 @@ func (a *Archive) WriterAmong(versions []function.Deployment) (version uint64) {
 		}
 	}
 	return version
-}
-
-// FirstOwedAmong gives FirstOwed if a function's versions are numbered as in the group's cluster, and otherwise zero.
-func (a *Archive) FirstOwedAmong(versions []function.Deployment) uint64 {
-	if a.FirstOwed == 0 || a.FirstOwed > uint64(len(versions)) || !versions[a.FirstOwed-1].Migrates() || a.WriterAmong(versions) != a.WriterVersion {
-		return 0
-	}
-	return a.FirstOwed
-}
-
-// MissedMigrations lists the migrations that the state has neither had nor skipped, in order.
-func (a *Archive) MissedMigrations(versions []function.Deployment) []*function.Deployment {
-	since := a.WriterAmong(versions)
-	if since == 0 || a.HandedOver {
-		return nil
-	}
-	if first := a.FirstOwedAmong(versions); first != 0 {
-		since = max(since, versions[first-1].Original()-1)
-	}
-	if a.Postponed || a.Undone {
-		since = function.CommonAncestor(versions, since)
-	}
-	return function.MigrationsSince(versions, since)
-}
-
-// DroppedMigrations lists the versions whose migration the state has missed, and the next deploy dropped, latest first.
-// Only an operator knows whether one was dropped because it had done its work, or because it was bad.
-func (a *Archive) DroppedMigrations(versions []function.Deployment) (dropped []uint64) {
-	for _, d := range slices.Backward(a.MissedMigrations(versions)) {
-		if d.Version < uint64(len(versions)) {
-			dropped = append(dropped, d.Version)
-		}
-		versions = versions[:d.Original()-1]
-	}
-	return dropped
-}
-
-// Gets lists those of MissedMigrations that the imported state owes, whatever is deployed next. The operator's word decides on the
-// dropped ones, of which a state that owed none gets only the last. It gets another only if it owed that when it was saved, or may have.
-func (a *Archive) Gets(versions []function.Deployment) (hooks Hooks) {
-	dropped, owing := a.DroppedMigrations(versions), a.Postponed || a.Undone
-	listed := len(a.Owed) > 0 && a.WriterAmong(versions) == a.WriterVersion &&
-		!slices.ContainsFunc(a.Owed, func(h Hook) bool { return h == 0 || h > Hook(len(versions)) || !versions[h-1].Migrates() })
-	for _, m := range a.MissedMigrations(versions) {
-		gets := owing && (!listed || a.Owed.Has(m.Original()))
-		if (a.Migrate || a.Keep) && slices.Contains(dropped, m.Version) {
-			gets = !a.Keep && (owing || m.Version == dropped[0])
-		}
-		if gets {
-			hooks = append(hooks, Hook(m.Version))
-		}
-	}
-	return hooks
-}
-
-// LacksMigrationAmong reports whether the group would miss a postponed migration under a function's versions.
-func (a *Archive) LacksMigrationAmong(versions []function.Deployment) bool {
-	if !a.Postponed || a.HandedOver || len(versions) == 0 {
-		return false
-	}
-	// State of unknown code gets only the current version's.
-	return !slices.ContainsFunc(versions[cmp.Or(function.CommonAncestor(versions, a.WriterAmong(versions)), uint64(len(versions)-1)):], function.Deployment.Migrates)
 }

@@ -27,7 +27,10 @@ func importableMail(ch Change) bool {
 
 // Needs is the least version of a cluster that can take the archive.
 func (a *Archive) Needs() version.Cluster {
-	if l := new(ledger); a.Fenced || a.Migrate || a.Keep || a.FirstOwed != 0 || len(a.Owed) > 0 || load(archived(a.Keys), ledgerKey, l) && l.sheds() {
+	if len(a.Migrations) > 0 || len(a.Owed) > 0 || a.Postponed || a.migrate {
+		return version.Fourth
+	}
+	if l := new(ledger); a.Fenced || load(archived(a.Keys), ledgerKey, l) && l.sheds() {
 		return version.Third
 	}
 	for _, ch := range a.Keys {

@@ -215,14 +215,14 @@ func TestEveryDamagedOrShortArchiveIsRefused(t *testing.T) {
 }
 
 func FuzzAPostponementIsReadAsItWasWritten(f *testing.F) {
-	f.Add(wire.Encode(&Postponement{Version: 2, Seq: 9}))
-	f.Add(wire.Encode(&Postponement{Version: 2, Spared: Hooks{3, 5}}))
+	f.Add(wire.Encode(&postponement{Listed: Hooks{2, 4}}))
+	f.Add(wire.Encode(&postponement{First: 2, Spared: Hooks{3, 5}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var written, read Postponement
+		var written, read postponement
 		if wire.Decode(data, &written) != nil {
 			return
 		}
-		if err := wire.Decode(wire.Encode(&written), &read); err != nil || read.Version != written.Version || read.Seq != written.Seq || !slices.Equal(read.Spared, written.Spared) {
+		if err := wire.Decode(wire.Encode(&written), &read); err != nil || read.First != written.First || !slices.Equal(read.Listed, written.Listed) || !slices.Equal(read.Spared, written.Spared) {
 			t.Fatalf("%+v is read as %+v, %v", written, read, err)
 		}
 	})

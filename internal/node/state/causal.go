@@ -31,7 +31,7 @@ func wellFormedCausal(key string, value []byte) bool {
 	case lineageKey:
 		return wire.Decode(value, new(restored)) == nil
 	case postponedKey:
-		return wire.Decode(value, new(Postponement)) == nil && key == postponedKey
+		return wire.Decode(value, new(postponement)) == nil && key == postponedKey
 	case refusalKeys:
 		return wire.Decode(value, new(refusals)) == nil && len(key) == len(refusalKeys)+8
 	}

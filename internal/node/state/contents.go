@@ -10,7 +10,7 @@ import (
 
 // Contents lists the timers, and the keys that have not ended by now. What may be patched back needs the zero time, since no clock outside the group can tell.
 func (a *Archive) Contents(now time.Time) service.Contents {
-	c := service.Contents{Consistency: a.Level, Version: a.Version, Keys: []service.Key{}, Timers: []service.Timer{}}
+	c := service.Contents{Consistency: a.Level, Version: a.Version, Migrations: a.Migrations, Keys: []service.Key{}, Timers: []service.Timer{}}
 	for _, ch := range a.Keys {
 		switch ch.Key[:1] {
 		case valueKeys:

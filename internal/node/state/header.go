@@ -19,21 +19,21 @@ type Header struct {
 	Published uint64       // the highest config number that the directory is known to hold
 	Former    *[]member.ID // nodes that lost their voters since then, or nil. They are rare, and a slice would fill each replica's memory
 
-	Born      uint64 // random: tells this group from one of the same name in another cluster
-	Level     call.Level
-	Deleted   bool
-	Busy      bool      // messages or timers are under way, so Wake is no more than a moment off
-	Importing bool      // an archive is being installed, and no call may see the keys
-	TakenFrom member.ID // the owner before the last change, if that was a takeover
-	Restored  bool      // an archive has been imported, so the keys hold a Lineage
-	Failing   bool      // it keeps messages or timers that have failed
-	Postponed bool      // the keys hold a Postponement
-	Unwritten bool      // FunctionVersion is only that of its sites: no call has written it
-	Moves     uint32
-	SkippedTo uint32 // a later version than FunctionVersion, which takes the keys though they have missed a migration. Zero before version.Third
-	Undone    bool   // a rollback may have undone a postponed migration, which is owed again if a deploy brings it back. False before version.Third
-	Revocable bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
-	TimeEra   uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
+	Born       uint64 // random: tells this group from one of the same name in another cluster
+	Level      call.Level
+	Deleted    bool
+	Busy       bool      // messages or timers are under way, so Wake is no more than a moment off
+	Importing  bool      // an archive is being installed, and no call may see the keys
+	TakenFrom  member.ID // the owner before the last change, if that was a takeover
+	Restored   bool      // an archive has been imported, so the keys hold a Lineage
+	Failing    bool      // it keeps messages or timers that have failed
+	Postponed  bool      // it may have OwedHooks
+	Unwritten  bool      // FunctionVersion is only that of its sites: no call has written it
+	Moves      uint32
+	SkippedTo  uint32 // a later version than FunctionVersion, which takes the keys though they have missed a hook
+	Unmigrated uint32 // how many of FunctionVersion's migrations, from the last, the keys have yet to get
+	Revocable  bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
+	TimeEra    uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
 
 	HasBarrier bool // a restore has reached it, so the keys hold a Barrier. False before version.Fourth
 
@@ -70,7 +70,13 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
 	fed, skipped, dated := h.Backlog != Backlog{}, h.SkippedTo != 0, h.TimeEra != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier)
+	unmigrated, retired := h.Unmigrated != 0, false
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &retired, &h.HasBarrier, &unmigrated)
+	if unmigrated {
+		wire.Uint(c, &h.Unmigrated)
+	} else {
+		h.Unmigrated = 0
+	}
 	if dated {
 		wire.Uint(c, &h.TimeEra)
 	} else {

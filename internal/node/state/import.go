@@ -64,15 +64,12 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	}
 	d.CutStreams("an import has since replaced the group")
 	h, r := &d.Header, &d.Header.Requests
-	h.Importing, h.FunctionVersion, h.SkippedTo, h.Undone, h.Unwritten = true, functionVersion, 0, false, false
+	h.Importing, h.FunctionVersion, h.Unwritten = true, functionVersion, false
 	// The group went on counting after it was saved, perhaps in a cluster that is gone, but never as fast as the clock.
 	h.Epoch, h.Version = max(h.Epoch, part.Epoch, uint64(max(now, 0)))+1, max(h.Version, part.Version, versionAt(now))+1
 	r.Horizon, r.MintedHorizon = max(r.Horizon, part.Horizon), max(r.MintedHorizon, part.Horizon)
 	d.Descend(part.Lineage)
 	d.importLife(part)
-	if d.EndMigration(); (part.Postponed || part.Undone) && !part.HandedOver && functionVersion != 0 {
-		d.Postpone(Postponement{})
-	}
 	d.Install(now)
 	return nil
 }

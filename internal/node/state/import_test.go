@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"tagalong/internal/call"
 	"tagalong/internal/function"
 )
 
@@ -40,34 +39,6 @@ func TestTheStagedPartsOfAnImportThatBrokeOffAreDropped(t *testing.T) {
 	group.change(0, func(d *Draft) { d.Expire(now + stagedLast) })
 	if len(group.keys) > 0 || group.header.Wake != 0 {
 		t.Errorf("it keeps %q, and wakes at %d", slices.Collect(maps.Keys(group.keys)), group.header.Wake)
-	}
-}
-
-func TestAnImportKeepsAPostponedMigrationOnlyIfItsArchiveHadOne(t *testing.T) {
-	postponed, plain, target := newReplica(), newReplica(), newReplica()
-	postponed.header.Level, plain.header.Level = call.Causal, call.Causal
-	postponed.change(0, func(d *Draft) { d.Postpone(Postponement{Version: 2, Seq: 9}) })
-	for _, source := range []*replica{postponed, plain} {
-		if target.importAll(t, exported(source), 2000); target.header.Postponed != source.header.Postponed {
-			t.Errorf("postponed is %v after the import, and was %v", target.header.Postponed, source.header.Postponed)
-		}
-	}
-}
-
-func TestAPostponedMigrationMustBeWhereItsArchiveGoes(t *testing.T) {
-	archive := Archive{Function: "f", Writer: function.Code{Module: "w"}, Postponed: true}
-	for modules, lacks := range map[string]bool{"wmx": false, "m": false, "x": true, "mx": true, "wx": true} {
-		var versions []function.Deployment
-		for i, module := range modules {
-			d := function.Deployment{Version: uint64(i + 1), Code: function.Code{Module: string(module)}}
-			if module == 'm' {
-				d.Manifest.Methods = map[string]function.Method{function.MigrateMethod: {}}
-			}
-			versions = append(versions, d)
-		}
-		if archive.LacksMigrationAmong(versions) != lacks {
-			t.Errorf("whether the versions %s lack it should be %v", modules, lacks)
-		}
 	}
 }
 

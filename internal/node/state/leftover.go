@@ -75,7 +75,9 @@ func (d *Draft) Merge(w *Write, now int64) {
 	if d.Record(id, record); id != w.ID {
 		d.unkeepApplied(w.ID, &record)
 	}
-	d.Header.FunctionVersion = max(d.Header.FunctionVersion, w.Record.FunctionVersion)
+	if h := &d.Header; w.Record.FunctionVersion > h.FunctionVersion {
+		h.FunctionVersion, h.Unmigrated = w.Record.FunctionVersion, 0
+	}
 	d.endStep(Cause{w.Run.Method, w.Run.Caller}, w.Record.FunctionVersion, w.Effects)
 }
 

@@ -20,6 +20,8 @@ type Patch struct {
 	FunctionVersion uint64 // whose keys they are; zero for the group's own, unless they are Foreign
 	Foreign         bool   // they are of code that the cluster never had, which is before every deploy. From version 7
 	HasTimers       bool
+	HasMigrations   bool
+	Migrations      Steps    // that the keys have had
 	Keys            []Change // in order
 }
 
@@ -27,7 +29,9 @@ type Patch struct {
 func (p *Patch) Code(c *wire.Coder) {
 	wire.Uint(c, &p.IfVersion)
 	wire.Uint(c, &p.FunctionVersion)
-	wire.Flags(c, &p.HasTimers, &p.Foreign)
+	if wire.Flags(c, &p.HasTimers, &p.Foreign, &p.HasMigrations); p.HasMigrations {
+		p.Migrations.Code(c)
+	}
 	wire.Slice(c, &p.Keys)
 }
 
@@ -36,7 +40,7 @@ func EncodePatch(c *service.Contents, ifVersion uint64) ([]byte, error) {
 	if c.Keys == nil {
 		return nil, errors.New(`it must give "keys": all that the group is to have`)
 	}
-	p := Patch{IfVersion: ifVersion, HasTimers: c.Timers != nil}
+	p := Patch{IfVersion: ifVersion, HasTimers: c.Timers != nil, HasMigrations: c.Migrations != nil, Migrations: c.Migrations}
 	if c.FunctionVersion != nil {
 		p.FunctionVersion, p.Foreign = *c.FunctionVersion, *c.FunctionVersion == 0
 	}

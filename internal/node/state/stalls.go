@@ -2,8 +2,7 @@ package state
 
 import "tagalong/internal/wire"
 
-// Stall is a stream whose next writes the function's migration fails on. They have been acknowledged, so they are kept,
-// and tried again like a failed message until a deploy mends the migration.
+// Stall is an earlier release's record of a stream whose next writes a migration failed on. Stream zero stands for the group's own migration.
 type Stall struct {
 	StreamPosition // the last that has committed
 	Failure
@@ -18,25 +17,6 @@ func (s *Stall) Code(c *wire.Coder) {
 }
 
 func stallKey(stream uint64) string { return stallKeys + bigEndian(stream) }
-
-// Resting gives a stream's stall, if it is too soon to try again under a version.
-func Resting(keys Keys, stream, version uint64, now int64) (s Stall, resting bool) {
-	stalled := load(keys, stallKey(stream), &s)
-	return s, stalled && s.Version == version && now < s.RetryAt && s.RetryAt <= now+s.backoff()
-}
-
-// Stall records that a stream's next writes have failed under a version.
-func (d *Draft) Stall(stream *Stream, cause string, version uint64, now int64) *Failure {
-	var earlier *Failure
-	if last := new(Stall); load(d, stallKey(stream.ID), last) {
-		earlier = &last.Failure
-	} else {
-		d.countFailed(1)
-	}
-	failure := earlier.again(cause, version, now)
-	d.set(stallKey(stream.ID), wire.Encode(&Stall{StreamPosition{Stream: stream.ID, At: stream.Position}, *failure, now + failure.backoff()}))
-	return failure
-}
 
 // endStall follows a stream's coming to a position.
 func (d *Draft) endStall(reached StreamPosition) {

@@ -102,8 +102,8 @@ func (d *Draft) seal(id uint64) {
 	d.delete(streamKeys + bigEndian(id))
 	d.endStall(StreamPosition{Stream: id, At: Whole})
 	if h := &d.Header; (h.Version == 0 || h.Unwritten) && len(Streams(d)) == 0 { // it had only taken on its sites' version, and has nothing to migrate
-		h.FunctionVersion, h.SkippedTo, h.Undone = 0, 0, false
-		d.endPostponement()
+		h.FunctionVersion, h.SkippedTo = 0, 0
+		d.OweHooks(nil)
 	}
 }
 

@@ -49,7 +49,7 @@ type RestoreOptions struct {
 	Overwrite bool // or else a cluster that has groups of the backup's functions is refused
 	// With neither of these, a restore is refused if groups of the backup have ended that it would need to bring back.
 	Revive, SkipEnded bool
-	Unsure            Unsure
+	Hooks             Hooks
 	Linked            Linked
 }
 
@@ -60,8 +60,8 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	if err != nil {
 		return Restored{}, err
 	}
-	if len(inDoubt) > 0 && options.Unsure == Unasked {
-		return Restored{}, &UnsureError{inDoubt}
+	if err := options.Hooks.checkForRestore(inDoubt); err != nil {
+		return Restored{}, err
 	}
 	r := &restore{
 		failures: failures{cluster: c},
@@ -69,7 +69,7 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 		held: map[call.Group]bool{}, emptied: map[call.Group]bool{}, undeployed: map[string]error{}, mortal: map[string]bool{},
 		revived: map[call.Group]bool{}, unclosed: map[call.Group]bool{}, result: Restored{Summary: backup.summary},
 	}
-	if options.Unsure == Migrate {
+	if !options.Hooks.None {
 		r.result.MayMigrateAgain = inDoubt
 	}
 	if err := r.plan(ctx, true); err != nil {

@@ -117,7 +117,7 @@ func versionsOf(all []client.Deployment, name string) []client.Deployment {
 }
 
 // missingVersions gives what to deploy so that a function runs the backup's code, under the same version
-// numbers if it can. A function that migrates its state, or has postponed that, goes by those numbers, so for it nothing less will do.
+// numbers if it can. A function that has a hook, or owes one, goes by those numbers, so for it nothing less will do.
 func missingVersions(have, want []client.Deployment, postponed bool) (missing []deployStep, _ error) {
 	shared, latest := min(len(have), len(want)), want[len(want)-1]
 	agree := slices.EqualFunc(have[:shared], want[:shared], func(a, b client.Deployment) bool { return a.Code == b.Code })
@@ -126,7 +126,7 @@ func missingVersions(have, want []client.Deployment, postponed bool) (missing []
 		for i := len(have); i < len(want); i++ {
 			missing = append(missing, deployStep{Deployment: want[i], numbered: true})
 		}
-	case !agree && (latest.Migrates() || postponed):
+	case !agree && (function.MayHaveMigrated(want[len(want)-1:], 0) || postponed):
 		return nil, fmt.Errorf("%s migrates its state by version, and this cluster has other versions of it than the backup: restore into a cluster without it", latest.Name)
 	case have[len(have)-1].Code != latest.Code: // a rollback, as a rule
 		missing = []deployStep{{Deployment: latest}}

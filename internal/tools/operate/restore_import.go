@@ -152,12 +152,12 @@ func (r *restore) prepare(g call.Group, state []byte) (*archives.Archive, error)
 	if err != nil {
 		return nil, err
 	}
-	unsure := Unasked
+	var hooks Hooks
 	if r.backup.mayMigrateAgain(g, archive) {
-		unsure = r.Unsure
+		hooks = r.Hooks
 	}
 	if archive.NamesNoWriter() {
-		unsure.settle(archive, versionsOf(r.backup.Functions, g.Function))
+		hooks.nameWriter(archive, versionsOf(r.backup.Functions, g.Function))
 	}
 	if sample, stands := r.standIns[g.Function]; stands && archive.WriterVersion == 1 {
 		archive.Writer = sample

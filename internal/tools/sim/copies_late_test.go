@@ -116,22 +116,6 @@ var _ = copiesStories.tell(
 		s.migrateAt(s.owner)
 	}, nil},
 
-	story{"the next deploy drops the migration while a site is cut off", causal, func(s *stage) {
-		s.useCopy(s.c)
-		s.isolate(s.c)
-		s.do(s.c, s.add(0))
-		s.migrateAt(s.owner)
-		last := ask(s.owner.process, (*node.Node).Functions)[1]
-		last.Code.Export = "settled kv"
-		err := s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
-			at.Deploy("kv", last.Code, functions[last.Code.Export].manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
-		})
-		if err != nil {
-			s.failf("the deploy fails: %v", err)
-		}
-		s.stranger().must(s.add(0), s.owner, progressWithin)
-	}, []string{"postponed migration is dropped"}},
-
 	story{"a site hears of a migration before the owner hears of its writes", causal, func(s *stage) {
 		s.openFar(s.g.Group, s.c)
 		s.drop(s.c, anyone, wire.Call, wire.Hold)

@@ -55,8 +55,10 @@ func (s *stage) drawLifespans() {
 	level, g := pick(s.rand, call.Strict, call.Bounded, call.Causal), aside{s, named("brief", "drawn")}
 	s.fed = s.chance(0.5)
 	var model lifeModel
+	export := "kv"
 	deploy := func(span time.Duration) {
-		s.deployBrief(pick(s.rand, "kv", "mended kv"), level, span)
+		export = pick(s.rand, export, "mended kv") // whose hook must be kept
+		s.deployBrief(export, level, span)
 		model.deploy(span)
 	}
 	write := func() {
@@ -77,7 +79,7 @@ func (s *stage) drawLifespans() {
 		case 5:
 			model.began = s.now
 			archive := g.export()
-			archive.Migrate = true // the operator's answer, if a hook has been dropped
+			archive.Answered = true // in case a hook has been replaced
 			s.mustWork(g.restore(archive))
 		default:
 			s.pass(4 * time.Second)

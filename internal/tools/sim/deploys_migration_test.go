@@ -30,6 +30,29 @@ func init() {
 	functions["paying kv"] = paying
 }
 
+// In kv a group can't "digest". In "mended kv" it can, "add" is "plus" as well, and there is a migration.
+func init() {
+	kv := functions["kv"]
+	kv.methods["digest"] = method{true, func(*invocation) object { return nil }}
+	kv.methods["feed"] = method{true, func(c *invocation) object {
+		c.emit(function.Effect{Op: function.Send, To: named("kv", "aside"), Method: "digest", Value: []byte("{}")})
+		return object{}
+	}}
+	kv.methods["snack"] = method{true, func(c *invocation) object {
+		c.emit(function.Effect{Op: function.SetTimer, Key: "snack", Method: "digest", Value: []byte("{}"), At: c.Now.UnixMilli()})
+		return object{}
+	}}
+	kv.methods["tell"] = method{true, func(c *invocation) object {
+		c.emit(function.Effect{Op: function.Send, To: named("kv", "aside"), Method: c.arg.Key, Value: encode(argument{Key: "n", N: 1})})
+		return object{}
+	}}
+	kv.methods = maps.Clone(kv.methods)
+	kv.methods["digest"] = method{true, func(c *invocation) object { return object{"count": c.add("c/n", 10)} }}
+	kv.methods["plus"] = kv.methods["add"]
+	kv.methods[function.MigrateMethod] = method{true, func(*invocation) object { return object{} }}
+	functions["mended kv"] = kv
+}
+
 func (s *stage) deployExport(export string) {
 	code := function.Code{Module: "release" + strconv.Itoa(100+s.unique()), Export: export}
 	manifest := functions[export].manifest()
@@ -48,6 +71,36 @@ func (g aside) mustRun(entry *machine, method, argument string, version uint64, 
 }
 
 var _ = deploysStories.tell(
+	story{"a deploy mends a message and a timer while a site is out", causal, func(s *stage) {
+		g := s.asideAt()
+		s.expect(s.a.Name, invoking(named("kv", "feeder"), "feed", `{}`, ""), `{}`)
+		s.expect(s.owner.Name, invoking(g.Group, "snack", `{}`, ""), `{}`)
+		s.pass(40 * time.Second)
+		g.settle(s.c)
+		back := s.isolate(s.c)
+		s.deployExport("mended kv")
+		s.pass(4 * time.Second)
+		back()
+		s.pass(2 * time.Second)
+		g.mustCount(21)
+	}, nil},
+
+	story{"a step comes with a renamed method while a site is cut off", causal, func(s *stage) {
+		g := s.asideAt(s.c)
+		s.isolate(s.c)
+		manifest := functions["mended kv"].manifest()
+		manifest.Migrations, manifest.LocalWrites = []string{"migrate"}, true
+		deploy := func(module string) {
+			s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
+				at.Deploy("kv", function.Code{Module: module, Export: "mended kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+			}))
+		}
+		delete(manifest.Methods, "add")
+		deploy("renamed")
+		g.mustRun(s.owner, "plus", `{"key":"n"}`, 2, s.owner)
+		manifest.Methods = functions["mended kv"].manifest().Methods
+		deploy("both names")
+	}, nil},
 
 	story{"a group that has only been read is not migrated", causal, func(s *stage) {
 		g := aside{s, named("kv", "aside")}

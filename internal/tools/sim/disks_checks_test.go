@@ -22,6 +22,9 @@ var purseReleases = map[string]func(methods map[string]method){
 			return object{}
 		}}
 	},
+	"mended": func(methods map[string]method) {
+		methods[function.MigrateMethod] = method{true, func(*invocation) object { return object{} }}
+	},
 	"broken": func(methods map[string]method) {
 		methods[function.MigrateMethod] = method{true, func(*invocation) object { return nil }}
 	},
@@ -99,14 +102,23 @@ func codeOf(reply call.Reply) call.Code {
 	return reply.Err.Code
 }
 
+// undo follows a spoiler. A hook that fails can only be mended.
+func (p purse) undo(refusal call.Code) {
+	if refusal == call.FunctionError {
+		p.deploy("mended")
+	} else {
+		p.deploy("plain")
+	}
+}
+
 // spoilers are the deploys after which a purse takes no new purchase of a player.
 var spoilers = []struct {
 	code   call.Code
 	deploy func(purse)
 }{
-	{call.FunctionError, func(p purse) { p.deploy("broken") }},
 	{call.NotFound, func(p purse) { p.deploy("without buy") }},
 	{call.Forbidden, func(p purse) { p.deployAs("purse", "purse closed", function.NoPlayers) }},
+	{call.FunctionError, func(p purse) { p.deploy("broken") }},
 }
 
 var _ = disksStories.tell(
@@ -138,7 +150,7 @@ var _ = disksStories.tell(
 			if fresh := s.callAt(s.d, p.request("buy", "ann", call.Order{})); codeOf(fresh) != spoiler.code || fresh.Err.MaybeApplied {
 				s.failf("a new write gets %+v, not %s", fresh.Err, spoiler.code)
 			}
-			p.deploy("plain")
+			p.undo(spoiler.code)
 		}
 	}, nil},
 
@@ -150,7 +162,7 @@ var _ = disksStories.tell(
 			givenUp := late
 			givenUp.Order.Firm, givenUp.Order.GivenUp = true, true
 			s.callAt(s.c, givenUp)
-			p.deploy("plain")
+			p.undo(spoiler.code)
 			s.callAt(s.d, late)
 			p.mustHold(7)
 		}

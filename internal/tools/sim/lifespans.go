@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"tagalong/internal/call"
@@ -12,14 +13,20 @@ import (
 	"tagalong/internal/node"
 )
 
-// A mayfly counts its writes. The moulting kind has a migration, which must not count as one.
+// A mayfly counts its writes. Its moults are migrations, which must not count as writes.
 func init() {
 	add := method{true, func(c *invocation) object { return object{"count": c.add("n", 1)} }}
 	count := method{false, func(c *invocation) object { return object{"count": c.count("n")} }}
 	moult := method{true, func(c *invocation) object { return object{"moults": c.add("moults", 1)} }}
-	functions["mayfly"] = native{methods: map[string]method{"add": add, "count": count}}
-	functions["moulting mayfly"] = native{methods: map[string]method{"add": add, "count": count, function.MigrateMethod: moult}}
+	methods := map[string]method{"add": add, "count": count}
+	for _, step := range moults {
+		methods[function.MigrationMethod(step)] = moult
+	}
+	functions["mayfly"] = native{methods: methods}
+	functions["hooked mayfly"] = native{methods: map[string]method{"add": add, "count": count, function.MigrateMethod: moult}}
 }
+
+var moults = strings.Split("abcdefghijkl", "")
 
 // lifespansEvery so many seeds end with life spans. No other checker expects a group to end.
 const lifespansEvery = 3
@@ -27,10 +34,12 @@ const lifespansEvery = 3
 // swarm is the mayflies, and the life spans that have been deployed for them.
 type swarm struct {
 	*world
-	level      call.Level
-	spans      []time.Duration // by version, from 1
-	deployedBy []time.Duration
-	until      time.Duration
+	level           call.Level
+	spans           []time.Duration // by version, from 1
+	deployedBy      []time.Duration
+	listsMigrations bool
+	moulted         int
+	until           time.Duration
 }
 
 // life is what the manual says of a group's end, given its writes.
@@ -121,8 +130,15 @@ func (s *swarm) deploy() {
 	span := pick(s.rand, 0, time.Second, 3*time.Second, 3*time.Second, 10*time.Second, 20*time.Second)
 	s.spans = append(s.spans, span)
 	next := function.Deployment{Name: "mayfly", Version: uint64(len(s.spans))}
-	next.Code = function.Code{Module: "mayfly " + strconv.Itoa(len(s.spans)), Export: pick(s.rand, "mayfly", "moulting mayfly")}
+	next.Code = function.Code{Module: "mayfly " + strconv.Itoa(len(s.spans)), Export: "mayfly"}
 	next.Manifest = functions[next.Code.Export].manifest()
+	s.moulted = min(s.moulted+s.rand.IntN(2), len(moults))
+	if s.listsMigrations {
+		next.Manifest.Migrations = moults[:s.moulted]
+	} else if s.moulted > 0 {
+		next.Code.Export = "hooked mayfly"
+		next.Manifest = functions[next.Code.Export].manifest()
+	}
 	next.Manifest.Level, next.Manifest.Lifespan, next.Manifest.LocalWrites = s.level, span, false
 	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
 		at.DeployVersion(next, func(_ function.Deployment, err *call.Error) { done(err) })
@@ -155,7 +171,7 @@ func (s *swarm) disturb(flies []*mayfly) {
 
 // playLifespans deploys life spans at random, among calls, moves and faults. No group may end early, and in the end just those are left that have no span.
 func (w *world) playLifespans() {
-	s := &swarm{world: w, level: pick(w.rand, call.Strict, call.Bounded, call.Causal)}
+	s := &swarm{world: w, level: pick(w.rand, call.Strict, call.Bounded, call.Causal), listsMigrations: w.mayListMigrations()}
 	s.deploy()
 	s.until = w.now + 25*time.Second
 	var flies []*mayfly

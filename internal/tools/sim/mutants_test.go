@@ -65,7 +65,9 @@ func TestEveryMutantIsCaught(t *testing.T) {
 // A story shows that a rule is needed. Only seeds would find another way to break it.
 func TestEveryMutantOfMigrationsAndExpiryIsCaughtBySeeds(t *testing.T) {
 	defer mutant.Set("")
-	for _, name := range []string{"a migration runs again", "a read's time passes that of a slow write", "a new owner goes by its own clock", "a read keeps its time to itself", "the time jumps with the clocks"} {
+	for _, name := range []string{"a migration runs again", "a deploy may drop a migration", "one step counts as all", "a new group is migrated",
+		"a copy answers from a state that lacks a step", "an import counts as migrated", "an import may have had any migrations",
+		"a read's time passes that of a slow write", "a new owner goes by its own clock", "a read keeps its time to itself", "the time jumps with the clocks"} {
 		t.Run(name, func(t *testing.T) {
 			mutant.Set(name)
 			catchBySeed(t, 1)

@@ -116,7 +116,7 @@ const (
 func refusing(write func(*invocation)) func(*invocation) object {
 	return func(c *invocation) object {
 		p, times := &c.world.post, c.arg.Limit
-		if c.Code.Module == fmt.Sprint("release", brokenRelease) || c.arg.Item == poison && !p.immune {
+		if strings.HasPrefix(c.Code.Module, fmt.Sprint("release", brokenRelease, " ")) || c.arg.Item == poison && !p.immune {
 			times = math.MaxInt
 		}
 		if p.refuses(fmt.Sprint(c.Group, c.Caller, c.arg.N), times) {

@@ -142,6 +142,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			w.playLifespans()
 		case seed%restoreEvery == 2 && w.machines[0].disk.format() >= version.Fourth:
 			w.playRestore()
+		case seed%ladderEvery == 0:
+			w.playLadder()
 		}
 	})
 	return Result{Seed: seed, Failure: failure, Simulated: w.now - w.skipped, Stats: w.stats, Digest: w.digest}
@@ -187,6 +189,9 @@ func (p *plan) deployment(name string, release int) func(*node.Node, func(*call.
 	return func(at *node.Node, done func(*call.Error)) {
 		code := function.Code{Module: "release" + strconv.Itoa(release), Export: exportOf(name, release)}
 		manifest := functions[code.Export].manifest()
+		if _, hooked := manifest.Methods[function.MigrateMethod]; hooked { // no such code can be rolled back to, so it is built anew
+			code.Module += fmt.Sprint(" of ", at.Time().UnixMicro())
+		}
 		manifest.LocalWrites, manifest.Feed = release != carefulRelease && release != frozenRelease, p.fed
 		at.Deploy(name, code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}

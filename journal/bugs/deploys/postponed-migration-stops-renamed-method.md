@@ -8,9 +8,9 @@
 
 **Narrowed.** Since a write [runs at the owner](../../decisions/bounded-and-causal/causal-writes-at-the-owner.md), only a site with a stream holds up a migration: one with local writes, or a far one that was writing.
 
-**Open** for those. To run the removed method would keep open what a deploy may have been made to close. Undoing the fix would bring back lost writes. A deploy that keeps the old method beside the new avoids it.
+**It stayed open** for those. To run the removed method would keep open what a deploy may have been made to close. Undoing the fix would bring back lost writes. A deploy that keeps the old method beside the new avoids it.
 
-**With local writes, the new name has no fix.** The absent site may go on acknowledging writes of the old code, and those must outlast its cut. If the group migrated first, they would have to be [merged afterwards](../causal/stored-late-writes-merge-wrongly.md), which can't be made right. Both causal samples declare local writes.
+**With local writes, the new name had no fix.** The absent site may go on acknowledging writes of the old code, and those must outlast its cut. If the group migrated first, they would have to be [merged afterwards](../causal/stored-late-writes-merge-wrongly.md), which can't be made right. Both causal samples declare local writes.
 
 **Without them, we tried a design and didn't build it.** An absent site can save nothing once all its buddies have promised, on their disks, to hold no more for it. Its stream could then be sealed. But the site may still be serving, beside a buddy:
 
@@ -22,4 +22,6 @@
 
 The first could be closed if a site counted a buddy's word only from the [lineage](../causal/crashed-site-waits-for-absent-buddy.md) that it had before the stream opened. Then each boot of a node would have to end all the streams that it is a buddy of, and it would keep each promise for good.
 
-**Test.** `TestARenamedMethodCanBeCalledWhileASiteIsOut` in the simulator holds, and `…WhileASiteWithLocalWritesIsOut` is expected to fail.
+**Fix.** The promise changed: a `local` write no longer outlasts a change of its group's code. So no migration waits for a site, and [postponement is gone](../../decisions/deploys/migrations-as-a-list.md).
+
+**Test.** The story "a step comes with a renamed method while a site is cut off".

@@ -1,5 +1,7 @@
 # Which migration a state owes
 
+**Replaced** by [a list that only grows](migrations-as-a-list.md). This is how hooks worked up to the fifth release.
+
 Three functions used to work this out, each a little differently, and three bugs lay in the differences. Now one does: `missed`, in package `invoke`.
 
 ## The rule

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-func TestKeepSkipsOnlyTheMigrationsThatMayHaveRun(t *testing.T) {
+func TestNoneSkipsOnlyTheHooksThatMayHaveRun(t *testing.T) {
 	// A letter for each version: "m" if it has a migration, and a capital if it was deployed after the upgrade.
 	for history, want := range map[string]struct {
 		inDoubt bool
@@ -29,8 +30,20 @@ func TestKeepSkipsOnlyTheMigrationsThatMayHaveRun(t *testing.T) {
 		if got := backup.mayMigrateAgain(call.Group{Function: "f", Name: "g"}, archive); got != want.inDoubt {
 			t.Errorf("%s: in doubt is %v", history, got)
 		}
-		if Keep.settle(archive, backup.Functions); archive.WriterAmong(backup.Functions) != want.kept {
+		if (Hooks{Given: true, None: true}).nameWriter(archive, backup.Functions); archive.WriterAmong(backup.Functions) != want.kept {
 			t.Errorf("%s: it is kept as written by version %d", history, archive.WriterVersion)
 		}
 	}
+}
+
+func FuzzParseHooks(f *testing.F) {
+	for _, text := range []string{"none", "current", "5,2,5", "", "0", "2,", "-1", "none,2"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		hooks, err := ParseHooks(text)
+		if listed := text != "none" && text != "current"; err == nil && (listed != (len(hooks.Versions) > 0) || !slices.IsSorted(hooks.Versions) || slices.Contains(hooks.Versions, 0)) {
+			t.Errorf("%q gives %+v", text, hooks)
+		}
+	})
 }

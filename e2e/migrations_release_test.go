@@ -1,0 +1,114 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tagalong/internal/tools/localtest"
+)
+
+const fifthRelease = "4ac7e012"
+
+// hookedBag is a function as the fifth release's manual had it. It counts under a key.
+func hookedBag(t *testing.T, key, settings string) (dir string) {
+	return filepath.Dir(localtest.WriteFile(t, "main.ts", strings.ReplaceAll(`import { define, read, write } from "tagalong";
+		define("bag", { `+settings+` methods: {
+			add: write("any", (call) => call.add("KEY", 100)),
+			show: read("any", (call) => call.count("KEY")),
+		} });`, "KEY", key)))
+}
+
+// The move isn't safe to repeat, so a count shows how often it has run.
+const movingHook = `migrate(call) { call.add("new", call.count("old") + 1); call.delete("old"); },`
+
+// That release leaves a hook that is owed, one that was postponed and then dropped, and one that was dropped, rolled back and shipped again.
+func TestHooksOfTheFifthReleaseCarryOver(t *testing.T) {
+	if !slices.Contains(strings.Split(*releases, ","), fifthRelease) {
+		t.Skip("needs -releases " + fifthRelease)
+	}
+	old, dir := otherRelease(t, fifthRelease), t.TempDir()
+	c, program := upWith(t, old, localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
+	c.Command = old
+	const strict, local = `consistency: "strict",`, `consistency: "causal", localWrites: true,`
+	deploy := func(name, key, settings string) { c.Must("deploy", hookedBag(t, key, settings), "--name", name) }
+	add := func(groups ...string) {
+		for _, group := range groups {
+			c.MustCall("r1", group, "add", "")
+		}
+	}
+	want := func(c *localtest.Cluster, group, count string) {
+		t.Helper()
+		wantJSON(t, c.MustCall("r2", group, "show", ""), count)
+	}
+
+	deploy("owed", "old", strict)
+	for _, node := range c.Names() {
+		add("owed/" + node)
+	}
+	add("owed/late", "owed/converted")
+	deploy("owed", "new", strict+movingHook)
+
+	deploy("again", "old", strict)
+	deploy("again", "new", strict+movingHook)
+	deploy("again", "new", strict)
+	c.Must("rollback", "again", "1")
+	add("again/ann")
+	c.Must("export", "again/ann", filepath.Join(dir, "ann"))
+	deploy("again", "new", strict+movingHook)
+	deploy("again", "new", strict)
+
+	deploy("postponed", "old", local)
+	for _, group := range []string{"postponed/early", "postponed/late"} {
+		add(group)
+		openSite(t, c, group, "show", "e4")
+	}
+	add("postponed/skipping")
+	c.Fault("kill", "e4")
+	deploy("postponed", "new", local+movingHook)
+	want(c, "postponed/early", "100")
+	want(c, "postponed/late", "100")
+	deploy("postponed", "new", local)
+	c.Run("backup", filepath.Join(dir, "backup")) // which may say that e4 is out
+
+	program.become(t, localtest.Binary(t))
+	for _, node := range c.Names("e4") {
+		c.Restart(node)
+		c.AwaitReady(node)
+		for _, entry := range c.Names("e4") {
+			wantJSON(t, c.MustCall(entry, "owed/"+node, "show", ""), "101")
+		}
+	}
+	c.Command = ""
+	want(c, "postponed/early", "101")
+	listed := hookedBag(t, "new", strict+movingHook+`migrations: [{ name: "none", step() {} }],`)
+	wantFailure(t, c.Run("deploy", listed, "--name", "owed"), "needs cluster version 8")
+	c.Fault("start", "e4")
+	c.AwaitReady("e4")
+	c.Must("upgrade", "finish")
+
+	want(c, "owed/late", "101")
+	c.Must("deploy", listed, "--name", "owed")
+	want(c, "owed/converted", "101")
+	want(c, "postponed/early", "101")
+	want(c, "postponed/late", "101")
+	localtest.Eventually(t, func() error { // a site answers although the group goes without the hook
+		if r := c.MustCall("e2", "postponed/skipping", "show", ""); r.Body != "0" || r.Header.Get("Tagalong-Node") != "e2" {
+			return fmt.Errorf("%s gives %v", r.Header.Get("Tagalong-Node"), r)
+		}
+		return nil
+	})
+	wantFailure(t, c.Run("import", "again/ann", filepath.Join(dir, "ann")), "hooks of versions [5]")
+	c.Must("import", "again/ann", filepath.Join(dir, "ann"), "--hooks", "5")
+	want(c, "again/ann", "101")
+	c.Stop(syscall.SIGTERM)
+
+	fresh := localtest.Up(t, "")
+	fresh.Run("restore", filepath.Join(dir, "backup"))
+	for _, group := range []string{"owed/late", "postponed/late"} {
+		want(fresh, group, "101")
+	}
+}

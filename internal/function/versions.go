@@ -1,0 +1,21 @@
+package function
+
+import "slices"
+
+// Append adds a function's next version to its earlier ones.
+func Append(versions []Deployment, next Deployment) []Deployment {
+	next.rollsBackTo = uint64(slices.IndexFunc(versions, func(d Deployment) bool { return d.Code == next.Code }) + 1)
+	next.lastHook = 0
+	if len(versions) > 0 {
+		last := &versions[len(versions)-1]
+		if slices.Equal(last.Manifest.Migrations, next.Manifest.Migrations) {
+			next.Manifest.Migrations = last.Manifest.Migrations // every node keeps all versions
+		}
+		next.lastHook = last.lastHook
+		shareMethods(versions)
+	}
+	if next.HasHook() {
+		next.lastHook = next.Version
+	}
+	return append(versions, next)
+}
