@@ -1,9 +1,16 @@
+import { resolve } from "node:path";
 import { defineConfig } from "vitest/config";
 
 // Tests wait on conditions, and allow for a busy machine.
 const patienceMs = 90_000;
 
 export default defineConfig({
+  resolve: {
+    alias: {
+      "tagalong/test": resolve("internal/tools/project/sdk/test.ts"),
+      tagalong: resolve("internal/sandbox/quickjs/tagalong.ts"),
+    },
+  },
   test: {
     include: ["{clients,examples,internal}/**/test/*.test.ts"],
     globalSetup: "internal/tools/webtest/build.ts",

@@ -51,7 +51,7 @@ func (w *World) attempt(c *chore) (succeeded bool) {
 // succeeded notes a failure, if there is one.
 func (w *World) succeeded(c *chore, err error) bool {
 	if err != nil {
-		w.t.Logf("%s %s, for %s, failed: %v", c.group, c.method, c.caller.ID, err)
+		w.logf("%s %s, for %s, failed: %v", c.group, c.method, c.caller.ID, err)
 		c.retryAt = w.now.UnixMilli() + min(int64(firstBackoff)<<min(c.failures, 16), longestBackoff)
 		c.failures++
 	}

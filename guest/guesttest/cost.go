@@ -51,7 +51,7 @@ func (w *World) cost(group, method, argument string, caller guest.Caller) (cost 
 		}
 	}
 	trial, _ := json.Marshal(map[string]any{
-		"Export": d.function.Name(), "Function": function, "Group": name, "Method": method, "Argument": []byte(argument),
+		"Export": d.export, "Function": function, "Group": name, "Method": method, "Argument": []byte(argument),
 		"Player": caller.ID, "Now": w.now, "Keys": keys,
 	})
 	if w.modules == "" {

@@ -51,7 +51,7 @@ func (w *World) transact(d *deployment, r request) (result []byte, err error) {
 				h.err = fmt.Errorf("panic: %v\n%s", reason, debug.Stack())
 			}
 		}()
-		result, h.err = d.function.Serve(h)
+		result, h.err = d.serve(h)
 	}()
 	if <-done; h.err != nil {
 		return nil, h.err
@@ -84,7 +84,7 @@ func (h *host) mustWrite() {
 func (h *host) Input(field abi.Field) []byte {
 	function, name, _ := strings.Cut(h.group, "/")
 	return []byte([...]string{
-		abi.Export: h.deployment.function.Name(), abi.Method: h.method, abi.Argument: string(h.argument),
+		abi.Export: h.deployment.export, abi.Method: h.method, abi.Argument: string(h.argument),
 		abi.Function: function, abi.Group: name, abi.CallerID: h.caller.ID,
 	}[field])
 }
@@ -94,7 +94,7 @@ func (h *host) CallerKind() uint32    { return uint32(h.caller.Kind) }
 func (h *host) Now() int64            { return h.world.now.UnixMilli() }
 func (h *host) SkippedTicks() int64   { return h.skippedTicks }
 func (h *host) Uint64() uint64        { return h.world.random.Uint64() }
-func (h *host) Log(line string)       { h.world.t.Logf("%s %s: %s", h.group, h.method, line) }
+func (h *host) Log(line string)       { h.world.logf("%s %s: %s", h.group, h.method, line) }
 
 func (h *host) Get(key string) ([]byte, bool) {
 	e, ok := h.draft.keys[key]

@@ -79,7 +79,7 @@ func (w *World) exchange(c *chore) error {
 	if handler == nil {
 		return fmt.Errorf("there is no endpoint %q", r.Endpoint)
 	}
-	sent := httptest.NewRequestWithContext(w.t.Context(), r.Method, "/"+strings.TrimPrefix(r.Path, "/"), bytes.NewReader(r.Body))
+	sent := httptest.NewRequestWithContext(w.ctx, r.Method, "/"+strings.TrimPrefix(r.Path, "/"), bytes.NewReader(r.Body))
 	if sent.Header.Set("Idempotency-Key", r.key); len(r.Body) > 0 {
 		sent.Header.Set("Content-Type", cmp.Or(r.ContentType, outward.UsualContentType))
 	}
@@ -87,7 +87,8 @@ func (w *World) exchange(c *chore) error {
 		return fmt.Errorf("the endpoint answered %d", response.Code)
 	}
 	if r.OnResponse != "" {
-		w.reply(c, r.OnResponse, outward.Response(response.Code, response.Body.Bytes(), false, r.Context))
+		body := response.Body.Next(outward.MaxBodyBytes)
+		w.reply(c, r.OnResponse, outward.Response(response.Code, body, response.Body.Len() > 0, r.Context))
 	}
 	return nil
 }

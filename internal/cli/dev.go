@@ -2,10 +2,7 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -71,9 +68,9 @@ func redeployOnSave(cmd *cobra.Command, ships shipper, source string) {
 	}
 	var imports []string
 	for last := ""; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		if fingerprint(source, imports) != last {
+		if project.Fingerprint(source, imports) != last {
 			imports = project.Imports(ctx, source)
-			last = fingerprint(source, imports)
+			last = project.Fingerprint(source, imports)
 			if err := deploy(); err != nil && ctx.Err() == nil {
 				cmd.PrintErrln("Not deployed:", err)
 			}
@@ -86,33 +83,4 @@ func followLogs(cmd *cobra.Command, cluster *operate.Cluster, name string) {
 	if cmd.Context().Err() == nil {
 		cmd.PrintErrln("No more log lines:", err)
 	}
-}
-
-// fingerprint changes when a source file does. Looking is cheap for a function's few files, and unlike
-// notifications it works with every editor's way of saving, and on shared folders.
-func fingerprint(source string, imports []string) string {
-	var files strings.Builder
-	note := func(path string) {
-		if info, err := os.Stat(path); err == nil {
-			fmt.Fprintln(&files, path, info.Size(), info.ModTime())
-		}
-	}
-	for _, path := range imports {
-		note(path)
-	}
-	_ = filepath.WalkDir(source+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return nil // it is being saved, or the build will say what is wrong
-		}
-		hidden := strings.HasPrefix(entry.Name(), ".") && filepath.Clean(path) != filepath.Clean(source)
-		if entry.IsDir() {
-			if _, err := os.Stat(filepath.Join(path, "cluster.json")); err == nil || hidden || entry.Name() == "node_modules" {
-				return filepath.SkipDir
-			}
-		} else if !hidden {
-			note(path)
-		}
-		return nil
-	})
-	return source + files.String()
 }

@@ -29,9 +29,9 @@ func TestDevSeesASaveOfAnImportedFile(t *testing.T) {
 	for _, c := range []struct{ function, saved string }{{"go", "prices.go"}, {"ts", "prices.ts"}, {"linked", "prices.ts"}} {
 		source, saved := filepath.Join(root, c.function), filepath.Join(root, "shared", c.saved)
 		imports := project.Imports(t.Context(), source)
-		before := fingerprint(source, imports)
+		before := project.Fingerprint(source, imports)
 		text, _ := os.ReadFile(saved)
-		if err := os.WriteFile(saved, append(text, '\n'), 0o600); err != nil || fingerprint(source, imports) == before {
+		if err := os.WriteFile(saved, append(text, '\n'), 0o600); err != nil || project.Fingerprint(source, imports) == before {
 			t.Errorf("%+v went unseen: %v", c, err)
 		}
 	}

@@ -16,7 +16,7 @@ const Function = "$http"
 
 // Limits that users can reach. docs/reference.md lists them.
 const (
-	MaxBodyBytes = 128 << 10 // of a request, its context, or its response. Escaped for JSON, the last two fit an argument
+	MaxBodyBytes = outward.MaxBodyBytes
 	MaxPathBytes = 8 << 10
 	Timeout      = 10 * time.Second
 )

@@ -14,6 +14,7 @@ import (
 	"tagalong/internal/sandbox/memory"
 	"tagalong/internal/sandbox/meter"
 	"tagalong/internal/sandbox/wasm"
+	"tagalong/internal/version"
 )
 
 const startExport = "$start"
@@ -43,11 +44,13 @@ func buildImage(binary []byte, dir string) error {
 	for _, name := range []string{startExport, initializeExport, manifestExport} {
 		if in.enter(name) {
 			// Fixed inputs give every machine the same snapshot.
-			done := in.execute(run{inv: &function.Invocation{Method: name, Now: time.Unix(0, 0), State: noState{}}, ticks: in.ticks})
+			done := in.execute(run{inv: &function.Invocation{Method: name, Now: time.Unix(0, 0), State: noState{}}, ticks: in.ticks, starts: true})
 			if done.Err != nil {
 				return fmt.Errorf("%s failed: %s", name, cmp.Or(done.Err.Trace, done.Err.Detail))
 			}
-			manifests = done.Result
+			if manifests = done.Result; done.fuel > maxFuel { // which is all that an older node would give it
+				m.Needs = max(m.Needs, version.Fourth)
+			}
 		}
 	}
 	m.Ticks = in.ticks

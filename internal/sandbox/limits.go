@@ -12,7 +12,8 @@ const (
 
 	maxFuel        = 2_000_000_000
 	maxWaivedFuel  = 2 * maxFuel
-	maxStackBytes  = 4 << 20 // of native stack, which the engine doubles as needed
+	maxStartFuel   = 3 * maxFuel // of each step of initialization, in which a script and its packages are parsed
+	maxStackBytes  = 4 << 20     // of native stack, which the engine doubles as needed
 	maxMemoryBytes = 64 << 20
 	maxKeyBytes    = call.MaxArgumentBytes
 	maxEffectBytes = 2 * call.MaxGroupBytes // enough to rewrite a whole group

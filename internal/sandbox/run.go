@@ -23,6 +23,7 @@ type run struct {
 	// An attempt within a turn has turnFuel, and one on a worker has a shift. A module that is being built has neither.
 	turnFuel int64
 	shift    *shift
+	starts   bool // it initializes its module
 
 	heldAnswers
 	state       overlay
@@ -116,6 +117,9 @@ func (r *run) waive(fuel int64) { r.waived = min(r.waived+fuel, maxWaivedFuel) }
 func (r *run) checkFuel() {
 	switch {
 	case r.spent+r.tolls-r.waived <= maxFuel:
+	case r.starts && r.spent-r.waived <= maxStartFuel:
+	case r.starts:
+		r.fail("the function ran out of fuel: it may run about %d million instructions to start", maxStartFuel/1_000_000)
 	case r.tolls > r.spent:
 		r.fail("the function ran out of fuel: a call has %d million, and each ranked query counts as a scan of its prefix", maxFuel/1_000_000)
 	default:

@@ -1,11 +1,9 @@
 package sandbox
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"tagalong/guest/entry"
@@ -35,7 +33,12 @@ type TrialCost struct {
 
 // Measure runs a trial a few times, as a node would.
 func Measure(ctx context.Context, cacheDir string, binary []byte, t Trial) (TrialCost, error) {
-	module, err := Validate(ctx, cacheDir, binary)
+	s, err := NewStandalone(cacheDir)
+	if err != nil {
+		return TrialCost{}, err
+	}
+	defer s.Close()
+	module, err := s.Add(ctx, binary)
 	if err != nil {
 		return TrialCost{}, err
 	}
@@ -43,66 +46,26 @@ func Measure(ctx context.Context, cacheDir string, binary []byte, t Trial) (Tria
 	if err != nil {
 		return TrialCost{}, err
 	}
-	posted := make(chan func(), 16)
-	r, err := New(Config{
-		CacheDir: cacheDir, Post: func(callback func()) { posted <- callback },
-		Fetch: func(context.Context, string) ([]byte, error) { return binary, nil },
-	})
-	if err != nil {
-		return TrialCost{}, err
-	}
-	defer r.Close()
-	inv := t.invocation(code, manifest)
-	cost := TrialCost{CPU: math.MaxInt64}
-	for range 5 {
-		var outcome *function.Outcome
-		before := r.method(inv).Cost
-		for r.Run(inv, func(o function.Outcome) { outcome = &o }); outcome == nil; {
-			(<-posted)()
+	keys := map[string]entry.Entry{}
+	for _, k := range t.Keys {
+		if !k.Ended(t.Now.UnixMilli()) {
+			keys[string(k.Name)] = k.Entry
 		}
-		if outcome.Err != nil {
-			return TrialCost{}, fmt.Errorf("the call failed: %w", outcome.Err)
-		}
-		run := r.method(inv).Minus(before)
-		cost = TrialCost{run.Fuel, min(cost.CPU, run.CPU)}
 	}
-	return cost, nil
-}
-
-func (t Trial) invocation(code function.Code, manifest function.Manifest) *function.Invocation {
-	keys := slices.DeleteFunc(t.Keys, func(k trialKey) bool { return k.Ended(t.Now.UnixMilli()) })
-	slices.SortFunc(keys, func(a, b trialKey) int { return bytes.Compare(a.Name, b.Name) })
 	inv := &function.Invocation{
 		Code: code, Group: call.Group{Function: t.Function, Name: t.Group}, Method: t.Method, Write: manifest.Methods[t.Method].Write,
-		Argument: t.Argument, Now: t.Now, State: trialState{keys: keys},
+		Argument: t.Argument, Now: t.Now, State: StateOf(keys),
 	}
 	if t.Player != "" {
 		inv.Caller = call.Caller{Kind: call.Player, ID: t.Player}
 	}
-	return inv
-}
-
-type trialState struct {
-	noState // a guest reads only entries
-	keys    []trialKey
-}
-
-func (s trialState) find(name string) (int, bool) {
-	return slices.BinarySearchFunc(s.keys, []byte(name), func(k trialKey, name []byte) int { return bytes.Compare(k.Name, name) })
-}
-
-func (s trialState) Entry(key string) (entry.Entry, bool) {
-	if i, ok := s.find(key); ok {
-		return s.keys[i].Entry, true
-	}
-	return entry.Entry{}, false
-}
-
-func (s trialState) Entries(prefix, from string, visit func([]byte, entry.Entry) bool) {
-	first, _ := s.find(max(prefix, from))
-	for _, k := range s.keys[first:] {
-		if !bytes.HasPrefix(k.Name, []byte(prefix)) || !visit(k.Name, k.Entry) {
-			return
+	cost := TrialCost{CPU: math.MaxInt64}
+	for range 5 {
+		run := s.Run(inv)
+		if run.Err != nil {
+			return TrialCost{}, fmt.Errorf("the call failed: %w", run.Err)
 		}
+		cost = TrialCost{run.Fuel, min(cost.CPU, run.CPU)}
 	}
+	return cost, nil
 }

@@ -50,7 +50,7 @@ func (l *life) Deploy(ctx context.Context, name string, version, barrier uint64,
 func (l *life) checkImports(ctx context.Context, module sandbox.Module) *call.Error {
 	status, failure := api.Look(ctx, l.api, service.Node.Status)
 	if failure == nil && module.Needs > status.Version {
-		return call.Errorf(call.Conflict, "the module's imports need cluster version %d, and this cluster is at %d: run `tagalong upgrade finish`, or build it with the earlier release",
+		return call.Errorf(call.Conflict, "the module's imports, or its long start, need cluster version %d, and this cluster is at %d: run `tagalong upgrade finish`, or build it with the earlier release",
 			module.Needs, status.Version)
 	}
 	return failure

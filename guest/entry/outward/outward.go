@@ -16,6 +16,9 @@ import (
 // What a request has unless its function says otherwise.
 const UsualMethod, UsualContentType = "POST", "application/json"
 
+// MaxBodyBytes is the limit of a request's body, its context, or its response. Escaped for JSON, the last two fit an argument.
+const MaxBodyBytes = 128 << 10
+
 var methods = []string{"GET", "POST", "PUT", "PATCH", "DELETE"}
 
 // CheckRequest says what is wrong with the parts of a request.

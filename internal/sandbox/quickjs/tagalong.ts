@@ -47,13 +47,62 @@ export interface Returned<Argument = unknown> {
   argument: Argument;
 }
 
-export interface Method {
-  write: boolean;
-  players: Access;
-  handle(call: Call, argument: unknown): unknown;
+/** What the SDK needs of a Standard Schema (standardschema.dev), such as one by zod, Valibot or ArkType. */
+export interface Schema<Input = unknown, Output = Input> {
+  readonly "~standard": {
+    readonly validate: (value: unknown) => Verdict<Output> | Promise<Verdict<Output>>;
+    readonly jsonSchema?: { input(options: { target: string; libraryOptions: Record<string, unknown> }): unknown };
+    readonly types?: { readonly input: Input; readonly output: Output } | undefined;
+  };
 }
 
-export interface Definition {
+type Verdict<Output> = { readonly value: Output; readonly issues?: undefined } | { readonly issues: readonly Issue[] };
+
+interface Issue {
+  readonly message: string;
+  readonly path?: readonly (PropertyKey | { readonly key: PropertyKey })[] | undefined;
+}
+
+export interface Method<Argument = unknown, Result = unknown, Write extends boolean = boolean, Players extends Access = Access> {
+  write: Write;
+  players: Players;
+  schema?: Schema | undefined;
+  handle(call: Call, argument: unknown): unknown;
+  /** Only a type: what a caller sends, and what the handler returns. */
+  readonly "~types"?: { argument: Argument; result: Result };
+}
+
+/** What define gives. Clients, tests and `tagalong bindings` read a function's methods from its type. */
+export interface Defined<Name extends string = string, Methods extends Record<string, Method> = Record<string, Method>> {
+  readonly name: Name;
+  /** Only a type: each method as a caller sees it. */
+  readonly "~methods"?: {
+    [Key in keyof Methods]: {
+      write: Methods[Key]["write"];
+      players: Methods[Key]["players"];
+      argument: NonNullable<Methods[Key]["~types"]>["argument"];
+      result: Answer<NonNullable<Methods[Key]["~types"]>["result"]>;
+    };
+  };
+}
+
+/** A caller gets an empty object if a handler returns nothing. */
+type Answer<Result> = unknown extends Result ? unknown : Result extends void ? Record<string, undefined> : Json<Result>;
+
+/** What JSON makes of a type. */
+type Json<T> = unknown extends T
+  ? unknown
+  : T extends { toJSON(...key: never): infer Shown }
+    ? Shown
+    : T extends readonly unknown[]
+      ? { [Index in keyof T]: Json<T[Index]> }
+      : T extends object
+        ? { [Key in keyof T as T[Key] extends (...any: never) => unknown ? (unknown extends T[Key] ? Key : never) : Key]: Json<T[Key]> }
+        : T extends bigint
+          ? number | bigint
+          : T;
+
+export interface Definition<Methods extends Record<string, Method> = Record<string, Method>> {
   consistency: "strict" | "bounded" | "causal";
   /** How far the reads of a bounded group may lag. The default is 2000. */
   boundMs?: number;
@@ -63,11 +112,14 @@ export interface Definition {
   localKeys?: string;
   /** @deprecated It has no effect. Declare `localKeys`. */
   localWrites?: boolean;
-  /** Has the platform report every committed write, for `tagalong changes` and other readers. */
-  feed?: boolean;
+  /**
+   * Has the platform report every committed write, for `tagalong changes` and other readers. With `true` the feed keeps recent changes.
+   * A complete one drops none until its named readers have acknowledged it, and refuses writes in the end if they stay away.
+   */
+  feed?: boolean | { complete: [string, ...string[]] };
   /** Has each group deleted for good, so long after its first write. Unsent messages, kept failures and timers that ring once put that off. */
   lifespanMs?: number;
-  methods: Record<string, Method>;
+  methods: Methods;
   /** Before a group's next call, the steps that it hasn't had run in order, each once. The list may only grow, but a step's body may change. */
   migrations?: Migration[];
   /**
@@ -87,14 +139,33 @@ export interface Migration {
 /** Thrown to refuse a call. The caller gets its message. Any other exception also goes to the function's log, with its stack. */
 export class Refusal extends Error {}
 
-/** Declares a method that changes nothing. The argument is whatever the caller sent: its type is not checked. */
-export function read<Argument>(players: Access, handle: (call: Call, argument: Argument) => unknown): Method {
-  return { write: false, players, handle };
+export interface Declare<Write extends boolean> {
+  /** The handler gets what the schema makes of the argument. A call whose argument doesn't fit is refused. */
+  <Input, Output, Result, Players extends Access>(
+    players: Players,
+    schema: Schema<Input, Output>,
+    handle: (call: Call, argument: Output) => Result,
+  ): Method<Input, Result, Write, Players>;
+  /** Without a schema the argument is whatever the caller sent: its type is not checked. */
+  <Argument, Result = unknown, Players extends Access = Access>(
+    players: Players,
+    handle: (call: Call, argument: Argument) => Result,
+  ): Method<Argument, Result, Write, Players>;
 }
 
+/** Declares a method that changes nothing. */
+export const read = declaring(false);
+
 /** Declares a method that may change state, send messages and set timers. */
-export function write<Argument>(players: Access, handle: (call: Call, argument: Argument) => unknown): Method {
-  return { write: true, players, handle };
+export const write = declaring(true);
+
+function declaring<Write extends boolean>(write: Write): Declare<Write> {
+  return (players: any, ...parts: any[]): any => {
+    const [schema, handle] = typeof parts[1] === "function" ? parts : [undefined, parts[0]];
+    if (parts[0] !== handle && typeof schema?.["~standard"]?.validate !== "function") throw new TypeError("a method's schema must be a Standard Schema, such as z.object({...})");
+    if (typeof handle !== "function" || "~standard" in handle) throw new TypeError("a method needs a handler, as its last argument");
+    return { write, players, schema, handle };
+  };
 }
 
 /** Declares a step of a function's migrations. A new group needs none. */
@@ -102,9 +173,9 @@ export function migration(name: string, step: (call: Call) => void): Migration {
   return { name, step };
 }
 
-/** Declares a function. */
-export function define(name: string, definition: Definition): void {
-  if (functions.has(name)) throw new Error(`function ${name} is defined twice`);
+/** Declares a function. Export what this gives, so that clients and tests can use its type. */
+export function define<Name extends string, Methods extends Record<string, Method>>(name: Name, definition: Definition<Methods>): Defined<Name, Methods> {
+  if (host && functions.has(name)) throw new Error(`function ${name} is defined twice`);
   const settings = [
     "consistency",
     "boundMs",
@@ -125,8 +196,10 @@ export function define(name: string, definition: Definition): void {
     const ms = definition[setting] ?? 1; // the manifest has nanoseconds, and 0 for none
     if (!Number.isFinite(ms) || ms < 1e-6) throw new Error(`${name}'s ${setting} must be a number above 0: leave it out for the default`);
   }
+  if (definition.feed && definition.feed !== true && !Array.isArray(definition.feed.complete))
+    throw new Error(`${name}'s feed must be true, or { complete: [READER, ...] }`);
   if ("migrate" in definition && typeof definition.migrate !== "function") throw new Error(`${name}'s migrate must be a function`);
-  const methods = new Map(Object.entries(definition.methods));
+  const methods = new Map<string, Method>(Object.entries(definition.methods));
   if (definition.migrate) methods.set("$migrate", write("none", definition.migrate));
   if ("migrations" in definition && !Array.isArray(definition.migrations)) throw new Error(`${name}'s migrations must be an array`);
   const migrations = [...(definition.migrations ?? [])].map((each) => {
@@ -137,6 +210,7 @@ export function define(name: string, definition: Definition): void {
   });
   if (definition.migrate && migrations.length > 0) migrations.unshift("migrate");
   functions.set(name, { definition, methods, migrations });
+  return { name };
 }
 
 /** One run of a method on one group. It reads its own writes, which take effect all together or not at all. */
@@ -266,11 +340,6 @@ export interface Range {
   limit?: number;
 }
 
-declare global {
-  /** Writes to the function's log. */
-  var console: Record<"log" | "debug" | "info" | "warn" | "error", (...parts: unknown[]) => void>;
-}
-
 // The rest joins the above to the platform.
 
 /** The runtime, which is linked to the engine. It reads and writes usual JSON itself, and leaves the rest to the functions that start gives it. */
@@ -320,15 +389,13 @@ const platform = globalThis as unknown as {
   __tagalong_host: Host;
   __tagalong_manifest(): void;
   __tagalong_call(): void;
-  /** Where each line of the bundle came from, as lines of FILE:LINE. */
-  __tagalong_origins: string;
+  /** Where each line of the bundle came from: four hex digits for the index of a file, and six for a line of it. */
+  __tagalong_origins: { files: string[]; places: string };
+  console: object;
 };
 
+/** It is absent where a test imports a function's files. They can then declare methods, but not run them. */
 const host = platform.__tagalong_host;
-
-// Another copy may be of a release whose calls of the host meant something else.
-if (typeof host === "function") (host as typeof refuseCopy)(); // this is that copy
-platform.__tagalong_host = new Proxy(refuseCopy, { get: (own, key) => (Object.hasOwn(host, key) ? own : Reflect.get(own, key)) }) as unknown as Host;
 
 function refuseCopy(): never {
   const message = 'the script holds a second copy of the SDK: import it as "tagalong", and leave that out of any bundle of your own';
@@ -403,8 +470,6 @@ function storablePart(this: Record<string, unknown>, key: string, found: unknown
   }
 }
 
-host.setReplacers((_, part) => exactly(part), storablePart);
-
 /** Gives JSON that reads back as the value, or throws. */
 const storable = (value: unknown): string => JSON.stringify(value, host.replaceStored) ?? unstorable("undefined");
 
@@ -418,12 +483,10 @@ function exact(n: number): number {
   return n;
 }
 
-host.start(parse, json, storable, Symbol.iterator, [].values(), new Date(0), Symbol.toPrimitive);
-
 // A scan acts as a generator, at a fraction of the cost.
 const scans = Object.setPrototypeOf(
   {
-    next: host.next,
+    next: host?.next,
     return(value: unknown) {
       host.endScan(this);
       return { value, done: true };
@@ -453,19 +516,80 @@ function parseArgument(): unknown {
   }
 }
 
+function checked(schema: Schema, argument: unknown): unknown {
+  const verdict = settled(schema["~standard"].validate(argument));
+  if (!verdict.issues) return verdict.value;
+  const [most, { length }] = [3, verdict.issues];
+  throw new Refusal(`bad argument: ${verdict.issues.slice(0, most).map(describeIssue).join("; ")}${length > most ? `; and ${length - most} more` : ""}`);
+}
+
+/** A schema may be async, and zod's turns so when a check throws. Nothing is slow here, so its jobs run at once. */
+function settled(verdict: Verdict<unknown> | Promise<Verdict<unknown>>): Verdict<unknown> {
+  if (!(verdict instanceof Promise)) return verdict;
+  let outcome = (): Verdict<unknown> => raise(new Error("the method's schema waits for something that never comes"));
+  verdict.then(
+    (given) => (outcome = () => given),
+    (reason) => (outcome = () => raise(reason)),
+  );
+  host.settle();
+  return outcome();
+}
+
+function raise(reason: unknown): never {
+  throw reason;
+}
+
+/**
+ * Libraries such as zod prepare each part of a schema at its first few uses. Every call starts from one snapshot,
+ * so each would pay for that again. See journal/decisions/functions/schemas.md.
+ */
+function warmUp(schema: Schema): void {
+  let sample: unknown = {};
+  attempt(() => (sample = skeleton(schema["~standard"].jsonSchema?.input({ target: "draft-07", libraryOptions: { unrepresentable: "any" } })) ?? {}));
+  for (let i = 0; i < 3; i++) attempt(() => settled(schema["~standard"].validate(sample)));
+}
+
+/** Gives a value with all the objects and arrays of a JSON Schema, and null for the rest, so that few of the script's own checks run. */
+function skeleton(shape: any): unknown {
+  if (shape?.properties) return Object.fromEntries(Object.entries(shape.properties).map(([key, part]) => [key, skeleton(part)]));
+  return shape?.items ? [shape.items].flat().map(skeleton) : shape?.anyOf ? skeleton(shape.anyOf[0]) : null;
+}
+
+function attempt(run: () => unknown): void {
+  try {
+    run();
+  } catch {}
+}
+
+/** Names the field as a script would: items[2].count. */
+function describeIssue({ message, path = [] }: Issue): string {
+  let field = "";
+  for (const step of path) {
+    const key = typeof step === "object" ? step.key : step;
+    field += typeof key === "number" ? `[${key}]` : field ? `.${String(key)}` : String(key);
+  }
+  return field ? `${field}: ${message}` : message;
+}
+
 function explain(error: unknown): string {
   if (!(error instanceof Error)) return String(error);
   if (error instanceof Refusal) return error.message;
-  const origins = platform.__tagalong_origins.split("\n");
-  return `${error}\n${error.stack ?? ""}`.replace(/bundle\.js:(\d+):\d+/g, (place, line) => origins[line - 1] || place);
+  return `${error}\n${error.stack ?? ""}`.replace(/bundle\.js:(\d+):\d+/g, (place, line) => originOf(+line) ?? place);
 }
 
-platform.__tagalong_call = () => {
+function originOf(line: number): string | undefined {
+  const { files, places } = platform.__tagalong_origins;
+  const place = places.slice(10 * line - 10, 10 * line);
+  const file = files[parseInt(place.slice(0, 4), 16)];
+  return file ? `${file}:${parseInt(place.slice(4), 16)}` : undefined;
+}
+
+function serve(): void {
   try {
     const name = host.input(Field.Method);
     const method = functions.get(host.input(Field.Export))?.methods.get(name);
     if (!method) throw new Refusal(`there is no method ${name}`);
-    const result = method.handle(call, parseArgument());
+    const result = method.handle(call, method.schema ? checked(method.schema, parseArgument()) : parseArgument());
     if (result instanceof Promise) throw new Refusal("a handler can't be async: there is nothing to wait for");
     if (generators[0]!.isPrototypeOf(result as object) || generators[1]!.isPrototypeOf(result as object)) {
       throw new Refusal("a handler's result can't be a generator or a scan, which nothing would run: spread it into an array");
@@ -476,9 +600,9 @@ platform.__tagalong_call = () => {
     if (error instanceof Error && !(error instanceof Refusal)) host.crash(String(error), explain(error));
     else host.fail(explain(error));
   }
-};
+}
 
-platform.__tagalong_manifest = () => {
+function declareAll(): void {
   const declare = ([name, { write, players }]: [string, Method]) => {
     const access = ["none", "own", "any"].indexOf(players);
     if (access < 0) throw new Error(`method ${name} must be declared by read or write, for "none", "own" or "any" players`);
@@ -492,17 +616,17 @@ platform.__tagalong_manifest = () => {
       deadline_ns: Math.round((definition.deadlineMs ?? 0) * 1e6),
       local_keys: definition.localKeys,
       local_writes: definition.localWrites,
-      feed: definition.feed,
+      feed: definition.feed ? true : undefined,
+      feed_readers: typeof definition.feed === "object" ? definition.feed?.complete : undefined,
       lifespan_ns: BigInt(Math.round((definition.lifespanMs ?? 0) * 1e6)), // a number past 2^53 would get an exponent
       migrations,
       methods: Object.fromEntries([...methods].map(declare)),
     },
   ]);
+  const schemas = [...functions.values()].flatMap(({ methods }) => [...methods.values()].flatMap((method) => method.schema ?? []));
+  new Set(schemas).forEach(warmUp);
   host.result(Object.fromEntries(manifests));
-};
-
-// The engine's own generator was seeded before the snapshot, and would repeat itself in every call.
-Math.random = host.random;
+}
 
 function describe(part: unknown): string {
   try {
@@ -516,4 +640,14 @@ function log(...parts: unknown[]): void {
   host.log(parts.map(describe).join(" "));
 }
 
-globalThis.console = { log, debug: log, info: log, warn: log, error: log };
+if (host) {
+  // Another copy may be of a release whose calls of the host meant something else.
+  if (typeof host === "function") (host as typeof refuseCopy)(); // this is that copy
+  platform.__tagalong_host = new Proxy(refuseCopy, { get: (own, key) => (Object.hasOwn(host, key) ? own : Reflect.get(own, key)) }) as unknown as Host;
+  host.setReplacers((_, part) => exactly(part), storablePart);
+  host.start(parse, json, storable, Symbol.iterator, [].values(), new Date(0), Symbol.toPrimitive);
+  platform.__tagalong_call = serve;
+  platform.__tagalong_manifest = declareAll;
+  platform.console = { log, debug: log, info: log, warn: log, error: log };
+  Math.random = host.random; // the engine's own generator was seeded before the snapshot, and would repeat itself in every call
+}

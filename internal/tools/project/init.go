@@ -21,6 +21,11 @@ import (
 //go:embed all:templates
 var templates embed.FS
 
+// scriptSDK is what a script's editor and tests need besides quickjs.SDK.
+//
+//go:embed sdk/*.ts
+var scriptSDK embed.FS
+
 // sdkDir holds a scaffold's copy of the SDK.
 const sdkDir = "sdk"
 
@@ -41,6 +46,7 @@ func Init(dir string) error {
 // InitTypeScript is Init for a function in TypeScript.
 func InitTypeScript(dir string) error {
 	files := scaffold{path.Join(sdkDir, "tagalong.ts"): []byte(quickjs.SDK)}
+	files.add(scriptSDK, "sdk", sdkDir)
 	files.add(templates, "templates/typescript", ".")
 	return files.write(dir)
 }

@@ -3,15 +3,11 @@ package project
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"unicode/utf16"
 
@@ -24,7 +20,7 @@ import (
 // entryPoint gives the name of a folder's main script, if it has one.
 func entryPoint(dir string) string {
 	for _, name := range []string{"main.ts", "main.js"} {
-		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+		if exists(filepath.Join(dir, name)) {
 			return name
 		}
 	}
@@ -32,37 +28,46 @@ func entryPoint(dir string) string {
 }
 
 func compileScript(ctx context.Context, dir string) ([]byte, error) {
+	if exists(filepath.Join(dir, "package.json")) { // the script may import what that lists
+		if err := install(ctx, dir, engine); err != nil {
+			return nil, err
+		}
+	}
 	script, err := bundle(dir)
 	if err != nil {
 		return nil, err
 	}
-	engine, err := readEngine(ctx, dir)
+	needed, err := globalsIn(script)
+	if err == nil {
+		err = install(ctx, dir, append(packagesOf(needed), engine)...)
+	}
+	if err == nil && len(needed) > 0 {
+		script, err = bundle(dir, needed...)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return quickjs.Link(engine, script)
-}
-
-// readEngine installs the folder's packages if the engine, which is one of them, is missing.
-func readEngine(ctx context.Context, dir string) ([]byte, error) {
-	file := filepath.Join(dir, "node_modules", quickjs.Package, quickjs.File)
-	if engine, err := os.ReadFile(file); !errors.Is(err, fs.ErrNotExist) {
-		return engine, err
-	}
-	install := exec.CommandContext(ctx, "npm", "install", "--prefix", ".", "--ignore-scripts", "--no-audit", "--no-fund",
-		"--include=dev", "--save-dev", "--save-exact", quickjs.Package+"@"+quickjs.Version)
-	install.Dir = dir
-	if err := runTool(install); err != nil {
+	binary, err := os.ReadFile(filepath.Join(engine.find(dir), quickjs.File))
+	if err != nil {
 		return nil, err
 	}
-	return os.ReadFile(file)
+	return quickjs.Link(binary, script)
 }
 
-// bundle joins a folder's scripts and the SDK into one script, and notes where each of its lines came from.
-func bundle(dir string) ([]byte, error) {
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// bundle joins a folder's scripts, the SDK and some of the web's globals into one script, and notes where each of its lines came from.
+func bundle(dir string, globals ...webGlobal) ([]byte, error) {
+	imports := `import "tagalong/builtins/main";`
+	for _, g := range globals {
+		imports += `import "tagalong/builtins/` + g.file + `";`
+	}
 	built := esbuild.Build(esbuild.BuildOptions{
 		AbsWorkingDir: dir,
-		Stdin:         &esbuild.StdinOptions{Contents: `import "tagalong/builtins"; import "tagalong"; import "./` + entryPoint(dir) + `"`, ResolveDir: dir},
+		Stdin:         &esbuild.StdinOptions{Contents: imports + `import "tagalong"; import "./` + entryPoint(dir) + `"`, ResolveDir: dir},
 		Bundle:        true,
 		Format:        esbuild.FormatIIFE,
 		Target:        esbuild.ES2023,
@@ -72,7 +77,7 @@ func bundle(dir string) ([]byte, error) {
 		Sourcemap:     esbuild.SourceMapExternal,
 		Metafile:      true,
 		LogOverride:   map[string]esbuild.LogLevel{directEval: esbuild.LogLevelWarning},
-		Plugins:       []esbuild.Plugin{{Name: "sdk", Setup: provideSDK}, {Name: "builtins", Setup: provideBuiltins}},
+		Plugins:       []esbuild.Plugin{{Name: "sdk", Setup: provideSDK}, {Name: "builtins", Setup: provideBuiltins}, {Name: "encoding", Setup: avoidBrowserEncoding}},
 	})
 	if faults := append(built.Errors, refuseEvals(built)...); len(faults) > 0 {
 		messages := esbuild.FormatMessages(faults, esbuild.FormatMessagesOptions{Kind: esbuild.ErrorMessage})
@@ -87,17 +92,15 @@ func bundle(dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var origins strings.Builder
+	origins := origins{indexes: map[string]int{}}
 	textAt := originalText(sources)
 	for i, line := range bytes.Split(script, []byte("\n")) {
-		if file, _, number, column, ok := sources.Source(i+1, len(line)-len(bytes.TrimLeft(line, " "))); ok {
-			fmt.Fprintf(&origins, "%s:%d", file, number)
-			// The bundler declares all of a file's top level by var, which may be read as undefined before it is defined.
-			if bytes.HasPrefix(line, []byte("  var ")) && isLexical(textAt(file, number, column)) {
-				copy(line, "  let ")
-			}
+		file, _, number, column, ok := sources.Source(i+1, len(line)-len(bytes.TrimLeft(line, " ")))
+		origins.add(file, number)
+		// The bundler declares all of a file's top level by var, which may be read as undefined before it is defined.
+		if ok && bytes.HasPrefix(line, []byte("  var ")) && isLexical(textAt(file, number, column)) {
+			copy(line, "  let ")
 		}
-		origins.WriteByte('\n')
 	}
 	if script, err = restoreNames(script); err != nil {
 		return nil, err
@@ -105,7 +108,7 @@ func bundle(dir string) ([]byte, error) {
 	if script, err = screenEvals(script); err != nil {
 		return nil, err
 	}
-	return append(restoreNamespaces(script), "globalThis.__tagalong_origins = "+strconv.Quote(origins.String())...), nil
+	return append(restoreNamespaces(script), origins.statement()...), nil
 }
 
 var declaration = regexp.MustCompile(`^(?:export\s+)?(?:const((?:\s|/\*.*?\*/)+enum)?|let|default|(?:abstract\s+)?class)(?:[^\w$]|$)`)
@@ -151,14 +154,13 @@ func provideSDK(build esbuild.PluginBuild) {
 }
 
 func provideBuiltins(build esbuild.PluginBuild) {
-	build.OnResolve(esbuild.OnResolveOptions{Filter: `^tagalong/builtins$`}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
-		return esbuild.OnResolveResult{Path: "main.ts", Namespace: "builtins"}, nil
-	})
-	build.OnResolve(esbuild.OnResolveOptions{Filter: `.`, Namespace: "builtins"}, func(args esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+	resolve := func(args esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
 		return esbuild.OnResolveResult{Path: path.Base(args.Path) + ".ts", Namespace: "builtins"}, nil
-	})
+	}
+	build.OnResolve(esbuild.OnResolveOptions{Filter: `^tagalong/builtins/`}, resolve)
+	build.OnResolve(esbuild.OnResolveOptions{Filter: `^\./`, Namespace: "builtins"}, resolve)
 	build.OnLoad(esbuild.OnLoadOptions{Filter: `.`, Namespace: "builtins"}, func(args esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
 		source, err := quickjs.Builtins.ReadFile("builtins/" + args.Path)
-		return esbuild.OnLoadResult{Contents: new(string(source)), Loader: esbuild.LoaderTS}, err
+		return esbuild.OnLoadResult{Contents: new(string(source)), Loader: esbuild.LoaderTS, ResolveDir: build.InitialOptions.AbsWorkingDir}, err
 	})
 }

@@ -1,0 +1,1 @@
+import "tagalong-core-js/modules/web.structured-clone.js";
