@@ -17,12 +17,11 @@ const never = history.Time(math.MaxInt64)
 type causalWrite struct {
 	*request
 	past     past         // ends in the write itself; zero until it begins
-	doubtAt  history.Time // from when it may have vanished, or taken another place in the order
+	doubtAt  history.Time // from when it may have vanished with a sheet
 	required bool         // in the final state
 	shared   bool         // several clients sent it
 	cosent   []past       // what those after the first knew when they did
-	next     []succession // in a careful group
-	localCas siteRun      // see swaps.go
+	next     []succession
 }
 
 // narrow leaves in a shared write's past only what all its senders so far knew, since any one's run may be the one that counts.
@@ -36,9 +35,8 @@ func (w *causalWrite) narrow() {
 type session struct {
 	past   past
 	counts map[key]int64        // the last that it saw
-	last   map[key]*causalWrite // that it made or saw, in a careful group
+	last   map[key]*causalWrite // that it made or saw
 	fragile
-	keptSeen
 }
 
 // attempt is an operation on a causal group.
@@ -56,19 +54,14 @@ type attempt struct {
 // its own writes, those that it read, and all that they in turn depended on.
 type causalCheck struct {
 	*group
-	keys     map[key]*causalKey
-	forks    int32
-	lossAt   *history.Time // from when a write may be gone; found when first needed
-	all      []*request
-	kept     []keptWrite
-	sessions map[uint64]*session // by client
+	keys   map[key]*causalKey
+	forks  int32
+	lossAt *history.Time // from when a write may be gone; found when first needed
+	all    []*request
 }
 
 func (g *group) causal(ctx context.Context, requests []*request) *Finding {
 	c := &causalCheck{group: g, keys: map[key]*causalKey{}, all: requests}
-	if found := c.findKept(); found != nil {
-		return found
-	}
 	attempts := c.attempts(requests)
 	byEnd := slices.Clone(attempts)
 	slices.SortStableFunc(byEnd, func(a, b *attempt) int { return cmp.Compare(a.end(), b.end()) })
@@ -96,7 +89,7 @@ func (g *group) causal(ctx context.Context, requests []*request) *Finding {
 			found, first = wrong, k
 		}
 	}
-	if found == nil && g.careful {
+	if found == nil {
 		found = g.readingWrites(ctx, requests)
 	}
 	return found
@@ -108,7 +101,7 @@ func (a *attempt) end() history.Time { return max(a.op.End, a.op.Start+1) }
 func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 	for _, r := range requests {
 		var write *causalWrite
-		if r.verb != unmodelled && r.verb != getAll {
+		if r.verb != unmodelled && r.verb != flush && r.verb != getAll {
 			if c.keys[r.key] == nil {
 				c.keys[r.key] = newCausalKey(r.key, c.initial[r.key], c.sample.lasts)
 			}
@@ -129,7 +122,6 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 	slices.SortStableFunc(attempts, func(a, b *attempt) int { return cmp.Compare(a.op.Start, b.op.Start) })
 
 	sessions, latest := map[uint64]*session{}, map[uint64]*attempt{}
-	c.sessions = sessions
 	for i, a := range attempts {
 		client := a.op.Client
 		if sessions[client] == nil || client == 0 {
@@ -149,9 +141,9 @@ func (c *causalCheck) attempts(requests []*request) (attempts []*attempt) {
 	return attempts
 }
 
-// tooLate reports whether an attempt can only have been a repeat, since another had been answered by then.
+// tooLate reports whether an attempt can only have been a repeat, since another had been answered by then. A site may know nothing of that.
 func (c *causalCheck) tooLate(r *request, op *history.Op) bool {
-	return c.careful && r.fate == done && r.answer.End+2*c.clockError < op.Start
+	return !r.portable && r.fate == done && r.answer.End+2*c.clockError < op.Start
 }
 
 // classify says how far a request can be relied on as a write, or gives nil if it wrote nothing.
@@ -159,35 +151,14 @@ func (c *causalCheck) classify(r *request) *causalWrite {
 	if !r.writes() || r.fate == rejected {
 		return nil
 	}
-	w := &causalWrite{request: r, doubtAt: never}
-	// Sites may have decided its attempts differently, and only one of them counts. Even a lone one's local run may not.
-	reruns := !c.careful && (len(r.attempts) > 1 || r.attempts[0].Local)
-	if r.verb == cas && r.fate == done && !reruns {
+	if r.verb == cas && r.fate == done {
 		if o, err := r.outcome(r.answer.Result); err == nil && o.refused {
 			return nil
 		}
 	}
-	savedAt := never
-	for _, op := range r.attempts {
-		if op.Code == "" && !op.Local {
-			savedAt = min(savedAt, op.End)
-		}
-	}
-	for _, loss := range c.losses {
-		for _, op := range r.attempts {
-			heldThere := mayHaveRun(op) && (!op.Local || op.Node == loss.Node)
-			if slack := 2 * c.clockError; heldThere && op.Start-slack <= loss.End && loss.Start-slack <= savedAt {
-				w.doubtAt = min(w.doubtAt, loss.Start-slack)
-			}
-		}
-	}
-	if i := slices.IndexFunc(r.attempts, wasKept); i >= 0 {
-		w.doubtAt = min(w.doubtAt, r.attempts[i].Start-2*c.clockError)
-	}
-	if r.rival && !c.careful || r.verb == cas && reruns {
-		w.localCas = w.siteRun()
-		w.doubtAt = math.MinInt64
-		return w
+	w, savedAt := &causalWrite{request: r, doubtAt: c.doubtFrom(r)}, r.savedAt()
+	if savedAt < w.doubtAt {
+		w.doubtAt = never
 	}
 	w.required = savedAt != never || r.fate == done && w.doubtAt == never
 	return w
@@ -213,18 +184,21 @@ func (c *causalCheck) begin(a *attempt) {
 // finish checks an answer against what its client knew, and adds what the answer taught it.
 func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	if a.op.Code == call.SessionLost {
-		a.session.fragile = nil
+		a.session.forgetFragile()
 		return c.explainLoss(a)
 	}
-	if a.op.Code == "" {
-		c.meetKept(a)
+	if a.op.Code == call.StaleID {
+		return c.explainStale(a)
 	}
 	if a.op.Code != "" || a.verb == unmodelled {
 		return nil
 	}
 	s := a.session
-	if a.writes() && !a.op.Local {
+	if a.verb == flush || a.writes() && !a.op.Local {
 		s.require()
+	}
+	if found = c.checkNotStale(a); found != nil || a.verb == flush {
+		return found
 	}
 	knew, met := s.past, []*causalWrite{a.write}
 	if a.write != nil {
@@ -269,7 +243,7 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	slices.SortFunc(views, func(a, b view) int { return compareKeys(a.key, b.key) })
 	for _, v := range views {
 		if !v.key.counter {
-			source, wrong := v.checkValue(append(v.replacing(knew), v.fragile...))
+			source, wrong := v.checkValue(append(v.known(knew, v.until, nil), v.fragile...))
 			if wrong != nil {
 				return wrong
 			}
@@ -285,12 +259,10 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	}
 	for _, v := range views {
 		switch {
-		case v.key.counter && a.write != nil && len(a.write.cosent) > 0: // the result may be that of another sender's run
-			found = v.checkCount(a.write.past, &session{}, false)
 		case v.key.counter:
 			found = v.checkCount(learned, s, a.alone)
 		case a.verb == getAll:
-			_, found = v.checkValue(v.replacing(learned))
+			_, found = v.checkValue(v.known(learned, v.until, nil))
 		}
 		if found != nil {
 			return found
@@ -305,7 +277,7 @@ func (c *causalCheck) finish(a *attempt) (found *Finding) {
 	}
 	for _, w := range met {
 		// A repeat's run may be older than all that its client has seen since.
-		if c.careful && a.alone && w != nil && !w.key.counter && (w != a.write || a.op == a.attempts[0] && !w.shared) {
+		if a.alone && w != nil && !w.key.counter && (w != a.write || a.op == a.attempts[0] && !w.shared && !a.op.GivenUp) {
 			s.meet(w, a.op)
 		}
 	}

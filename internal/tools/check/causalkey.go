@@ -18,12 +18,11 @@ type causalKey struct {
 	lasts   history.Time            // see sample
 	writes  []*causalWrite          // by start
 	byValue map[cell][]*causalWrite // of a register, by start
-	swapped map[cell][]*causalWrite // by their old values; see swaps.go
 	takes   []*causalWrite
 	newest  *causalWrite // the last to be placed, which nothing can have replaced, if no other gives its value
 	begun   []totals     // of a counter: the sums of writes[:i]
 	chains  map[int32][]link
-	doubtAt history.Time // the first of its writes'
+	highest string // of the stamps so far placed
 	finals  []view
 }
 
@@ -32,24 +31,21 @@ type totals struct{ up, down int64 }
 
 func (t totals) plus(n int64) totals { return totals{t.up + max(n, 0), t.down + min(n, 0)} }
 
-// link is a write in its chain, with the sums of the chain's certain writes up to it.
+// link is a write in its chain, with the sums of the chain's writes up to it.
 type link struct {
 	*causalWrite
-	certain totals
+	sums totals
 }
 
 func newCausalKey(k key, initial cell, lasts history.Time) *causalKey {
-	return &causalKey{key: k, initial: initial, lasts: lasts, byValue: map[cell][]*causalWrite{}, swapped: map[cell][]*causalWrite{}, chains: map[int32][]link{}, doubtAt: never}
+	return &causalKey{key: k, initial: initial, lasts: lasts, byValue: map[cell][]*causalWrite{}, chains: map[int32][]link{}}
 }
 
 // expect takes in a write before the replay, since with unsure clocks a read may seem to end before its source began.
 func (h *causalKey) expect(w *causalWrite) {
-	h.writes, h.doubtAt = append(h.writes, w), min(h.doubtAt, w.doubtAt)
+	h.writes = append(h.writes, w)
 	if w.verb == take {
 		h.takes = append(h.takes, w)
-	}
-	if w.localCas == swappedThere {
-		h.swapped[w.old] = append(h.swapped[w.old], w)
 	}
 	if !h.key.counter {
 		h.byValue[w.new] = append(h.byValue[w.new], w)
@@ -60,15 +56,14 @@ func (h *causalKey) place(w *causalWrite) {
 	chain := h.chains[w.past.own.chain]
 	next := link{causalWrite: w}
 	if len(chain) > 0 {
-		next.certain = chain[len(chain)-1].certain
+		next.sums = chain[len(chain)-1].sums
 	}
-	if w.doubtAt == never {
-		next.certain = next.certain.plus(w.n)
-	}
+	next.sums = next.sums.plus(w.n)
 	h.chains[w.past.own.chain] = append(chain, next)
-	if h.newest = nil; len(h.byValue[w.new]) == 1 && w.new != h.initial && w.new.set && w.localCas != refusedThere {
+	if h.newest = nil; len(h.byValue[w.new]) == 1 && w.new != h.initial && w.new.set && (w.stamp == "" || w.stamp > h.highest) {
 		h.newest = w
 	}
+	h.highest = max(h.highest, w.stamp)
 }
 
 // within visits each chain's part in a past.
@@ -92,11 +87,11 @@ func (h *causalKey) within(p past, visit func([]link)) {
 	}
 }
 
-// known gives the last write of each chain that a past holds and can rely on.
-func (h *causalKey) known(p past, until history.Time) (writes []*causalWrite) {
+// known gives the last write of each chain that a past holds and can rely on, other than one that may be nil.
+func (h *causalKey) known(p past, until history.Time, except *causalWrite) (writes []*causalWrite) {
 	h.within(p, func(chain []link) {
 		for _, l := range slices.Backward(chain) {
-			if l.doubtAt > until {
+			if l.doubtAt > until && l.causalWrite != except {
 				writes = append(writes, l.causalWrite)
 				return
 			}
@@ -144,7 +139,7 @@ func latestFirst(a, b *causalWrite) int {
 
 // mayShow reports whether a write had begun, and none of the known ones had replaced it.
 func (v view) mayShow(w *causalWrite, known []*causalWrite) bool {
-	return w.start <= v.until && (w.doubtAt <= v.until || !slices.ContainsFunc(known, w.precedes)) && (w.localCas != refusedThere || v.mayHaveSwapped(w))
+	return w.start <= v.until && !slices.ContainsFunc(known, w.precedes)
 }
 
 // expired reports whether the view shows an absence that a write's expiry can explain.
@@ -158,24 +153,26 @@ func (v view) expired(known []*causalWrite) bool {
 }
 
 func (w *causalWrite) precedes(other *causalWrite) bool {
-	return w != other && w.past.own.position > 0 && w.start <= other.start && other.past.holds(w.past.own)
+	if w.stamp != "" && other.stamp != "" {
+		return other.outstamps(w.request)
+	}
+	return w != other && !(other.portable && other.settled()) && w.past.own.position > 0 && w.start <= other.start && other.past.holds(w.past.own)
 }
 
 // checkCount demands that a count holds the adds that its client knew of, and no more than had begun.
 func (v view) checkCount(knew past, s *session, remember bool) *Finding {
 	if len(v.takes) > 0 {
 		return v.checkTaken(func(w *causalWrite) bool {
-			return w.doubtAt == never && w.past.own.position > 0 && knew.holds(w.past.own)
+			return w.past.own.position > 0 && knew.holds(w.past.own)
 		})
 	}
 	begun := v.begunBy(v.until)
-	fragile := v.fragile.totals()
-	least, most := v.initial.n+begun.down+fragile.up, v.initial.n+begun.up+fragile.down
+	least, most := v.initial.n+begun.down, v.initial.n+begun.up
 	v.within(knew, func(chain []link) {
-		certain := chain[len(chain)-1].certain
-		least, most = least+certain.up, most+certain.down
+		sums := chain[len(chain)-1].sums
+		least, most = least+sums.up, most+sums.down
 	})
-	if last, ok := s.counts[v.key]; ok && begun.down == 0 && v.until < v.doubtAt {
+	if last, ok := s.counts[v.key]; ok && begun.down == 0 {
 		least = max(least, last)
 	}
 	if v.seen.n < least || v.seen.n > most {
@@ -229,7 +226,7 @@ func (h *causalKey) checkFinal(ctx context.Context) *Finding {
 		}
 	}
 	if !h.key.counter {
-		_, wrong := v.checkValue(append(last, h.swapped[v.seen]...))
+		_, wrong := v.checkValue(last)
 		return wrong
 	}
 	if len(h.takes) > 0 {
@@ -240,7 +237,7 @@ func (h *causalKey) checkFinal(ctx context.Context) *Finding {
 	for _, w := range h.writes {
 		if w.required {
 			sum += w.n
-		} else if !slices.ContainsFunc(w.attempts, wasKept) {
+		} else {
 			optional.add(w.action, w.start)
 		}
 	}

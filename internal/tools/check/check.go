@@ -52,7 +52,8 @@ type circumstances struct {
 	clockError history.Time
 	losses     []history.DiskLoss
 	restored   bool
-	noLocal    []string     // the functions with no local writes
+	eras       []history.NewEra
+	functions  map[string]history.Function
 	wasted     atomic.Int64 // nanoseconds, on groups that did not pass
 }
 
@@ -67,8 +68,14 @@ func (c *circumstances) note(record history.Record) {
 	if record.Header != nil {
 		c.clockError = max(c.clockError, history.Time(record.Header.ClockError))
 	}
-	if record.Function != nil && record.Function.NoLocalWrites {
-		c.noLocal = append(c.noLocal, record.Function.Name)
+	if record.Function != nil {
+		if c.functions == nil {
+			c.functions = map[string]history.Function{}
+		}
+		c.functions[record.Function.Name] = *record.Function
+	}
+	if record.NewEra != nil {
+		c.eras = append(c.eras, *record.NewEra)
 	}
 	c.restored = c.restored || record.Restore != nil
 	if record.DiskLoss != nil {
@@ -84,7 +91,7 @@ func (c *circumstances) judge(ctx context.Context, records []history.Record, opt
 		if g == nil {
 			function, _, _ := strings.Cut(name, "/")
 			g = &group{circumstances: c, Group: history.Group{Name: name}, sample: samples[function], room: cmp.Or(options.room, defaultRoom)}
-			g.careful, groups[name] = slices.Contains(c.noLocal, function), g
+			g.function, groups[name] = c.functions[function], g
 		}
 		return g
 	}
@@ -124,6 +131,7 @@ type group struct {
 	*circumstances
 	history.Group
 	sample   sample
+	function history.Function
 	ops      []*history.Op
 	changes  []*history.Change // as they were read
 	dumps    []*history.Dump
@@ -131,7 +139,6 @@ type group struct {
 	listings listings
 	room     int  // see Options
 	loose    bool // see loosely
-	careful  bool // see careful.go
 }
 
 // readingTime is what a check is allowed for the size of the answers, before any search.
@@ -174,7 +181,7 @@ func (g *group) consistent(ctx context.Context, requests []*request) *Finding {
 		rules = g.causal
 	}
 	found := rules(ctx, requests)
-	if found == nil || found.Rule == Undecided {
+	if found == nil || found.Rule == Undecided || found.Rule == ValidRequest {
 		return found
 	}
 	for _, suspect := range []struct {

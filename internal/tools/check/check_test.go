@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -29,9 +30,13 @@ func parse(t *testing.T, name string, level call.Level, script string) []history
 		case "initial":
 			group.Initial = []byte(f[1])
 			continue
-		case "careful":
+		case "no-local-keys", "partly-stamped":
 			function, _, _ := strings.Cut(name, "/")
-			records = append(records, history.Record{Function: &history.Function{Name: function, NoLocalWrites: true}})
+			records = append(records, history.Record{Function: &history.Function{Name: function, NoLocalWrites: f[0] == "no-local-keys", PartlyStamped: f[0] == "partly-stamped"}})
+			continue
+		case "era":
+			function, group, _ := strings.Cut(f[1], "/")
+			records = append(records, history.Record{NewEra: &history.NewEra{Function: function, Group: group, Start: at(f[2])}})
 			continue
 		case "clocks":
 			records = append(records, history.Record{Header: &history.Header{ClockError: time.Duration(at(f[1]))}})
@@ -56,8 +61,12 @@ func parse(t *testing.T, name string, level call.Level, script string) []history
 				op.Epoch = number(value)
 			case "v":
 				op.Version = number(value)
-			case "kept":
-				op.Kept = true
+			case "stamp":
+				op.ID = fmt.Sprintf("00000000-%04x-7000-8000-000000000000", number(value))
+			case "raised":
+				op.Raised = true
+			case "given-up":
+				op.GivenUp = true
 			default:
 				op.Local, op.Final = op.Local || name == "local", op.Final || name == "final"
 			}
@@ -211,7 +220,7 @@ var scripts = []struct {
 		0 10 11 get {"key":"k"} {"value":"a"} final`},
 	{"write sent again by a library", "kv/g", call.Causal, Durable, `
 		1 0 1 put {"key":"k","value":"a"} {}
-		1 2 3 put {"key":"k","value":"b"} {} id=x local
+		1 2 3 put {"key":"k","value":"b"} no_answer id=x
 		«2|0» 5 6 put {"key":"k","value":"b"} {} id=x
 		0 10 11 get {"key":"k"} {"value":"a"} final`},
 	{"shared write follows what all its senders saw", "kv/g", call.Causal, Durable, `
@@ -229,7 +238,7 @@ var scripts = []struct {
 		1 0 1 put {"key":"question","value":"q"} {}
 		1 2 3 put {"key":"answer","value":"a"} {} id=x
 		3 5 6 dump {} {"values":{"answer":"a"},"counts":{}}
-		2 «4|7» 8 put {"key":"answer","value":"a"} {} id=x`},
+		2 «2|7» 8 put {"key":"answer","value":"a"} {} id=x`},
 	{"sender of a shared write keeps its own past", "kv/g", call.Causal, CausalOrder, `
 		1 0 1 put {"key":"question","value":"q"} {}
 		1 2 5 put {"key":"answer","value":"a"} {} id=x
@@ -240,73 +249,12 @@ var scripts = []struct {
 		2 1 2 put {"key":"k","value":"a"} {} id=x
 		«3|2» 4 5 put {"key":"k","value":"b"} {}
 		0 6 7 get {"key":"k"} {"value":"a"} final`},
-	{"result of another sender's run", "kv/g", call.Causal, CausalOrder, `
+	{"shared add misses a saved one", "kv/g", call.Causal, CausalOrder, `
 		1 0 1 add {"key":"k","n":5} {"count":5}
-		1 2 5 add {"key":"k","n":1} {"count":1} id=x
-		2 «3 4|6 7» add {"key":"k","n":1} {"count":1} id=x`},
-	{"local write lost without its disk", "kv/g", call.Causal, Durable, `
-		1 0 1 add {"key":"k","n":1} {"count":1} node=a local
-		wipe «a|b» 2
-		0 4 5 count {"key":"k"} {"count":0} final`},
-	{"local write lost though sent again", "kv/g", call.Causal, Durable, `
-		1 0 1 add {"key":"k","n":1} {"count":1} id=x node=a local
-		wipe a 2
-		1 3 4 add {"key":"k","n":1} {"count":1} id=x node=b
-		0 5 6 count {"key":"k"} {"count":«1|0»} final`},
-	{"session misses its lost add untold", "kv/g", call.Causal, CausalOrder, `
-		1 0 1 add {"key":"k","n":1} {"count":1} node=a local
-		wipe a 2
-		1 3 4 count {"key":"k"} «session_lost|session_behind»
-		1 5 6 count {"key":"k"} {"count":0}`},
-	{"session misses a lost put that it read", "kv/g", call.Causal, CausalOrder, `
-		1 0 1 put {"key":"k","value":"a"} {} node=a local
-		2 2 3 get {"key":"k"} {"value":"a"}
-		wipe a 4
-		«3|2» 5 6 get {"key":"k"} {"value":null}`},
-	{"saved write outlasts its lost cause", "kv/g", call.Causal, Durable, `
-		1 0 1 put {"key":"cause","value":"a"} {} node=a local
-		wipe a 2
-		1 3 4 put {"key":"effect","value":"b"} «session_lost|{}»
-		0 5 6 get {"key":"cause"} {"value":null} final`},
-	{"session lost with every write saved", "kv/g", call.Causal, ValidRequest, `
-		1 0 1 put {"key":"k","value":"a"} {} node=a «local|»
-		wipe a 2
-		1 3 4 get {"key":"k"} session_lost`},
-	{"write kept though its ID was its own", "kv/g", call.Causal, Durable, `
-		1 0 1 put {"key":"j","value":"a"} {} id=«x|y» node=b
-		2 2 3 put {"key":"k","value":"b"} {} id=x node=a local kept`},
-	{"write kept though its disk was sound", "kv/g", call.Causal, Durable, `
-		1 0 1 put {"key":"k","value":"b"} {} node=a local kept
-		wipe «a|b» 2`},
-	{"spend kept though it rests on saved writes", "inventory/g", call.Causal, Durable, `
-		1 0 1 grant {"item":"a","n":5} {"count":5} node=a «local|»
-		1 2 3 spend {"item":"a","n":2} {"count":3} node=a local kept`},
-	{"kept write lost though its repeat was saved", "inventory/g", call.Causal, Durable, `
-		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
-		1 2 3 spend {"item":"a","n":2} {"count":3} id=x node=a local kept
-		0 4 5 spend {"item":"a","n":2} «function_error|{"count":3}» id=x node=b
-		0 6 7 list {} {"items":{"a":5}} final`},
-	{"kept write takes effect", "inventory/g", call.Causal, Durable, `
-		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
-		1 2 3 spend {"item":"a","n":2} {"count":3} node=a local kept
-		0 4 5 list {} {"items":{"a":«5|3»}} final`},
-	{"session misses its kept write untold", "inventory/g", call.Causal, CausalOrder, `
-		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
-		1 2 3 spend {"item":"a","n":2} {"count":3} id=x node=a local kept
-		1 4 5 list {} «session_lost|session_behind»
-		1 6 7 list {} {"items":{"a":5}} node=b`},
-	{"session lost far from a kept write", "inventory/g", call.Causal, ValidRequest, `
-		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
-		1 2 3 spend {"item":"a","n":2} {"count":3} id=x node=a local kept
-		2 4 5 list {} «{"items":{"a":3}} node=a|{"items":{}} node=b»
-		2 6 7 list {} session_lost`},
-	{"session lost twice for one kept write", "inventory/g", call.Causal, ValidRequest, `
-		1 0 1 grant {"item":"a","n":5} {"count":5} node=a local
-		1 2 3 spend {"item":"a","n":2} {"count":3} id=x node=a local kept
-		1 4 5 list {} session_lost
-		1 6 7 list {} «timeout|session_lost»`},
+		2 2 5 add {"key":"k","n":1} no_answer id=x
+		3 3 4 add {"key":"k","n":1} {"count":«6|1»} id=x`},
 	{"causal repeat counted twice", "kv/g", call.Causal, AtMostOnce, `
-		1 0 1 add {"key":"k","n":1} {"count":1} id=x node=a local
+		1 0 1 add {"key":"k","n":1} {"count":1} id=x node=a
 		1 3 4 add {"key":"k","n":1} {"count":1} id=x node=b
 		0 5 6 count {"key":"k"} {"count":«1|2»} final`},
 	{"retry applied twice", "kv/g", 0, AtMostOnce, `

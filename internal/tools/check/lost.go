@@ -1,13 +1,14 @@
 package check
 
 import (
-	"math"
+	"maps"
 	"slices"
+	"strings"
 
 	"tagalong/internal/tools/history"
 )
 
-// fragile is the writes that a session has made or read, and that a lost disk may have taken.
+// fragile is the writes that a session has made or read, and that may have been lost with their sheet.
 // Others may do without them. That session may not, until it has been told session_lost.
 type fragile []*causalWrite
 
@@ -15,7 +16,7 @@ type fragile []*causalWrite
 const fragileKept = 256
 
 func (f *fragile) add(writes []*causalWrite) {
-	writes = slices.DeleteFunc(slices.Clone(writes), func(w *causalWrite) bool { return w == nil || w.doubtAt == never || w.doubtAt == math.MinInt64 })
+	writes = slices.DeleteFunc(slices.Clone(writes), func(w *causalWrite) bool { return w == nil || w.doubtAt == never })
 	slices.SortFunc(writes, latestFirst)
 	for _, w := range slices.Backward(writes) {
 		if !slices.Contains(*f, w) {
@@ -28,43 +29,63 @@ func (f fragile) to(k key) fragile {
 	return slices.DeleteFunc(slices.Clone(f), func(w *causalWrite) bool { return w.key != k })
 }
 
-// require follows a saved write of the session, which must not outlast its causes.
+// require follows a flush, or a saved write of the session, which must not outlast its causes.
 func (f fragile) require() {
 	for _, w := range f {
 		w.required = true
 	}
 }
 
-func (f fragile) totals() (sum totals) {
-	for _, w := range f {
-		sum = sum.plus(w.n)
-	}
-	return sum
+// forgetFragile follows session_lost, after which the session may meet the writes that those had replaced.
+func (s *session) forgetFragile() {
+	s.fragile = nil
+	maps.DeleteFunc(s.last, func(_ key, w *causalWrite) bool { return w.doubtAt != never })
 }
 
-// explainLoss demands that session_lost follows the loss of a disk that may have held a write alone, or the sight of a write that was kept.
+// savedAt is when a write was first answered `yes`.
+func (r *request) savedAt() history.Time {
+	at := never
+	for _, op := range r.attempts {
+		if op.Code == "" && !op.Local {
+			at = min(at, op.End)
+		}
+	}
+	return at
+}
+
+// doubtFrom gives the time from which a write may have gone with a sheet: one on a disk that was lost, or one that a new era has dropped.
+func (c *causalCheck) doubtFrom(r *request) history.Time {
+	from, slack := never, 2*c.clockError
+	if !r.portable {
+		return from
+	}
+	for _, loss := range c.losses {
+		heldThere := func(op *history.Op) bool {
+			return mayHaveRun(op) && (!op.Local || op.Node == loss.Node) && op.Start-slack <= loss.End && (op.Local || op.Code != "" || loss.Start-slack <= op.End)
+		}
+		if slices.ContainsFunc(r.attempts, heldThere) {
+			from = min(from, loss.Start-slack)
+		}
+	}
+	function, name, _ := strings.Cut(c.Name, "/")
+	for _, era := range c.eras {
+		if era.Function == function && (era.Group == "" || era.Group == name) && r.mayBeOnSheet() {
+			from = min(from, era.Start-slack)
+		}
+	}
+	return from
+}
+
+// explainLoss demands that session_lost follows the loss of a sheet.
 func (c *causalCheck) explainLoss(a *attempt) *Finding {
 	if c.lossAt == nil {
-		c.lossAt = new(c.firstLoss())
+		c.lossAt = new(never)
+		for _, r := range c.all {
+			*c.lossAt = min(*c.lossAt, max(c.doubtFrom(r), r.start-2*c.clockError))
+		}
 	}
-	if a.op.End < *c.lossAt && !c.tellsOfKept(a) {
-		return violation(ValidRequest, "a session was told that it had lost a write, though no disk had taken one with it", a.op)
+	if a.op.End < *c.lossAt {
+		return violation(ValidRequest, "a session was told that it had lost a write, though no sheet can have been lost", a.op)
 	}
 	return nil
-}
-
-func (c *causalCheck) firstLoss() history.Time {
-	first, slack := never, 2*c.clockError
-	for _, loss := range c.losses {
-		exposed := func(op *history.Op) bool {
-			unsaved := op.Local && op.Node == loss.Node || !op.Local && (op.Code != "" || loss.Start-slack <= op.End)
-			return mayHaveRun(op) && unsaved && op.Start-slack <= loss.End
-		}
-		if slices.ContainsFunc(c.all, func(r *request) bool {
-			return (r.writes() || r.verb == unmodelled) && slices.ContainsFunc(r.attempts, exposed)
-		}) {
-			first = min(first, loss.Start-slack)
-		}
-	}
-	return first
 }

@@ -75,7 +75,7 @@ func (c *causalCheck) checkUnlisted(a *attempt, o outcome, learned past) (found 
 			continue
 		}
 		v := c.view(a, h, cell{})
-		known := v.known(learned, v.until)
+		known := v.known(learned, v.until, nil)
 		if a.op.Final {
 			known = h.lastRequired()
 		}

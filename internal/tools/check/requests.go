@@ -24,8 +24,10 @@ type request struct {
 	attempts []*history.Op // by start
 	fate     fate
 	start    history.Time // of the first attempt that may have run
-	answer   *history.Op  // the first success or, failing that, a spend's refusal
+	answer   *history.Op  // the first success, if possible not as given up, or failing that a spend's refusal
 	rival    bool         // its ID was used for another call too
+	portable bool         // see stamps.go
+	stamp    string       // a portable write's, if it is sure to have one
 }
 
 // ghost is an unknown write of the same action, which nobody made.
@@ -71,6 +73,9 @@ func (g *group) requests() (requests []*request, found *Finding) {
 		r.attempt(op)
 	}
 	for _, r := range requests {
+		g.noteStamp(r)
+	}
+	for _, r := range requests {
 		rivals := byID[r.attempts[0].ID]
 		r.rival = len(rivals) > 1
 		if found == nil {
@@ -86,7 +91,7 @@ func (r *request) attempt(op *history.Op) {
 		r.fate, r.start = unknown, op.Start
 	}
 	switch {
-	case op.Code == "" && (r.fate != done || op.End < r.answer.End):
+	case op.Code == "" && (r.fate != done || r.answer.GivenUp && !op.GivenUp || op.End < r.answer.End && (r.answer.GivenUp || !op.GivenUp)):
 		r.fate, r.answer = done, op
 	case r.answer == nil && r.refusal(op):
 		r.answer = op
@@ -102,19 +107,23 @@ func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 			if !r.rival && r.verb != unmodelled {
 				return violation(ValidRequest, "a request got conflict, though no other call had its ID", op)
 			}
+		case call.StaleID:
+			if !g.isLocalKey(r) || op.Raised || op.GivenUp {
+				return violation(ValidRequest, "a request got stale_id, though its ID stamps no key", op)
+			}
 		case call.RequestExpired:
 			if age := op.End - r.attempts[0].Start; age < idsLast-idsLast/50 && r.verb != unmodelled {
 				return violation(ValidRequest, fmt.Sprintf("a request ID expired after only %v", time.Duration(age)), op)
 			}
 		}
-		if op.Local && g.careful {
-			return violation(Durable, "a write was saved only locally, though its function has no local writes", op)
+		if op.Local && !r.portable {
+			return violation(Durable, "a write was saved only locally, though it is no put or delete of a local key under a UUIDv7", op)
 		}
-		if r.fate != done || !g.oneRun() {
+		if r.fate != done || r.portable && (op.GivenUp || r.settled()) {
 			continue
 		}
 		first := r.answer
-		if op.Code == "" && (!bytes.Equal(op.Result, first.Result) || op.Version != first.Version && g.Level != call.Causal) { // an early answer's is a guess
+		if op.Code == "" && (!bytes.Equal(op.Result, first.Result) || op.Version != first.Version && !r.portable) { // a site's is that of its copy
 			return violation(AtMostOnce, "two attempts under one request ID got different results", first, op)
 		}
 		if op.Code == call.FunctionError && op.Start-first.End > 2*g.clockError {
@@ -122,7 +131,7 @@ func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 		}
 	}
 	for _, other := range rivals {
-		if other != r && r.writes() && r.fate == done && other.fate == done && g.oneRun() {
+		if other != r && r.writes() && r.fate == done && other.fate == done && !r.mayBeOnSheet() && !other.mayBeOnSheet() {
 			return violation(AtMostOnce, "two different calls succeeded under one request ID", r.answer, other.answer)
 		}
 	}

@@ -47,6 +47,7 @@ type verb uint8
 
 const (
 	unmodelled verb = iota
+	flush
 	get
 	getAll
 	put // of the zero cell, to delete
@@ -78,19 +79,20 @@ type outcome struct {
 
 // sample models one function.
 type sample struct {
-	level call.Level
-	verbs map[string]verb
-	lasts history.Time // if not zero, a key may expire this long after its write began, and an initial key at any time
+	level     call.Level
+	verbs     map[string]verb
+	lasts     history.Time // if not zero, a key may expire this long after its write began, and an initial key at any time
+	localKeys *string      // their prefix, if it has any
 }
 
 // presenceLasts is the sample's ten minutes, less a margin for the nodes' wall clocks.
 const presenceLasts = history.Time(9 * time.Minute)
 
 var samples = map[string]sample{
-	"inventory": {call.Strict, map[string]verb{"grant": add, "spend": spend, "list": getAll}, 0},
-	"score":     {call.Bounded, map[string]verb{"add": add, "get": get}, 0},
-	"presence":  {call.Causal, map[string]verb{"update": put, "leave": put, "nearby": getAll}, presenceLasts},
-	"kv":        {call.Strict, map[string]verb{"put": put, "delete": put, "get": get, "add": add, "count": get, "take": take, "cas": cas, "dump": getAll}, 0},
+	"inventory": {call.Strict, map[string]verb{"grant": add, "spend": spend, "list": getAll}, 0, nil},
+	"score":     {call.Bounded, map[string]verb{"add": add, "get": get}, 0, nil},
+	"presence":  {call.Causal, map[string]verb{"update": put, "leave": put, "nearby": getAll}, presenceLasts, new("")},
+	"kv":        {call.Strict, map[string]verb{"put": put, "delete": put, "get": get, "add": add, "count": get, "take": take, "cas": cas, "dump": getAll}, 0, new("local/")},
 }
 
 // argument and result have the fields of all the samples' methods.
@@ -124,6 +126,9 @@ func decode(text []byte, into any) error {
 
 // action interprets a call. One whose argument makes no sense is unmodelled.
 func (s sample) action(method string, text []byte) action {
+	if method == call.FlushMethod {
+		return action{verb: flush}
+	}
 	var arg argument
 	verb := s.verbs[method]
 	if verb == unmodelled || len(text) > 0 && decode(text, &arg) != nil {

@@ -8,22 +8,18 @@ import (
 
 // A take deletes a counter, and answers with the count that it saw.
 
-// took gives the least and the most that a take can have seen in the run that counts.
-func (v view) took(r *request) (least, most int64) {
+// took gives the least and the most that a take can have seen.
+func (r *request) took() (least, most int64) {
 	least = math.MaxInt64
 	for _, op := range r.attempts {
 		if !mayHaveRun(op) {
 			continue
 		}
 		o, err := r.outcome(op.Result)
-		switch {
-		case op.Code != "" || err != nil:
+		if op.Code != "" || err != nil {
 			return 0, math.MaxInt64
-		case op.Local: // its result may be of a run that doesn't count, but no other sees an add that began after the answer
-			least, most = 0, max(most, v.initial.n+v.begunBy(op.End+v.slack).up)
-		default:
-			least, most = min(least, o.seen.n), max(most, o.seen.n)
 		}
+		least, most = min(least, o.seen.n), max(most, o.seen.n)
 	}
 	return least, most
 }
@@ -45,11 +41,11 @@ func (v view) checkTaken(sure func(*causalWrite) bool) *Finding {
 			if w.start > v.until || slices.Contains(w.attempts, v.op) {
 				continue
 			}
-			sawLeast, sawMost := v.took(w.request)
+			sawLeast, sawMost := w.took()
 			least -= min(least, sawMost)
 			if sure(w) {
 				knew := v.initial.n
-				v.within(w.past, func(chain []link) { knew += chain[len(chain)-1].certain.up })
+				v.within(w.past, func(chain []link) { knew += chain[len(chain)-1].sums.up })
 				gone = max(gone, sawLeast, knew)
 			}
 		}

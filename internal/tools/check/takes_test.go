@@ -15,26 +15,21 @@ func TestATakeRemovesWhatItSawAndNoMore(t *testing.T) {
 	}{
 		{"it leaves an add that it never saw", call.Causal, `
 			1 0 1 add {"key":"k","n":5} {"count":5}
-			2 2 3 take {"key":"k"} {"count":0}
+			2 0 3 take {"key":"k"} {"count":0}
 			0 8 9 count {"key":"k"} {"count":«5|0»} final`},
 		{"it removes an add that it saw", call.Causal, `
 			1 0 1 add {"key":"k","n":5} {"count":5}
 			2 2 3 take {"key":"k"} {"count":5}
 			2 4 5 count {"key":"k"} {"count":«0|5»}`},
-		{"it removes its own client's add, whatever it answered", call.Causal, `
+		{"it removes its own client's add, though its first answer was lost", call.Causal, `
 			1 0 1 add {"key":"k","n":5} {"count":5}
 			1 2 3 take {"key":"k"} timeout? id=t
-			1 4 5 take {"key":"k"} {"count":0} id=t
+			1 4 5 take {"key":"k"} {"count":5} id=t
 			0 8 9 count {"key":"k"} {"count":«0|5»} final`},
-		{"a local one may have run elsewhere, but leaves an add that began after its answer", call.Causal, `
-			1 0 1 add {"key":"k","n":5} {"count":5}
-			2 2 3 take {"key":"k"} {"count":0} local
-			1 4 5 add {"key":"k","n":20} {"count":25}
-			0 8 9 count {"key":"k"} {"count":«20|0»} final`},
 		{"two take one add once", call.Causal, `
 			1 0 1 add {"key":"k","n":5} {"count":5}
 			2 2 3 take {"key":"k"} {"count":5}
-			3 2 3 take {"key":"k"} {"count":5}
+			3 2 3 take {"key":"k"} {"count":0}
 			0 8 9 count {"key":"k"} {"count":«0|-5»} final`},
 		{"in one order, it leaves nothing", call.Strict, `
 			1 0 1 add {"key":"k","n":5} {"count":5} v=1

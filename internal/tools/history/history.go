@@ -22,6 +22,7 @@ type Record struct {
 	Group    *Group    `json:"group,omitempty"`
 	Op       *Op       `json:"op,omitempty"`
 	DiskLoss *DiskLoss `json:"disk_loss,omitempty"`
+	NewEra   *NewEra   `json:"new_era,omitempty"`
 	Restore  *Restore  `json:"restore,omitempty"`
 	Change   *Change   `json:"change,omitempty"`
 	Dump     *Dump     `json:"dump,omitempty"`
@@ -49,11 +50,13 @@ type Header struct {
 	ClockError time.Duration `json:"clock_error_ns,omitempty"`
 }
 
-// Function says what held of a function throughout the history. One without such a record may have had local writes.
+// Function says what held of a function throughout the history. One without such a record has its sample's local keys.
 type Function struct {
 	Name string `json:"name"`
-	// NoLocalWrites has its causal groups held to the stronger promises.
+	// NoLocalWrites says that it had no local keys, so that no write was stamped or answered "local".
 	NoLocalWrites bool `json:"no_local_writes,omitempty"`
+	// PartlyStamped says that it had them for a part of the time, as across an upgrade. Request IDs then say nothing of the order of writes.
+	PartlyStamped bool `json:"partly_stamped,omitempty"`
 }
 
 // Group says what a group was before its first Op, and may be repeated.
@@ -74,7 +77,7 @@ const NoAnswer call.Code = "no_answer"
 type Op struct {
 	Group string `json:"group"` // FUNCTION/GROUP
 	// Client names the session: each Op sent the last token that its client had received for the group.
-	// It is unique across merged histories. Zero sent no token or, on a repeat, the token of the attempt that it repeats.
+	// It is unique across merged histories, and a client that gives its session up takes another. Zero sent no token or, on a repeat, the token of the attempt that it repeats.
 	Client   uint64          `json:"client,omitempty"`
 	ID       string          `json:"id,omitempty"`
 	Method   string          `json:"method"`
@@ -82,6 +85,10 @@ type Op struct {
 	Start    Time            `json:"start"` // no later than the request left
 	End      Time            `json:"end"`   // no earlier than the answer came
 	Entry    string          `json:"entry,omitempty"`
+	// Raised marks a write that was sent with Tagalong-Raise.
+	Raised bool `json:"raised,omitempty"`
+	// GivenUp marks a write that was sent again only to be settled. Record its success only if that says "yes" or "local".
+	GivenUp bool `json:"given_up,omitempty"`
 	// Final marks a read made after all faults and writes had ended and the replicas had had their time to converge.
 	Final bool `json:"final,omitempty"`
 
@@ -92,7 +99,6 @@ type Op struct {
 	Epoch        uint64          `json:"epoch,omitempty"`
 	Version      uint64          `json:"version,omitempty"`
 	Local        bool            `json:"local,omitempty"` // Tagalong-Saved was "local"
-	Kept         bool            `json:"-"`               // that write has since been kept for an operator, which only the simulator notes
 }
 
 // SetReply fills in the answer.
@@ -111,6 +117,14 @@ type DiskLoss struct {
 	// The node stopped no earlier than Start, and no later than End.
 	Start Time `json:"start"`
 	End   Time `json:"end"`
+}
+
+// NewEra says that from Start on, a function's groups may have dropped sheets that they had yet to take in:
+// after a deploy or a rollback, a delete, an import or a restore, or 15 minutes into a cut.
+type NewEra struct {
+	Function string `json:"function"`
+	Group    string `json:"group,omitempty"` // empty for all
+	Start    Time   `json:"start"`
 }
 
 // Restore says that the cluster has had a restore, after which a new group's feed begins at a high version.

@@ -6,9 +6,6 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node"
-	"tagalong/internal/service"
-	"tagalong/internal/tools/history"
 )
 
 // LevelsFrom is the first of the seeds whose groups aren't at their functions' levels. Entries then guess levels wrongly,
@@ -68,28 +65,3 @@ func (w *world) writeAcrossACut() {
 	}
 }
 
-// markKept notes in the record which local writes their groups have kept for an operator.
-func (w *world) markKept() {
-	for _, g := range w.groups {
-		var local []*history.Op
-		for _, r := range w.records {
-			if r.Op != nil && r.Op.Local && r.Op.Group == g.String() {
-				local = append(local, r.Op)
-			}
-		}
-		if len(local) == 0 {
-			continue
-		}
-		w.demand("listing kept writes", func(n *node.Node, done func(*call.Error)) {
-			n.Review(g.Group, service.Review{}, func(r service.Reviewed, err *call.Error) {
-				for _, op := range local { // each write's argument has a tag of its own
-					if !op.Kept && slices.ContainsFunc(r.Failed, func(f service.Failed) bool { return f.Argument == string(op.Argument) }) {
-						op.Kept = true
-						w.stats["kept writes"]++
-					}
-				}
-				done(err)
-			})
-		})
-	}
-}

@@ -385,9 +385,6 @@ func (w *world) mustServeLocally(g *group, entry *machine) {
 
 // judge checks the history so far. Attempts still in flight count as unanswered.
 func (w *world) judge() check.Report {
-	if w.otherLevels {
-		w.markKept()
-	}
 	return check.Records(context.Background(), append(w.carefulFunctions(), w.records...), check.Options{MinAnswered: -1})
 }
 

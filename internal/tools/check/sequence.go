@@ -6,18 +6,13 @@ import (
 	"fmt"
 	"slices"
 
-	"tagalong/internal/call"
 	"tagalong/internal/tools/history"
 )
 
-// A causal group is careful if its function has no local writes. Each of its requests then has one run that counts, and no client
-// is shown any other. Every write that reads runs at the owner, and every read shows the writes in the order of their commits.
+// Every write that reads runs at the owner, and all sessions meet a key's writes in one order.
 
-// oneRun reports whether all of a request's answers are of the same run.
-func (g *group) oneRun() bool { return g.Level != call.Causal || g.careful }
-
-// readingWrites holds the writes that read to one order, as in a strict group. So none has built on a run that doesn't count.
-// A put may be answered before it commits, so it may take effect at any time after its start.
+// readingWrites holds the writes that read to one order, as in a strict group.
+// A portable one may reach the owner long after its answer, or lose to a higher stamp, so it takes effect at any time after its start, or never.
 func (g *group) readingWrites(ctx context.Context, requests []*request) *Finding {
 	read := map[key]bool{}
 	for _, r := range requests {
@@ -27,7 +22,7 @@ func (g *group) readingWrites(ctx context.Context, requests []*request) *Finding
 	for _, r := range requests {
 		if r.writes() && read[r.key] {
 			w := *r
-			if w.verb == put && w.fate == done {
+			if w.portable && w.fate == done {
 				w.fate, w.answer = unknown, nil
 			}
 			writes = append(writes, &w)
@@ -81,8 +76,14 @@ func (h *causalKey) checkOrder() *Finding {
 		return violation(CausalOrder, fmt.Sprintf("a replaced value of %q came back: no order of its writes explains these calls", h.key.name), ops...)
 	}
 	for _, v := range h.finals {
-		if sources := h.byValue[v.seen]; v.seen.set && v.seen != h.initial && len(sources) == 1 && len(sources[0].next) > 0 {
-			return v.wrong("though a client had seen that replaced", sources[0].next[0].op)
+		sources := h.byValue[v.seen]
+		if !v.seen.set || v.seen == h.initial || len(sources) != 1 {
+			continue
+		}
+		for _, n := range sources[0].next {
+			if n.to.required || n.to.doubtAt == never {
+				return v.wrong("though a client had seen that replaced", n.op)
+			}
 		}
 	}
 	return nil

@@ -7,8 +7,7 @@ import (
 	"tagalong/internal/call"
 )
 
-// Each wrong history is one that a function with local writes may have.
-func TestAFunctionWithNoLocalWritesIsHeldToMore(t *testing.T) {
+func TestACausalKeyHasOneOrder(t *testing.T) {
 	for _, s := range []struct {
 		name   string
 		words  string
@@ -41,9 +40,12 @@ func TestAFunctionWithNoLocalWritesIsHeldToMore(t *testing.T) {
 			2 4 5 take {"key":"k"} {"count":«5|0»} id=x`},
 		{"a write builds on a run that doesn't count", "one after another", `
 			1 0 1 cas {"key":"k","old":null,"new":"a"} no_answer id=x
-			2 0 1 put {"key":"k","value":"b"} {}
+			2 0 1 put {"key":"k","value":"b"} no_answer
 			1 2 3 cas {"key":"k","old":null,"new":"a"} {"swapped":«true|false»} id=x
 			3 4 5 cas {"key":"k","old":"a","new":"c"} {"swapped":true}`},
+		{"a swap misses a saved put", "one after another", `
+			1 0 1 put {"key":"k","value":"b"} {}
+			2 2 3 cas {"key":"k","old":null,"new":"a"} {"swapped":«false|true»}`},
 		{"two takes get the same adds", "one after another", `
 			1 0 1 add {"key":"k","n":5} {"count":5}
 			2 2 4 take {"key":"k"} {"count":5}
@@ -59,8 +61,6 @@ func TestAFunctionWithNoLocalWritesIsHeldToMore(t *testing.T) {
 			1 2 «5|3» put {"key":"effect","value":"x"} {} id=x
 			2 4 6 put {"key":"effect","value":"x"} {} id=x
 			3 7 8 dump {} {"values":{"effect":"x"}}`},
-		{"a write is saved locally", "only locally", `
-			1 0 1 put {"key":"k","value":"x"} {} «|local»`},
 	} {
 		t.Run(s.name, func(t *testing.T) {
 			before, rest, _ := strings.Cut(s.script, "«")
@@ -69,14 +69,11 @@ func TestAFunctionWithNoLocalWritesIsHeldToMore(t *testing.T) {
 			judge := func(script string) Report {
 				return Records(t.Context(), parse(t, "kv/g", call.Causal, script), Options{MinAnswered: -1})
 			}
-			if report := judge("careful" + before + right + after); !report.Passed() {
+			if report := judge(before + right + after); !report.Passed() {
 				t.Errorf("the right history failed:\n%s", report)
 			}
-			if report := judge("careful" + before + wrong + after); report.Violations != 1 || !strings.Contains(report.Findings[0].Detail, s.words) {
+			if report := judge(before + wrong + after); report.Violations != 1 || !strings.Contains(report.Findings[0].Detail, s.words) {
 				t.Errorf("the wrong history should fail with %q:\n%s", s.words, report)
-			}
-			if report := judge(before + wrong + after); !report.Passed() {
-				t.Errorf("with local writes, the wrong history failed:\n%s", report)
 			}
 		})
 	}
