@@ -156,11 +156,20 @@ export class Game {
 
   /** If this doesn't get through, the player fades when its presence expires. */
   leave(): void {
-    if (this.#reported) this.#presence(this.#reported).call("leave", { player: this.player }).catch(this.#complain);
+    if (this.#reported) this.#tellPresence(this.#reported, "leave", {}).catch(this.#complain);
   }
 
+  /** A player who leaves a cut-off cell would rather go on at once than wait for what it saw there. */
   #presence(at: Point): Group {
-    return this.client.group("presence", `lanternfield/${squareOf(at)}`);
+    const group = this.client.group("presence", `lanternfield/${squareOf(at)}`);
+    group.giveUpWhenBehind();
+    return group;
+  }
+
+  /** One call is told that the session was given up. Presence needs nothing that is gone, and a second run does no harm. */
+  async #tellPresence(at: Point, method: "update" | "leave", argument: object): Promise<void> {
+    const tell = () => this.#presence(at).call(method, { player: this.player, ...argument });
+    await tell().catch((error) => (error.code === "session_lost" ? tell() : Promise.reject(error)));
   }
 
   #enter(name: string): Square {
@@ -186,7 +195,7 @@ export class Game {
   async #report(): Promise<void> {
     const [last, now] = [this.#reported, { ...this.me, at: Date.now() }];
     if (last && distance(last, now) === 0 && now.at - last.at < remindEveryMs) return;
-    await this.#presence(now).call("update", { player: this.player, ...this.ground.positionOf(now) });
+    await this.#tellPresence(now, "update", this.ground.positionOf(now));
     if (last && squareOf(last) !== squareOf(now)) this.leave();
     this.#reported = now;
   }

@@ -147,6 +147,9 @@ func (c *chaos) draw(p *phone, t target) *step {
 		update := fmt.Sprintf(`{"player":%q,"lat":%.7f,"lon":%d}`, key, float64(c.written)/1e7, n%180)
 		choices = []choice{{4, "update", update}, {1, "leave", fmt.Sprintf(`{"player":%q}`, key)}, {5, "nearby", samples["presence"].withAll}}
 	default:
+		if key != "k0" { // a cut-off site takes puts of these
+			key = "local/" + key
+		}
 		only, old := fmt.Sprintf(`{"key":%q}`, key), cmp.Or(c.lastPut[t.Name+key], "null")
 		choices = []choice{
 			{4, "put", fmt.Sprintf(`{"key":%q,"value":%s}`, key, value)}, {2, "cas", fmt.Sprintf(`{"key":%q,"old":%s,"new":%s}`, key, old, value)},

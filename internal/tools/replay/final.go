@@ -75,7 +75,12 @@ func (r *run) flushPhones() {
 	flushing, cancel := context.WithTimeout(r.ctx, convergence)
 	defer cancel()
 	for _, p := range r.phones {
-		if app := p.app.Load(); app != nil && app.player.Unsaved() > 0 && app.player.Flush(flushing) != nil {
+		app := p.app.Load()
+		if app == nil || app.player.Unsaved() == 0 {
+			continue
+		}
+		// The check judges whether a loss had a cause.
+		if err := app.player.Flush(flushing); err != nil && app.player.Unsaved() > 0 {
 			r.ledger.problem("writes that a cut-off site took were still not saved %v after the faults had ended", convergence)
 			return
 		}

@@ -71,14 +71,22 @@ func (r *run) send(at time.Duration, s *step) {
 	l.sent++
 	p.called.Store(int64(at))
 	p.calling.Store(res)
+	end := func(reply client.Reply, err error) {
+		res.latency, res.lag = p.now(l.air.Load())-at, time.Duration(res.late.Load())
+		res.reply, res.err = reply, refusal(err)
+		r.ledger.results <- res
+		app.calls.Add(-1)
+		p.busy.Add(-1)
+		l.inFlight.Add(-1)
+	}
 	p.actAt(at, func() {
 		caller.Go(s.request(), func(reply client.Reply, err error) {
-			res.latency, res.lag = p.now(l.air.Load())-at, time.Duration(res.late.Load())
-			res.reply, res.err = reply, refusal(err)
-			r.ledger.results <- res
-			app.calls.Add(-1)
-			p.busy.Add(-1)
-			l.inFlight.Add(-1)
+			// As in the example game, a player who has given up its presence session calls again at once.
+			if err != nil && reply.Err.Code == client.SessionLost && !reply.Err.MaybeApplied && isPresence(s.group) {
+				caller.Go(s.request(), end)
+			} else {
+				end(reply, err)
+			}
 		})
 	})
 	p.calling.Store(nil)

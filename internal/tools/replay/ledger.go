@@ -265,7 +265,7 @@ func (l *ledger) remember(res *result, a *account) {
 	case res.change != 0:
 		l.tally.Total(res.group.String()).Add(res.change, res.err == nil)
 	case a.level == call.Causal:
-		a.rollOf().add(res)
+		a.rollOf().add(res, res.err == nil && (res.reply.Saved == call.SavedYes || !l.run.losesDisks()))
 	}
 }
 

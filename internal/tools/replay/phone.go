@@ -116,7 +116,10 @@ func (a *app) caller(group call.Group, method string) *client.Client {
 
 func (p *phone) follow(group call.Group) {
 	if a := p.app.Load(); a != nil {
-		a.caller(group, "").Follow(group.Function, group.Name)
+		caller := a.caller(group, "")
+		if caller.Follow(group.Function, group.Name); isPresence(group) {
+			caller.GiveUpWhenBehind(group.Function, group.Name)
+		}
 	}
 }
 

@@ -6,17 +6,21 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tagalong/internal/call"
 )
 
 // presenceLasts is a little under the time for which the sample lists a player.
 const presenceLasts = 9*time.Minute + 50*time.Second
+
+func isPresence(group call.Group) bool { return sampleOf(group.Function) == "presence" }
 
 // roll is the ledger of a neighbourhood whose history is not kept: for each player, the writes that may be its last.
 type roll map[string][]sighting
 
 type sighting struct {
 	Listed         []byte        // the player's entry in the list, which is its update's argument; nil if it left
-	Sent, Answered time.Duration // unset if the write was never answered
+	Sent, Answered time.Duration // unset unless the write is sure to last
 }
 
 // playerIn gives the part of an entry or an argument that names the player.
@@ -26,13 +30,13 @@ func playerIn(entry []byte) string {
 
 func listedAs(player int) string { return `{"player":"` + playerID(player) + `"` }
 
-// add notes a write that may have been applied. One that was answered replaces those that its player knew to be done.
-func (r roll) add(res *result) {
+// add notes a write that may have been applied. One that is sure to last replaces those that its player knew to be done.
+func (r roll) add(res *result, lasts bool) {
 	player, now := playerIn(res.argument), sighting{Sent: res.at, Answered: unset}
 	if res.method == "update" {
 		now.Listed = res.argument
 	}
-	if res.err == nil {
+	if lasts {
 		now.Answered = res.at + res.latency
 		r[player] = slices.DeleteFunc(r[player], func(old sighting) bool { return old.Answered <= res.at })
 	}

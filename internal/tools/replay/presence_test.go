@@ -11,7 +11,7 @@ func TestANeighbourhoodMustShowEachPlayersLastWrite(t *testing.T) {
 	const first, second, third = `{"player":"a","lat":1}`, `{"player":"a","lat":2}`, `{"player":"a","lat":3}`
 	r := roll{}
 	write := func(method, argument string, at time.Duration, err *call.Error) {
-		r.add(&result{step: &step{method: method, argument: []byte(argument)}, at: at, latency: 10, err: err})
+		r.add(&result{step: &step{method: method, argument: []byte(argument)}, at: at, latency: 10, err: err}, err == nil)
 	}
 	want := func(listed string, at time.Duration, holds bool) {
 		t.Helper()

@@ -50,8 +50,8 @@ func (rec *recorder) keeps(name string) bool {
 }
 
 func (rec *recorder) attempt(session uint64, a client.Attempt) {
-	// A late answer's token is not taken, and a resent write carries its first one, so neither is a link in the session.
-	if a.Late || a.Resend {
+	// A late answer's token is not taken, so it is no link in the session. A session that is given up goes on as another.
+	if session += uint64(a.GiveUps) << 48; a.Late {
 		session = 0
 	}
 	if rec.restate == nil {
@@ -83,7 +83,7 @@ func (rec *recorder) write(session uint64, a client.Attempt, final bool) {
 	}
 	op := history.Op{
 		Group: req.Function + "/" + req.Group, Client: session, Method: req.Method, Argument: rec.padding.shorten(req.Group, req.Argument),
-		Start: rec.clock.At(a.Sent), End: rec.clock.At(a.Received), Entry: a.Entry, Final: final,
+		Start: rec.clock.At(a.Sent), End: rec.clock.At(a.Received), Entry: a.Entry, Final: final, Raised: a.Raise, GivenUp: a.Resend,
 	}
 	if !isRead(req.Method) {
 		op.ID = req.ID

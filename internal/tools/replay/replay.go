@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -374,6 +375,10 @@ func (r *run) injectFaults() ([]outage.Outage, error) {
 		}()
 	}
 	return injector.Run(r.ctx, r.plan, r.start)
+}
+
+func (r *run) losesDisks() bool {
+	return r.OutsideFaults || slices.ContainsFunc(r.plan, func(o outage.Outage) bool { return o.Kind == outage.Wipe })
 }
 
 func (r *run) noteFaults(faults []outage.Outage) {

@@ -67,7 +67,7 @@ var samples = map[string]struct {
 
 func isRead(method string) bool {
 	switch method {
-	case "list", "get", "nearby", "around", "everyone", "count", "dump":
+	case "list", "get", "nearby", "around", "everyone", "count", "dump", call.FlushMethod:
 		return true
 	}
 	return false
