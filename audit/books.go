@@ -91,7 +91,7 @@ func (p *payer) work() {
 			saved := got.header.Get("Tagalong-Saved")
 			if saved == "yes" {
 				session = got.header.Get("Tagalong-Session")
-			} else if got.status/100 == 4 && got.status != 429 || saved == "local" && functionOf(p.from) != "local" {
+			} else if got.status/100 == 4 && got.status != 429 || saved == "local" {
 				p.try(validRequest, false, "payment %d of %s: %v", n, p.who, got)
 			}
 			return saved == "yes"
@@ -240,12 +240,7 @@ func (b *books) restoreInto(c *cluster, when string, flags ...string) error {
 			b.try(remembered, got.status == 200, "%s, the first payment of %s again: %v", when, p.who, got)
 		}
 	})
-	b.balance(c, when, func(p *payer) int {
-		if function := functionOf(p.from); function == "causal" || function == "local" {
-			return 0 // only what had reached the owner is promised
-		}
-		return p.backedUp
-	})
+	b.balance(c, when, func(p *payer) int { return p.backedUp })
 	if c == b.cluster {
 		each(b.writers, func(w *writer) { w.checkWatches(when) })
 	}

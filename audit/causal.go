@@ -72,7 +72,7 @@ func (k *causality) learn(w *write) {
 	}
 	for _, f := range k.faults {
 		held := func(c *call) bool { return heldBy(c, f) }
-		if f.losesDisk() && w.saved > f.From && slices.ContainsFunc(w.tries, held) {
+		if w.portable() && f.losesDisk() && w.saved > f.From && slices.ContainsFunc(w.tries, held) {
 			k.excused.add(w.index)
 		}
 	}
@@ -98,7 +98,7 @@ func (k *causality) loseSession(c *call, found findings) {
 	delete(k.fragile, c.Client)
 	explains := func(f fault) bool {
 		unsaved := func(try *call) bool {
-			return !try.isRead() && heldBy(try, f) && (try.Saved != "yes" || try.End > f.From)
+			return try.portable() && heldBy(try, f) && (try.Saved != "yes" || try.End > f.From)
 		}
 		return f.losesDisk() && f.From < c.End && slices.ContainsFunc(k.calls, unsaved)
 	}
@@ -145,15 +145,19 @@ func (k *causality) require(read *call, shown, due set, p promise, found finding
 	for key, writes := range k.byKey {
 		var replaced set
 		var latest *write
+		stamp := "" // the highest that is due
 		for _, w := range writes {
 			if due.has(w.index) {
 				replaced.addAll(k.past[w.index])
-				latest = w
+				if latest = w; w.portable() {
+					stamp = max(stamp, w.ID)
+				}
 			}
 		}
 		value, present := read.Result.Values[key]
 		explains := func(w *write) bool {
-			return !replaced.has(w.index) && w.possible < read.End && (present && w == k.byValue[value] || !present && !isPut(w))
+			outstamped := w.portable() && w.ID < stamp
+			return !replaced.has(w.index) && !outstamped && w.possible < read.End && (present && w == k.byValue[value] || !present && !isPut(w))
 		}
 		if latest != nil && !slices.ContainsFunc(writes, explains) {
 			found.add(p, "%v shows %s = %q, which was replaced; the latest due is %v", read, key, value, latest.tries)

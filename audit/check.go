@@ -26,7 +26,7 @@ const (
 	wellFormed    promise = "replies have the stated form"
 	answers       promise = "calls are answered"
 	majorityWorks promise = "a side with a majority keeps working"
-	localWrites   promise = "a cut-off site takes causal writes"
+	localWrites   promise = "a cut-off site takes the puts and deletes of local keys, and no other write"
 	fullStrength  promise = "groups are at full strength 40 s after a lost disk"
 	inOrder       promise = "a client's writes, and a group's messages, run in the order sent"
 	delivers      promise = "messages and timers take effect exactly once"
@@ -103,6 +103,7 @@ func checkReply(c *call, faults []fault, found findings) {
 	switch {
 	case c.Malformed != "":
 		found.add(wellFormed, "%v: %s", c, c.Malformed)
+	case c.Code == "stale_id" && c.portable() && !c.Misused:
 	case slices.Contains([]int{400, 401, 403, 404, 413}, c.Status), c.Status == 409 && !c.Misused, c.Status == 422 && c.Method != "spend":
 		found.add(validRequest, "%v", c)
 	case c.Misused && (c.ok() || c.Status == 422):
@@ -196,7 +197,7 @@ func (h *history) checkRepeats(found findings) {
 				found.add(remembered, "%v, first sent at %v", c, w.Start)
 			case c.Status == 422 && c.Start > w.acked:
 				found.add(remembered, "%v ran again after %v", c, w.ack)
-			case !c.ok() || c.Level == "causal":
+			case !c.ok():
 			case c.Result.Count != w.ack.Result.Count || c.Result.Total != w.ack.Result.Total || c.Result.Swapped != w.ack.Result.Swapped:
 				found.add(remembered, "%v and %v differ", w.ack, c)
 			}

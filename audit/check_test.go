@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"testing"
@@ -24,6 +26,13 @@ func (s *script) add(c call) *call {
 // write makes write n, which is also its version.
 func (s *script) write(client, n int, method, key string) *call {
 	return s.add(call{Client: client, Method: method, Write: n, Version: uint64(n), Saved: "yes", Argument: argument{Key: key, N: 1, Value: strconv.Itoa(n)}})
+}
+
+// stamped makes write n a put of a local key, under the n-th UUIDv7.
+func (s *script) stamped(client, n int) *call {
+	w := s.write(client, n, "put", "local/k")
+	w.ID = fmt.Sprintf("00000000-%04x-7000-8000-000000000000", n)
+	return w
 }
 
 func (s *script) read(client int, version uint64, method string, r result) *call {
@@ -133,16 +142,35 @@ func TestCheckerRejectsEachKindOfBrokenRecord(t *testing.T) {
 			read.Final = true
 			return func() { read.Result.Values["k"] = "2" }
 		}},
+		"a lower stamp that wins": {causal, converges, func(s *script) func() {
+			s.stamped(1, 2)
+			s.stamped(2, 1).Saved = "local"
+			read := s.read(3, 0, "dump", result{Values: map[string]string{"local/k": "2"}})
+			read.Final = true
+			return func() { read.Result.Values["local/k"] = "1" }
+		}},
+		"stale_id for a key with no stamp": {causal, validRequest, func(s *script) func() {
+			w := s.stamped(1, 1)
+			fail(w, 409, "no")
+			w.Code = "stale_id"
+			return func() { w.Argument.Key = "k" }
+		}},
+		"an add that is local": {causal, wellFormed, func(s *script) func() {
+			w := s.stamped(1, 1)
+			local := reply{body: "{}", header: http.Header{"Tagalong-Saved": {"local"}, "Tagalong-Node": {"a"}, "Tagalong-Session": {"s"}}}
+			w.Malformed = w.takeResult(local)
+			return func() { w.Method = "add"; w.Malformed = w.takeResult(local) }
+		}},
 		"a saved write lost with one disk": {causal, converges, func(s *script) func() {
 			s.Faults = []fault{{Kind: "wipe", Nodes: []string{"a"}, From: time.Second / 2}}
-			w := s.write(1, 1, "add", "x")
+			w := s.stamped(1, 1)
 			w.Saved = "local"
 			s.dump(2, 0, 0, 0).Final = true
 			return func() { w.Saved = "yes" }
 		}},
 		"a lost write that its session is not told of": {causal, causalOrder, func(s *script) func() {
 			s.Faults = []fault{{Kind: "wipe", Nodes: []string{"a"}, From: time.Second / 2}}
-			s.write(1, 1, "add", "x").Saved = "local"
+			s.stamped(1, 1).Saved = "local"
 			told := s.dump(1, 0, 0, 0)
 			fail(told, 410, "no")
 			told.Code = "session_lost"

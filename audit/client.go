@@ -65,7 +65,7 @@ func (c *client) write(g group) call {
 	case function == "presence":
 		w.Method, w.Argument.Key = pick(c.random, []string{"update", "update", "update", "leave"}), fmt.Sprint("p", c.random.IntN(4))
 	case g.level == "causal" && c.random.IntN(3) == 0:
-		w.Method, w.Argument.Key = pick(c.random, []string{"put", "put", "put", "delete"}), fmt.Sprint("k", c.random.IntN(3))
+		w.Method, w.Argument.Key = pick(c.random, []string{"put", "put", "put", "delete"}), pick(c.random, []string{"k0", "local/k1", "local/k2"})
 	default:
 		n := c.marks[g.name]
 		c.marks[g.name]++
@@ -73,6 +73,15 @@ func (c *client) write(g group) call {
 		c.takeInstead(&w)
 	}
 	return w
+}
+
+// writeOfKind makes up a write that a cut-off site takes, or one that it doesn't.
+func (c *client) writeOfKind(g group, portable bool) call {
+	for {
+		if w := c.write(g); w.portable() == portable {
+			return w
+		}
+	}
 }
 
 func (c *client) create(g group) call {
@@ -195,7 +204,7 @@ func (c *call) takeResult(got reply) string {
 		return "no Tagalong-Node or Tagalong-Session"
 	case c.Level == "strict" && cmp.Or(badEpoch, badVersion) != nil:
 		return "no Tagalong-Epoch or Tagalong-Version"
-	case !c.isRead() && c.Saved != "yes" && (c.Saved != "local" || c.Level != "causal"):
+	case !c.isRead() && c.Saved != "yes" && (c.Saved != "local" || !c.portable()):
 		return "Tagalong-Saved is " + strconv.Quote(c.Saved)
 	}
 	return ""
@@ -204,7 +213,7 @@ func (c *call) takeResult(got reply) string {
 type problem struct{ Code, Detail, Applied string }
 
 var codes = map[int][]string{
-	400: {"bad_request"}, 401: {"unauthenticated"}, 403: {"forbidden"}, 404: {"not_found"}, 405: {"bad_request"}, 409: {"conflict"},
+	400: {"bad_request"}, 401: {"unauthenticated"}, 403: {"forbidden"}, 404: {"not_found"}, 405: {"bad_request"}, 409: {"conflict", "stale_id"},
 	410: {"request_expired", "session_lost"}, 413: {"too_large"}, 422: {"function_error"}, 429: {"overloaded"},
 	503: {"no_quorum", "stale", "session_behind"}, 504: {"timeout"},
 }

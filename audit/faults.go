@@ -285,7 +285,7 @@ func (r *run) split() error {
 	return err
 }
 
-// cutOff isolates a site right after its first call to some causal groups. It must take their writes, and keep them through a crash.
+// cutOff isolates a site right after its first call to some causal groups. It must take their portable writes, and keep them through a crash.
 func (r *run) cutOff() error {
 	if err := r.settle(); err != nil {
 		return err
@@ -315,17 +315,17 @@ func (r *run) cutOff() error {
 	return r.during("partition", []string{site}, func() error {
 		each(visits, func(v visit) {
 			for range 2 {
-				done := v.do(v.write(v.group), 5*time.Second)
+				done := v.do(v.writeOfKind(v.group, true), 5*time.Second)
 				r.try(localWrites, done.Saved == "local", "right after the site's first call: %v", done)
 			}
+			done := v.do(v.writeOfKind(v.group, false), 3*time.Second)
+			r.try(localWrites, done.Status/100 == 5, "a write that only the owner may run: %v", done)
 		})
 		if err := r.during("kill", []string{site}, r.linger(time.Second)); err != nil {
 			return err
 		}
-		each(visits, func(v visit) {
-			done := v.insist(v.read(v.group), takeoverLimit)
-			r.try(localWrites, done.ok(), "after the cut-off site's restart: %v", done)
-		})
+		// Its disk may be an old copy, so it may refuse. The record's check holds any answer, and the final state, to those writes.
+		each(visits, func(v visit) { v.do(v.read(v.group), 2*time.Second) })
 		return nil
 	})
 }

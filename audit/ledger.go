@@ -16,7 +16,7 @@ import (
 //go:embed testdata/ledger/main.go
 var ledgerSource string
 
-// ledgers are the functions of that module: one at each level, and a causal one that declares local writes.
+// ledgers are the functions of that module: one at each level, and a causal one that declares local keys.
 var ledgers = []string{"strict", "bounded", "causal", "local"}
 
 const tickMs = 200

@@ -33,7 +33,7 @@ func TestEachFlawOfALedgerIsFound(t *testing.T) {
 func TestALostDiskExplainsSessionLostOnlyIfItHeldAWriteAlone(t *testing.T) {
 	for saved, sound := range map[string]bool{"local": true, "yes": false} {
 		s := &script{group: group{"kv/causal", "causal"}}
-		w := s.write(1, 1, "add", "x")
+		w := s.stamped(1, 1)
 		w.Saved, s.Faults = saved, []fault{{Kind: "wipe", Nodes: []string{"a"}, From: w.End + 1}}
 		told := s.dump(1, 0, 0, 0)
 		fail(told, 410, "no")

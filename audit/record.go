@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/google/uuid"
 )
 
 // A moment is the time since the run began, on the one clock that all its clients share.
@@ -70,6 +73,13 @@ func (c *call) ok() bool { return c.Status == 200 }
 func (c *call) isRead() bool {
 	return slices.Contains([]string{"get", "dump", "list", "nearby"}, c.Method)
 }
+
+// portable reports whether a call puts or deletes a local key under a UUIDv7. Only such a write is stamped by its ID, and may run at a cut-off site.
+func (c *call) portable() bool {
+	localKey := functionOf(c.Group) == "presence" || strings.HasPrefix(c.Argument.Key, "local/")
+	return c.Level == "causal" && localKey && slices.Contains([]string{"put", "delete", "update", "leave"}, c.Method) && uuid.Validate(c.ID) == nil
+}
+
 func (c *call) isAdmin() bool { return c.Method == "create" || c.Method == "move" }
 
 func (c *call) String() string {

@@ -241,7 +241,7 @@ func (c *client) persist(request call) *call {
 // repeat sends an acknowledged write again, or its ID with another argument, or on a read.
 func (c *client) repeat(old *call) {
 	again := call{Client: c.number, Group: old.Group, Level: old.Level, Method: old.Method, Argument: old.Argument, Write: old.Write, ID: old.ID}
-	if old.Level != "causal" && c.random.IntN(4) == 0 {
+	if !old.portable() && c.random.IntN(4) == 0 { // a site may know nothing of a portable one
 		again.Misused, again.Argument.Key, again.Argument.N = true, "misused", 1000
 		if c.random.IntN(2) == 0 && c.now()-old.Start < 50*time.Second { // a read may use an ID that is forgotten
 			again.Method = c.read(group{old.Group, old.Level}).Method

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/google/uuid"
 )
 
 // A scene takes one of the product's clients through a loss that chance seldom arranges.
@@ -20,7 +22,7 @@ func (r *run) playScenes(language string) error {
 		return err
 	}
 	s := &scene{run: r, language: language, site: r.everyone[len(r.everyone)-1], other: r.everyone[0]}
-	for _, play := range []func() error{s.closeUnsaved, s.closeAndSave, s.loseOwnWrites, s.loseAnothersWrite, s.turnBack, s.outliveToken, s.meetDeposedOwner} {
+	for _, play := range []func() error{s.closeUnsaved, s.closeAfterHealing, s.loseOwnWrites, s.loseAnothersWrite, s.turnBack, s.outliveToken, s.meetDeposedOwner} {
 		_, unhealthy := r.cluster.command("status", "--wait", "40s")
 		err := errors.Join(unhealthy, play())
 		each(s.drivers, (*driver).stop)
@@ -52,9 +54,9 @@ func (s *scene) connect(token, entry string) (*driver, error) {
 	return d, err
 }
 
-func (s *scene) noteLocally(d *driver, group string, numbers ...int) {
+func (s *scene) placeLocally(d *driver, group string, numbers ...int) {
 	for _, n := range numbers {
-		o := d.call(group, "note", order{Who: "me", N: n})
+		o := d.call(group, "place", order{Who: "me", N: n})
 		s.try(localWrites, o.Local, "write %d to %s at a cut-off site: %v", n, group, o)
 	}
 }
@@ -64,6 +66,15 @@ func (s *scene) wantLog(p promise, group string, want ...int) {
 		shown := s.cluster.page(s.other, group)
 		if !slices.Equal(shown.log("me"), want) || shown.number("count/me") != len(want) {
 			return fmt.Errorf("it has %v, not %v", shown, want)
+		}
+		return nil
+	})
+}
+
+func (s *scene) wantPlace(group string, want int) {
+	s.eventually(converges, 30*time.Second, group, func() error {
+		if shown := s.cluster.page(s.other, group); shown == nil || shown.number("at/me") != want {
+			return fmt.Errorf("it has %v, not %d", shown, want)
 		}
 		return nil
 	})
@@ -81,32 +92,35 @@ func (s *scene) closeUnsaved() error {
 	if err != nil {
 		return err
 	}
-	defer s.wantLog(converges, "local/unsaved", 1, 2, 3)
+	defer s.wantPlace("local/unsaved", 3)
 	return s.during("partition", []string{s.site}, func() error {
-		s.noteLocally(d, "local/unsaved", 1, 2, 3)
-		refused := d.call("causal/refused", "note", order{Who: "me", N: 1})
-		s.try(localWrites, refused.Code != "", "a function that declares no local writes took one: %v", refused)
+		s.placeLocally(d, "local/unsaved", 1, 2, 3)
+		refused := d.call("causal/refused", "place", order{Who: "me", N: 1})
+		s.try(localWrites, refused.Code != "", "a function that declares no local keys took a write: %v", refused)
+		refused = d.call("local/unsaved", "note", order{Who: "me", N: 1})
+		s.try(localWrites, refused.Code != "", "a cut-off site took a write that reads: %v", refused)
 		closed := d.close()
-		s.try(localWrites, closed.Unsaved == 3, "closing reported %d of 3 unsaved writes", closed.Unsaved)
+		s.try(localWrites, closed.Unsaved == 1, "closing reported %d groups with local writes, not 1", closed.Unsaved)
 		return nil
 	})
 }
 
-// closeAndSave closes a client that has only just heard of another entry. What it doesn't report must survive the site.
-func (s *scene) closeAndSave() error {
-	d, err := s.visit("local/saved")
+// closeAfterHealing closes a client that has yet to hear that its writes are saved. What it doesn't report must survive the site.
+func (s *scene) closeAfterHealing() error {
+	const group = "local/saved"
+	d, err := s.visit(group)
 	if err != nil {
 		return err
 	}
-	var closed outcome
 	err = s.during("partition", []string{s.site}, func() error {
-		s.noteLocally(d, "local/saved", 1, 2, 3)
-		d.enter(s.other)
-		closed = d.close()
-		s.try(localWrites, closed.Code == "" && closed.Unsaved == 0, "closing left %d writes unsaved, with a sound entry in reach", closed.Unsaved)
-		return s.wipeSite()
+		s.placeLocally(d, group, 1, 2, 3)
+		return nil
 	})
-	s.wantLog(converges, "local/saved", []int{1, 2, 3}[:3-closed.Unsaved]...)
+	s.wantPlace(group, 3)
+	closed := d.close()
+	s.try(localWrites, closed.Code == "" && closed.Unsaved == 0, "closing reported writes that the group has taken in: %v", closed)
+	err = errors.Join(err, s.wipeSite())
+	s.wantPlace(group, 3)
 	return err
 }
 
@@ -116,14 +130,16 @@ func (s *scene) loseOwnWrites() error {
 	if err != nil {
 		return err
 	}
+	d.call(group, "place", order{Who: "me", N: 1})
 	err = s.during("partition", []string{s.site}, func() error {
-		s.noteLocally(d, group, 1, 2, 3)
-		d.call(group, "show", struct{}{})
+		s.placeLocally(d, group, 2, 3)
 		return s.wipeSite()
 	})
-	o := s.settled(d, group)
-	s.try(causalOrder, slices.Equal(pageOf(o.Result).log("me"), []int{1, 2, 3}), "after the loss of writes that the client keeps: %v", o)
-	s.wantLog(converges, group, 1, 2, 3)
+	told := s.settled(d, group)
+	s.try(causalOrder, told.Code == "session_lost", "after the loss of its own writes: %v", told)
+	next := s.settled(d, group)
+	s.try(causalOrder, pageOf(next.Result)["at/me"] == "1", "the read after session_lost: %v", next)
+	s.wantPlace(group, 1)
 	return err
 }
 
@@ -146,10 +162,10 @@ func (s *scene) loseAnothersWrite() error {
 	watch, watched := watcher.start("watch", group, "show", struct{}{}), false
 	watcher.await(watch, 5*time.Second)
 	err := s.during("partition", []string{s.site}, func() error {
-		wrote := s.cluster.send(6*time.Second, s.site, "POST", "/v1/call/"+group+"/note", `{"Who":"gone","N":1}`)
+		wrote := s.cluster.send(6*time.Second, s.site, "POST", "/v1/call/"+group+"/place", `{"Who":"gone","N":1}`, "Idempotency-Key", uuid.Must(uuid.NewV7()).String())
 		seen := reader.call(group, "show", struct{}{})
-		s.try(localWrites, pageOf(seen.Result)["total"] == "1", "%v, and then %v", wrote, seen)
-		watched = within(5*time.Second, func() bool { return pageOf(watcher.await(watch, time.Second).Result)["total"] == "1" })
+		s.try(localWrites, pageOf(seen.Result)["at/gone"] == "1", "%v, and then %v", wrote, seen)
+		watched = within(5*time.Second, func() bool { return pageOf(watcher.await(watch, time.Second).Result)["at/gone"] == "1" })
 		s.try(watches, watched, "a watch at a cut-off site doesn't show the write that a read there does")
 		return s.wipeSite()
 	})

@@ -63,7 +63,7 @@ func (w *writer) check() {
 			case o.Code == "":
 				answered++
 				w.try(converges, ran, "write %d to %s is missing: %v", i+1, group, o)
-				w.try(localWrites, !o.Local || functionOf(group) == "local", "write %d to %s: %v", i+1, group, o)
+				w.try(localWrites, !o.Local, "write %d to %s: %v", i+1, group, o)
 			case !slices.Contains([]string{"overloaded", "no_quorum", "session_behind", "timeout", "unavailable"}, o.Code):
 				w.try(validRequest, false, "write %d to %s: %v", i+1, group, o)
 			default:

@@ -121,6 +121,7 @@ func define(name string, level guest.Level) *guest.Function {
 	return f.Feed().
 		Read("show", guest.AnyPlayer, show).
 		Write("note", guest.AnyPlayer, handler(note)).
+		Write("place", guest.AnyPlayer, handler(func(c *guest.Call, o order) { c.Put("at/"+o.Who, decimal(o.N)) })).
 		Write("pay", guest.AnyPlayer, handler(pay)).
 		Write("renege", guest.AnyPlayer, renege).
 		Write("cleared", guest.NoPlayers, cleared).
@@ -137,7 +138,7 @@ func define(name string, level guest.Level) *guest.Function {
 }
 
 var _ = []*guest.Function{
-	define("strict", guest.Strict), define("bounded", guest.Bounded), define("causal", guest.Causal), define("local", guest.Causal).LocalWrites(),
+	define("strict", guest.Strict), define("bounded", guest.Bounded), define("causal", guest.Causal), define("local", guest.Causal).LocalKeys("at/"),
 }
 
 func main() {}
