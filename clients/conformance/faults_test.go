@@ -17,6 +17,12 @@ func TestWithFailingNodes(t *testing.T) {
 		}
 		c.tell("traffic through moves and changes of address", roaming)
 		c.tell("a paused node among the URLs is passed over", pausedSeed)
+		c.tell("local writes show in their cell, and are saved when the cut heals", localWritesAreSaved)
+		c.tell("they go on behind one whose answer was lost", lostUpdate)
+		c.tell("a player who gives up its session goes on in the next cell", playerLeavesTheCell)
+		c.tell("players and servers get past a stamp that is ahead", staleIDs)
+		c.tell("what closing reports tells the next client of a loss", closeWithUnsaved)
+		c.tell("a lost session fails one call, and marks a watch", lostSession)
 		c.tell("an ID that was refused runs later through another client", refusedIDRunsLater)
 	})
 }

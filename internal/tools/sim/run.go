@@ -385,7 +385,7 @@ func (w *world) mustServeLocally(g *group, entry *machine) {
 
 // judge checks the history so far. Attempts still in flight count as unanswered.
 func (w *world) judge() check.Report {
-	return check.Records(context.Background(), append(w.carefulFunctions(), w.records...), check.Options{MinAnswered: -1})
+	return check.Records(context.Background(), append(w.functionRecords(), w.records...), check.Options{MinAnswered: -1})
 }
 
 // must makes a call until it gets an answer which needs no retry.

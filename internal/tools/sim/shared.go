@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -31,12 +30,10 @@ func (c *client) shareID(r *request) {
 	})
 }
 
-// carefulFunctions describes those that never have local writes.
-func (w *world) carefulFunctions() (records []history.Record) {
+// functionRecords tells the checker that the simulator's samples have no local keys. Places has, and its own audit.
+func (w *world) functionRecords() (records []history.Record) {
 	for _, g := range w.groups {
-		if !slices.ContainsFunc(w.groupsOf(g.Function), func(g *group) bool { return !g.careful }) {
-			records = append(records, history.Record{Function: &history.Function{Name: g.Function, NoLocalWrites: true}})
-		}
+		records = append(records, history.Record{Function: &history.Function{Name: g.Function, NoLocalWrites: g.Function != places}})
 	}
 	return records
 }
