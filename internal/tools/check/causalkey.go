@@ -156,7 +156,7 @@ func (w *causalWrite) precedes(other *causalWrite) bool {
 	if w.stamp != "" && other.stamp != "" {
 		return other.outstamps(w.request)
 	}
-	return w != other && !(other.portable && other.settled()) && w.past.own.position > 0 && w.start <= other.start && other.past.holds(w.past.own)
+	return w != other && !other.mayBeStale() && w.past.own.position > 0 && w.start <= other.start && other.past.holds(w.past.own)
 }
 
 // checkCount demands that a count holds the adds that its client knew of, and no more than had begun.

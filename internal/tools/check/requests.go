@@ -119,7 +119,7 @@ func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 		if op.Local && !r.portable {
 			return violation(Durable, "a write was saved only locally, though it is no put or delete of a local key under a UUIDv7", op)
 		}
-		if r.fate != done || r.portable && (op.GivenUp || r.settled()) {
+		if r.fate != done || r.portable && op.GivenUp || r.mayBeStale() {
 			continue
 		}
 		first := r.answer

@@ -41,8 +41,8 @@ func (r *request) mayBeOnSheet() bool {
 	return r.portable && slices.ContainsFunc(r.attempts, func(op *history.Op) bool { return op.Local || op.Code != "" && mayHaveRun(op) })
 }
 
-// settled reports whether a write has succeeded only as given up. It may have been stale, and have changed nothing.
-func (r *request) settled() bool { return r.fate == done && r.answer.GivenUp }
+// mayBeStale reports whether a write has succeeded only as given up, and so may have changed nothing.
+func (r *request) mayBeStale() bool { return r.portable && r.fate == done && r.answer.GivenUp }
 
 // checkNotStale demands that a write's success was no stale one's. Its node held all that its client knew when it first sent it.
 func (c *causalCheck) checkNotStale(a *attempt) *Finding {
