@@ -64,4 +64,3 @@ func (w *world) writeAcrossACut() {
 		}
 	}
 }
-
