@@ -25,7 +25,9 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			t.Parallel()
 			backup := filepath.Join(t.TempDir(), "backup")
 			dir, clients := writeBooks(t, otherRelease(t, commit), backup)
-			openWhole(t, dir, clients).Stop(syscall.SIGTERM)
+			opened := openWhole(t, dir, clients)
+			wantJSON(t, opened.MustCall("r3", cutOffGroup, "dump", `{}`, "Tagalong-Session", clients[cutOffGroup].Sessions[0]), `{"values":{"word":"late"},"counts":{"k":2}}`)
+			opened.Stop(syscall.SIGTERM)
 
 			c := localtest.Resume(t, dir)
 			c.Must("upgrade", "finish")
@@ -39,7 +41,10 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 	}
 }
 
-// writeBooks plays the story of release-1.tar.zst on a release, but for its last faults, and kills the nodes.
+// cutOffGroup is left with writes that only a cut-off site holds.
+const cutOffGroup = "kv/cut-off"
+
+// writeBooks plays the story of release-1.tar.zst on a release, but with other last faults, and kills the nodes.
 func writeBooks(t *testing.T, release, backup string) (dir string, clients map[string]writers) {
 	c, _ := upWith(t, release, localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
 	c.Command, clients = release, map[string]writers{}
@@ -79,6 +84,12 @@ func writeBooks(t *testing.T, release, backup string) (dir string, clients map[s
 	takeNotes()
 	c.Must("backup", backup)
 	takeNotes()
+	openSite(t, c, cutOffGroup, "count", "e4")
+	c.MustCall("e4", cutOffGroup, "add", addOne, localtest.NewID()...)
+	c.Fault("partition", "e4")
+	writeLocally(t, c, "e4", cutOffGroup, "add", addOne, "add")
+	last := writeLocally(t, c, "e4", cutOffGroup, "put", `{"key":"word","value":"late"}`, "put")
+	clients[cutOffGroup] = writers{Sessions: []string{last.Header.Get("Tagalong-Session")}}
 	for _, node := range c.Names() {
 		c.Fault("kill", node)
 	}
