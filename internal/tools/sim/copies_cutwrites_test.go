@@ -37,7 +37,7 @@ func (g cutGroup) endsWithAll(counts, values string) {
 	g.awaitKept(0, "")
 }
 
-// Each case lost data or gave a wrong answer while a cut-off site took any write. The journal has an entry under its name.
+// Each case lost data or gave a wrong answer while a cut-off site took any write. TestNothingWaitsForSitesOfWhichOneIsAlwaysOut has one more.
 func TestACutOffSiteTakesNoWriteThatCouldGoWrong(t *testing.T) {
 	t.Parallel()
 	const addFive, spendOne = `{"key":"n","n":5}`, `{"key":"n","n":1}`

@@ -279,6 +279,17 @@ var _ = copiesStories.tell(
 		repeated.mustHave(`{"n":26}`, `{}`)
 	}), []string{"a leftover write is merged into replaced values"}},
 
+	story{"a group is migrated before its leftover writes arrive", causal, withLeftovers(func(l leftovers) {
+		g := l.group("plain")
+		g.mustHave(`{"n":101}`, `{"gone":"x"}`)
+		l.deployExport("mended kv")
+		g.mustRun(l.owner, "add", `{"key":"n","n":0}`, 2, nil)
+		l.mustTellWriterOnce("plain")
+		l.heal()
+		g.awaitKept(5, "migrated")
+		l.group("long").awaitKept(0, "") // which nobody had called
+	}), nil},
+
 	story{"a box with leftover writes returns twice, after a second has taken its name", causal, withLeftovers(func(l leftovers) {
 		g, bringBack := l.group("plain"), l.replaceBox()
 		l.mustWork(g.callWith("", l.owner, "add", `{"key":"n","n":10}`, "first").Err)
