@@ -50,12 +50,6 @@ func TestAnEarlierReleaseIsUpgradedAndComesBackWithNothingLost(t *testing.T) {
 	stop()
 	startAs(next)
 
-	b.running[2].Stop(syscall.SIGKILL)
-	for _, entry := range []int{0, 1} {
-		wantFailure(t, b.runAt(entry, "remove", "--dead", "r2"), "can't count the groups")
-	}
-	b.start(2)
-
 	for i := range 40 {
 		var value strings.Builder
 		for value.Len() < 100_000 {

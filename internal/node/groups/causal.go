@@ -44,12 +44,11 @@ func (s *Server) meetsEnds(g *group, c *route.Call) bool {
 	return !lacks
 }
 
-// ridesBid reports whether a causal call can be served at once, and by one write. A migration would make a second.
+// ridesBid reports whether a causal call can be served at once.
 func (s *Server) ridesBid(g *group, c *route.Call) bool {
-	if !g.Sound() && !mutant.On("damaged streams are read for a bid") {
+	if !g.Sound() && !mutant.On("damaged keys are read for a bid") {
 		return false
 	}
 	met := g.Header.Judge(&c.Past, g.Group, g.Keys()) == state.Met && len(c.Past.Sheets) == 0
-	migrates := s.Invoker.Outdated(g.Group, &g.Header) && !mutant.On("a call rides a bid though a migration is due")
-	return met && c.Follows.At == 0 && !migrates && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
+	return met && c.Follows.At == 0 && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
 }

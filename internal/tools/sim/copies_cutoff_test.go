@@ -17,7 +17,7 @@ var _ = copiesStories.tell(
 		s.pass(time.Second)
 		s.mustWork(g.callWith("", s.owner, "open", `{"n":1,"lat":1000}`, "").Err)
 		s.pass(700 * ms)
-		s.isolate(s.c)
+		s.isolate(s.c, s.d)
 		s.pass(350 * ms)
 		g.peek("", s.c) // only the owner may say that the key has ended, until the site knows that it has lost that
 	}, []string{"a forwarded call never comes back"}},

@@ -138,7 +138,7 @@ var _ = copiesStories.tell(
 		s.mustWork(s.callAt(s.a, write).Err)
 	}, []string{"no causal call rides a bid"}},
 
-	story{"a write comes with a takeover while a site that is out holds up a migration", causal, func(s *stage) {
+	story{"a write comes with a takeover and a migration, while a site is out", causal, func(s *stage) {
 		g := s.asideAt(s.c)
 		s.isolate(s.c)
 		s.deployExport("mended kv")
@@ -150,5 +150,5 @@ var _ = copiesStories.tell(
 		s.mustWork(s.callAt(s.a, write).Err)
 		s.heal()
 		g.mustCount(2)
-	}, []string{"a call rides a bid though a migration is due"}},
+	}, nil},
 )

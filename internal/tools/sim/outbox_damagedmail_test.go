@@ -43,8 +43,10 @@ var _ = outboxStories.tell(
 	}, []string{"damaged keys are searched"}},
 )
 
-var _ = outboxStories.tell(story{"a voter's streams are damaged, and a causal write would have it bid", causal, func(s *stage) {
+var _ = outboxStories.tell(story{"a voter's lineage is damaged, and a causal write would have it bid", causal, func(s *stage) {
 	g := s.carefulFarAt(s.c)
+	earlier := g.callWith("", s.owner, "count", countN, "").Session
+	s.mustWork(g.restore(g.export()))
 	s.pass(time.Second)
 	m := s.a
 	m.crash()
@@ -57,11 +59,13 @@ var _ = outboxStories.tell(story{"a voter's streams are damaged, and a causal wr
 	s.pass(2 * time.Second)
 	back := s.isolate(s.owner)
 	for range 50 {
-		s.send(m, invoking(g.Group, "put", putting("k", "v"), s.timedID(0)), func(call.Reply) {})
+		write := invoking(g.Group, "put", putting("k", "v"), s.timedID(0))
+		write.Session = earlier + "," + earlier // which only the lineage can judge
+		s.send(m, write, func(call.Reply) {})
 		s.pass(20 * ms)
 	}
 	unasked()
 	back()
 	s.pass(5 * time.Second)
 	s.mustWork(g.callWith("", s.owner, "put", putting("k", "w"), "").Err)
-}, []string{"damaged streams are read for a bid"}})
+}, []string{"damaged keys are read for a bid"}})
