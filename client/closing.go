@@ -13,15 +13,15 @@ import (
 // closeWithin is how long closing waits to hear that local writes are saved.
 const closeWithin = 3 * time.Second
 
-// An UnsavedGroup is one whose local writes were not known to be saved when their Client closed. Its site saves them when the cut heals.
-// To learn whether it has, give the Session to another Client's AddSession, and Flush.
-type UnsavedGroup struct{ Function, Group, Session string }
-
-// UnsavedError lists them.
-type UnsavedError struct{ Groups []UnsavedGroup }
+// UnsavedError stands for the local writes that were not known to be saved when their Client closed. Their site saves them when the cut heals.
+// To learn whether it has, give the Sessions to another Client's AddSession. Then Flush, or make the calls.
+type UnsavedError struct {
+	Writes   []Request // for each group, the call that waits for its local writes
+	Sessions []string  // for each of those
+}
 
 func (e *UnsavedError) Error() string {
-	return fmt.Sprintf("local writes are not known to be saved in %d groups, among them %s/%s", len(e.Groups), e.Groups[0].Function, e.Groups[0].Group)
+	return fmt.Sprintf("local writes are not known to be saved in %d groups, among them %v", len(e.Writes), e.Writes[0].group())
 }
 
 // Close fails the calls in flight, and flushes for up to 3 s; [Client.Flush] can wait longer.
@@ -36,8 +36,8 @@ func (c *Client) Close() error {
 	if c.shut(); c.ownsPool {
 		c.pool.Close()
 	}
-	if groups := c.unsavedGroups(); len(groups) > 0 {
-		return errors.Join(&UnsavedError{groups}, c.takeLosses())
+	if left := c.unsaved(); len(left.Writes) > 0 {
+		return errors.Join(&left, c.takeLosses())
 	}
 	return c.takeLosses()
 }

@@ -12,17 +12,18 @@ import (
 )
 
 // Unsaved counts the groups in which the player has made or seen a local write, and has yet to hear that it is saved.
-func (c *Client) Unsaved() int { return len(c.unsavedGroups()) }
+func (c *Client) Unsaved() int { return len(c.unsaved().Writes) }
 
-func (c *Client) unsavedGroups() (groups []UnsavedGroup) {
+func (c *Client) unsaved() (left UnsavedError) {
 	c.mu.Lock()
 	defer c.unlock()
 	for name, g := range c.groups {
 		if g.unsaved() {
-			groups = append(groups, UnsavedGroup{name.Function, name.Name, g.storedSession()})
+			left.Writes = append(left.Writes, Request{Function: name.Function, Group: name.Name, Method: call.FlushMethod})
+			left.Sessions = append(left.Sessions, g.storedSession())
 		}
 	}
-	return groups
+	return left
 }
 
 // Flush waits until the local writes that the player has made or seen so far are saved.
@@ -33,20 +34,22 @@ func (c *Client) Flush(ctx context.Context) error {
 }
 
 func (c *Client) flushAll(ctx context.Context) error {
-	groups := c.unsavedGroups()
-	failures := make([]error, len(groups))
+	calls := c.unsaved().Writes
+	failures := make([]error, len(calls))
 	var flushing sync.WaitGroup
-	for i, g := range groups {
-		flushing.Go(func() { failures[i] = c.flush(ctx, call.Group{Function: g.Function, Name: g.Group}) })
+	for i, req := range calls {
+		flushing.Go(func() { failures[i] = c.flush(ctx, req) })
 	}
 	flushing.Wait()
 	return errors.Join(failures...)
 }
 
 // flush asks until the group has said what became of its session's local writes, to this call or to any other.
-func (c *Client) flush(ctx context.Context, name call.Group) error {
+func (c *Client) flush(ctx context.Context, req Request) error {
+	name := req.group()
+	req.Timeout = call.DefaultTimeout
 	for {
-		reply, err := c.Call(ctx, Request{Function: name.Function, Group: name.Name, Method: call.FlushMethod, Unordered: true, Timeout: call.DefaultTimeout})
+		reply, err := c.Call(ctx, req)
 		c.mu.Lock()
 		g := c.group(name)
 		if CodeOf(err) == NotFound { // the writes have gone with their group

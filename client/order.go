@@ -54,7 +54,7 @@ func (op *operation) join() { op.takePlace(op.client.pool.methods.writes(&op.req
 
 func (op *operation) takePlace(writes, known bool) {
 	l := &op.group.line
-	if op.asRead = known && !writes; op.asRead || op.request.Unordered {
+	if op.asRead = known && !writes; op.asRead || op.request.Unordered || op.flushes() {
 		return
 	}
 	l.latest = op.serial

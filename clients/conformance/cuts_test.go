@@ -113,12 +113,13 @@ func closeWithUnsaved(c *city) {
 	g, phones := cutOff(c, 1)
 	putLocally(phones[0], g, "unsaved")
 	unsaved := phones[0].send("close").must()
-	if len(unsaved) != 3 || unsaved[1] != g[1] {
+	if len(unsaved) != 4 || unsaved[1] != g[1] {
 		c.Fatalf("closing reported %q, want %s and its session", unsaved, g)
 	}
 	c.loseSite()
 	next := c.attach(nil, "e4")
-	next.addSession(g, unsaved[2])
+	next.addSession(g, unsaved[3])
+	next.start(g, unsaved[2], "").fails("session_lost")
 	next.send("flush").fails("session_lost")
 	equal(c, "the key", next.call(g, "get", localKey).text, value("start"))
 }

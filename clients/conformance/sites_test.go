@@ -151,7 +151,7 @@ func closingReportsTheSession(s *stage) {
 	p := atCutOffSite(s)
 	flush := p.send("flush")
 	unsaved := p.do("close")
-	equal(s, "what closing reports", unsaved, "f g a1"+sheet)
+	equal(s, "what closing reports", unsaved, "f g $flush a1"+sheet)
 	equal(s, "applied", flush.fails("cancelled", "unavailable").applied, "unknown")
 
 	next := s.attach(s.b)

@@ -79,7 +79,7 @@ func main() {
 		case "close":
 			o := outcome{Tag: c.Tag}
 			if unsaved, ok := errors.AsType[*client.UnsavedError](player.Close()); ok {
-				o.Unsaved = len(unsaved.Groups)
+				o.Unsaved = len(unsaved.Writes)
 			}
 			tell(o)
 		case "flood":

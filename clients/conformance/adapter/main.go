@@ -109,8 +109,8 @@ func (a *adapter) watch(ctx context.Context, t tag, req client.Request) {
 func (a *adapter) close(t tag) {
 	var fields []string
 	if unsaved, ok := errors.AsType[*client.UnsavedError](a.Close()); ok {
-		for _, g := range unsaved.Groups {
-			fields = append(fields, g.Function, g.Group, g.Session)
+		for i, req := range unsaved.Writes {
+			fields = append(fields, req.Function, req.Group, req.Method, unsaved.Sessions[i])
 		}
 	}
 	t.print("ok", fields...)

@@ -54,7 +54,7 @@ namespace Tagalong
 
         public Call(Context context, Past past, string method, byte[] argument, CallOptions options) : base(context, past)
         {
-            (Method, this.argument, id, unordered, began) = (method, argument, options.Id ?? "", options.Unordered, Now);
+            (Method, this.argument, id, unordered, began) = (method, argument, options.Id ?? "", options.Unordered || method == FlushMethod, Now);
             (Fresh, losses) = (id == "", past.Losses);
             (Deadline, halfway) = (began + options.TimeoutMs, began + options.TimeoutMs / 2);
         }

@@ -112,7 +112,7 @@ namespace Tagalong
             foreach (var operation in context.Operations.ToList()) operation.Fail(TagalongException.Closed());
             tending?.Dispose();
             context.Routes.Close();
-            return new Closed(context.Unsaved.ConvertAll(past => new UnsavedGroup(past.Name, past.Seen)), flusher.TakeLosses());
+            return new Closed(context.Unsaved.ConvertAll(past => new UnsavedWrite(past.Name, past.Seen)), flusher.TakeLosses());
         });
 
         /// <summary>Closes the client. Only <see cref="CloseAsync"/> tells what was left unsaved.</summary>

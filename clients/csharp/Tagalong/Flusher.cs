@@ -41,7 +41,7 @@ namespace Tagalong
         {
             while (past.Unsaved)
             {
-                var (_, error) = await new Call(context, past, Call.FlushMethod, Array.Empty<byte>(), new CallOptions { Unordered = true }).Begin(token);
+                var (_, error) = await new Call(context, past, Call.FlushMethod, Array.Empty<byte>(), new CallOptions()).Begin(token);
                 // The writes have gone with their group.
                 if (error?.Code == ErrorCode.NotFound) past.LeaveSite();
                 if (error == null || !past.Unsaved) break;

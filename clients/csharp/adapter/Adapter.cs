@@ -86,7 +86,7 @@ internal static class Adapter
                 await client.FlushAsync();
                 break;
             case "close":
-                return (await client.CloseAsync()).Unsaved.SelectMany(left => new[] { left.Function, left.Group, left.Session }).ToArray();
+                return (await client.CloseAsync()).Unsaved.SelectMany(left => new[] { left.Function, left.Group, left.Method, left.Session }).ToArray();
             default:
                 throw new ArgumentException($"there is no command {verb}");
         }

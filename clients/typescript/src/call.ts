@@ -89,7 +89,7 @@ export class Call<T> extends Operation implements Holder {
     super(context, past, options.signal);
     this.#id = options.id ?? "";
     this.fresh = !this.#id;
-    this.#unordered = options.unordered ?? false;
+    this.#unordered = options.unordered || method === flushMethod;
     this.#kind = JSON.stringify([past.name.function, method]);
     const timeoutMs = options.timeoutMs ?? defaultTimeoutMs;
     this.deadline = this.#began + timeoutMs;

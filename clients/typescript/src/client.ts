@@ -1,6 +1,6 @@
 import { Allowance } from "./allowance.js";
 import { Budget } from "./budget.js";
-import { Call, type CallOptions } from "./call.js";
+import { Call, type CallOptions, flushMethod } from "./call.js";
 import { Clock } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { TagalongError } from "./error.js";
@@ -27,15 +27,21 @@ export interface ConnectOptions {
   readonly position?: Position;
 }
 
-/** A group whose local writes were not known to be saved when their client closed. Its site saves them when the cut heals. */
-export interface UnsavedGroup extends GroupName {
-  /** To learn whether it has, add this to another client's session, and flush. */
+/**
+ * Stands for a group's local writes that were not known to be saved when their client closed. Their site saves them when the cut heals.
+ * To learn whether it has, add the session to another client's. Then flush, or make this call, which waits for them.
+ */
+export interface UnsavedWrite extends GroupName {
+  readonly method: string;
+  readonly argument: Uint8Array;
+  /** Empty: the call needs none. */
+  readonly id: string;
   readonly session: string;
 }
 
 /** What a client knew of its local writes when it closed. */
 export interface Closed {
-  readonly unsaved: readonly UnsavedGroup[];
+  readonly unsaved: readonly UnsavedWrite[];
   /** The `session_lost` that `flush` has yet to report. */
   readonly refusal: TagalongError | undefined;
 }
@@ -218,7 +224,13 @@ export class Client {
     this.#context.routes.close();
     const unsaved = [...this.#pasts.values()].filter((past) => past.unsaved);
     return {
-      unsaved: unsaved.map(({ name, session }) => ({ ...name, session })),
+      unsaved: unsaved.map(({ name, session }) => ({
+        ...name,
+        method: flushMethod,
+        argument: new Uint8Array(),
+        id: "",
+        session,
+      })),
       refusal: takeLosses(this.#pasts.values()),
     };
   }

@@ -21,7 +21,7 @@ export async function flushAll(
 async function flush(context: Context, past: Past, signal?: AbortSignal): Promise<TagalongError | undefined> {
   while (past.unsaved) {
     const error = await new Promise<TagalongError | undefined>((end) => {
-      const options = { unordered: true, ...(signal && { signal }) };
+      const options = signal ? { signal } : {};
       new Call(context, past, flushMethod, new Uint8Array(), options, () => end(undefined), end).start();
     });
     // The writes have gone with their group.

@@ -1,5 +1,5 @@
 export type { CallOptions } from "./call.js";
-export { Client, type Closed, type ConnectOptions, type Group, type UnsavedGroup } from "./client.js";
+export { Client, type Closed, type ConnectOptions, type Group, type UnsavedWrite } from "./client.js";
 export { type ErrorCode, TagalongError } from "./error.js";
 export type { Position } from "./finder.js";
 export type { Entry } from "./link.js";

@@ -63,7 +63,7 @@ async function obey(tag, verb, operands) {
       await client.flush();
       break;
     case "close":
-      return (await client.close()).unsaved.flatMap((left) => [left.function, left.group, left.session]);
+      return (await client.close()).unsaved.flatMap((left) => [left.function, left.group, left.method, left.session]);
     default:
       throw new Error(`there is no command ${verb}`);
   }
