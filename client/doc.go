@@ -101,6 +101,7 @@ const (
 	OutOfTurn            = call.OutOfTurn
 	RequestExpired       = call.RequestExpired
 	SessionLost          = call.SessionLost
+	FeedGap              = call.FeedGap
 	TooLarge             = call.TooLarge
 	FunctionError        = call.FunctionError
 	Overloaded           = call.Overloaded

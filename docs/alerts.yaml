@@ -47,6 +47,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} messages, timers or causal writes have failed. `tagalong failed` says why."
+      - alert: FeedFills
+        expr: max by (function, reader) (tagalong_feed_held_ratio) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The reader {{ $labels.reader }} lacks half of what the feed of {{ $labels.function }} can hold. Once that is full, writes will be refused."
       - alert: MessagesBackUp
         expr: max(tagalong_oldest_message_seconds) > 10
         for: 1m

@@ -225,7 +225,8 @@ func feedFollowsARestore(t *testing.T, c *localtest.Cluster) {
 	spare := localtest.Up(t, "")
 	spare.Must("restore", backup, "--overwrite")
 	awaitFeed(t, spare, "satchel", "ann", "busy0")
-	if lines := changeLines(t, spare.Must("changes", "satchel", "--from", cursor)); !lines[0].Gap || lines[0].Group != "" || lines[1].Method != "$import" {
+	wantFailure(t, spare.Run("changes", "satchel", "--from", cursor), "--accept-gap")
+	if lines := changeLines(t, spare.Must("changes", "satchel", "--from", cursor, "--accept-gap")); !lines[0].Gap || lines[0].Group != "" || lines[1].Method != "$import" {
 		t.Errorf("the old cluster's cursor gives %+v, and then %s", lines[0], lines[1].Method)
 	}
 	restored := []history.Record{{Restore: &history.Restore{}}}

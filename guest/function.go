@@ -53,6 +53,7 @@ type Function struct {
 	local    string
 	outdated bool // it has declared LocalWrites
 	feed     bool
+	readers  []string // of a complete feed
 	methods  []method
 
 	migrations []string
@@ -137,8 +138,16 @@ func (f *Function) LocalWrites() *Function {
 }
 
 // Feed has the platform report every committed write of the function's groups, for `tagalong changes` and other readers.
+// The feed keeps recent changes. It never holds up a call, and a reader that has missed some is told so.
 func (f *Function) Feed() *Function {
 	f.feed = true
+	return f
+}
+
+// CompleteFeed is Feed for named readers that must miss nothing. No change is dropped until each has acknowledged it.
+// If they stay away for so long that the feed fills, writes are in the end refused.
+func (f *Function) CompleteFeed(reader string, others ...string) *Function {
+	f.feed, f.readers = true, append([]string{reader}, others...)
 	return f
 }
 

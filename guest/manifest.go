@@ -19,6 +19,13 @@ func (f *Function) Manifest() []byte {
 	if f.feed {
 		text += `,"feed":true`
 	}
+	if len(f.readers) > 0 {
+		names := ""
+		for _, name := range f.readers {
+			names += "," + quote(name)
+		}
+		text += `,"feed_readers":[` + names[1:] + "]"
+	}
 	if f.deadline != 0 {
 		text += `,"deadline_ns":` + strconv.FormatInt(int64(f.deadline), 10)
 	}

@@ -1,6 +1,7 @@
 package guesttest
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -27,6 +28,24 @@ func (w *World) Changes(function string) []Change {
 		w.expire(name)
 	}
 	return slices.Clone(w.changes[function])
+}
+
+// ErrFeedFull is the error of a write that a full feed holds up. A cluster answers it with 429.
+var ErrFeedFull = errors.New("the function's complete feed has yet to take the group's earlier changes")
+
+// FillFeed acts as if a function's readers had stayed away until its feed was full, and gives the way to bring them back.
+// If the feed is complete, its groups meanwhile refuse writes, and their timers and messages wait. Any other feed holds up nothing.
+func (w *World) FillFeed(function string) (drain func()) {
+	w.fullFeeds[function] = true
+	return func() {
+		delete(w.fullFeeds, function)
+		w.Advance(0)
+	}
+}
+
+func (w *World) feedIsFull(group string) bool {
+	function, _, _ := strings.Cut(group, "/")
+	return w.fullFeeds[function] && len(w.functions[function].FeedReaders) > 0
 }
 
 // expire removes a group's keys that have ended, in a write of its own.

@@ -40,3 +40,26 @@ func TestAFeedHasEveryWriteAndNothingElse(t *testing.T) {
 		t.Errorf("the feed has %q", got)
 	}
 }
+
+func TestAFullFeedHoldsUpOnlyAFunctionThatMustMissNothing(t *testing.T) {
+	find := func(c *guest.Call) ([]byte, error) {
+		if c.Add("coins", 1); len(c.Argument()) > 0 {
+			c.After("later", time.Minute, "find", nil)
+		}
+		return nil, nil
+	}
+	recent := guest.Define("recent bag", guest.Strict).Feed().Write("find", guest.AnyPlayer, find)
+	complete := guest.Define("complete bag", guest.Strict).CompleteFeed("warehouse").Write("find", guest.AnyPlayer, find)
+	w := guesttest.New(t, recent, complete)
+	w.Want("complete bag/ann", "find", "and later", "")
+	w.FillFeed("recent bag")
+	drain := w.FillFeed("complete bag")
+	w.Want("recent bag/ann", "find", "", "")
+	w.Advance(time.Hour)
+	if _, err := w.Call("complete bag/ann", "find", ""); !errors.Is(err, guesttest.ErrFeedFull) || len(w.Changes("complete bag")) != 1 {
+		t.Errorf("a write gives %v, and the feed has %v", err, w.Changes("complete bag"))
+	}
+	if drain(); len(w.Changes("complete bag")) != 2 {
+		t.Errorf("once the timer can ring, the feed has %v", w.Changes("complete bag"))
+	}
+}

@@ -78,7 +78,7 @@ func (w *World) Deliver() bool {
 	var ready []*chore
 	now, blocked := w.now.UnixMilli(), map[[2]string]bool{}
 	for _, m := range w.messages {
-		if pair := [2]string{m.caller.ID, m.group}; !blocked[pair] {
+		if pair := [2]string{m.caller.ID, m.group}; !blocked[pair] && !w.feedIsFull(m.group) && !w.feedIsFull(m.caller.ID) {
 			if m.due() <= now {
 				ready = append(ready, m)
 			}
@@ -99,7 +99,7 @@ func (w *World) Advance(by time.Duration) {
 	for end := w.now.Add(by); ; {
 		w.settle()
 		now, next := w.now.UnixMilli(), end.UnixMilli()
-		if timers := w.timers(); len(timers) > 0 && timers[0].due() <= now {
+		if timers := slices.DeleteFunc(w.timers(), func(t *chore) bool { return w.feedIsFull(t.group) }); len(timers) > 0 && timers[0].due() <= now {
 			w.fire(timers[0])
 			continue
 		}

@@ -40,19 +40,21 @@ type World struct {
 	endpoints map[string]http.Handler
 	messages  []*chore
 	changes   map[string][]Change // by function
+	fullFeeds map[string]bool     // likewise
 	now       time.Time
 	random    *rand.Rand
 	modules   string // a folder for those that Cost compiles
 }
 
 type deployment struct {
-	export    string // the function's name in its own code
-	serve     func(*host) ([]byte, error)
-	version   uint64
-	Level     guest.Level `json:"consistency"`
-	LocalKeys string      `json:"local_keys"`
-	Feed      bool
-	Lifespan  time.Duration `json:"lifespan_ns"`
+	export      string // the function's name in its own code
+	serve       func(*host) ([]byte, error)
+	version     uint64
+	Level       guest.Level `json:"consistency"`
+	LocalKeys   string      `json:"local_keys"`
+	Feed        bool
+	FeedReaders []string      `json:"feed_readers"`
+	Lifespan    time.Duration `json:"lifespan_ns"`
 	// Migrations is empty if the function has only a Migrate hook.
 	Migrations []string
 	Methods    map[string]struct {
@@ -82,7 +84,7 @@ func New(t testing.TB, functions ...*guest.Function) *World {
 func NewForCompiled(ctx context.Context, logf func(format string, args ...any)) *World {
 	return &World{
 		ctx: ctx, logf: logf, functions: map[string]*deployment{}, groups: map[string]*group{}, deleted: map[string]bool{}, endpoints: map[string]http.Handler{},
-		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)), changes: map[string][]Change{}, began: map[string]int64{},
+		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)), changes: map[string][]Change{}, fullFeeds: map[string]bool{}, began: map[string]int64{},
 	}
 }
 
@@ -165,6 +167,9 @@ func (w *World) run(r request) ([]byte, error) {
 	owner, _, _ := strings.Cut(name, "/")
 	if r.caller.Kind == guest.Player && method.Access != guest.AnyPlayer && (method.Access != guest.OwnPlayer || owner != r.caller.ID) {
 		return nil, ErrForbidden
+	}
+	if method.Write && w.feedIsFull(r.group) {
+		return nil, ErrFeedFull
 	}
 	if err := w.migrate(r.group); err != nil {
 		return nil, err

@@ -12,23 +12,27 @@ const (
 )
 
 func (s *Server) readFeed(x *exchange) *call.Error {
-	q := service.FeedQuery{Cursor: x.URL.Query().Get("cursor")}
+	q := service.FeedQuery{Cursor: x.URL.Query().Get("cursor"), As: x.URL.Query().Get("as")}
 	if err := checkFunction(x.names[0]); err != nil {
 		return err
 	}
-	if err := x.query("reader", &q.Reader, "readers", &q.Readers); err != nil {
+	if err := x.query("reader", &q.Reader, "readers", &q.Readers, "accept_gap", &q.AcceptGap); err != nil {
 		return err
 	}
 	if err := x.takeSpare(feedPageBytes); err != nil {
 		return err
 	}
-	decode, err := Ask(x.Context(), s, func(n service.Node, done func(func() service.ChangePage, *call.Error)) {
+	decode, err := Ask(x.Context(), s, func(n service.Node, done func(service.PageDecoder, *call.Error)) {
 		n.ReadFeed(x.names[0], q, done)
 	})
 	if err != nil {
 		return err
 	}
-	return x.sendBytes("application/json", pageJSON(decode()))
+	page, err := decode()
+	if err != nil {
+		return err
+	}
+	return x.sendBytes("application/json", pageJSON(page))
 }
 
 func (s *Server) patchGroup(x *exchange, group call.Group) *call.Error {

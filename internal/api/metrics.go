@@ -157,6 +157,10 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	waiting := cmp.Or(status.Waiting, new(service.Backlog))
 	gauge("messages_waiting", "Messages that have neither run nor failed, in the groups owned.", float64(waiting.Messages))
 	gauge("oldest_message_seconds", "How long the oldest of those has waited.", float64(waiting.OldestMs)/1000)
+	for _, h := range status.FeedHolds {
+		labelled("feed_held_ratio", "How full the fullest shard owned is of changes that a named reader has yet to acknowledge. At 1 it takes no more.",
+			prometheus.Labels{"function": h.Function, "reader": h.Reader}, float64(h.Percent)/100)
+	}
 	gauge("copies", "Non-voting copies and causal sites held.", float64(status.Copies))
 	gauge("sheets", "Groups with writes that the node has taken in a cut, and that are yet to be saved.", float64(status.Sheets))
 	gauge("calls_in_flight", "Calls that entered here and are not answered yet.", float64(status.InFlight))
@@ -180,6 +184,7 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	gauge("unfed_groups", "Owned groups whose changes their feed has failed to take.", float64(status.Unfed))
 	counter("local_writes", "Writes that this node has taken while it was cut off.", c.LocalWrites)
 	counter("sheets_dropped", "Groups whose writes from a cut could not be saved.", c.SheetsDropped)
+	counter("feed_refusals", "Writes refused because a complete feed had yet to take their group's earlier ones.", c.FeedRefusals)
 	counter("feed_gaps", "Groups whose changes overflowed while their feed was out of reach.", c.FeedGaps)
 	counter("repairs", "Lost replicas replaced.", c.Repairs)
 	counter("evictions", "Groups dropped from memory.", c.Evictions)

@@ -421,14 +421,76 @@ paths:
     get:
       operationId: readChanges
       tags: [admin]
-      summary: Give the next page of a function's feed. A change may come again.
+      summary: Give the next page of a function's feed. A change may come again. If some are missing, it is a 410 with the code feed_gap.
       parameters:
         - $ref: "#/components/parameters/function"
-        - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: "That of the page before. With none, the page begins at the oldest change that is kept."}
+        - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: "That of the page before. With none, the page begins at the feed's beginning."}
+        - {name: as, in: query, schema: {type: string}, description: "A reader that the function names. With no cursor, the page begins after what it has acknowledged."}
+        - {name: accept_gap, in: query, schema: {type: boolean}, description: Go on past changes that the feed no longer has.}
         - {name: readers, in: query, schema: {type: integer, minimum: 0, maximum: 16}, description: How many readers share the groups.}
         - {name: reader, in: query, schema: {type: integer, minimum: 0, maximum: 16}, description: "Which of those this is, from 1."}
       responses:
         "200": {description: "A page, which may be empty.", content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/feed:
+    parameters:
+      - $ref: "#/components/parameters/function"
+    get:
+      operationId: showFeed
+      tags: [admin]
+      summary: Say what a function's feed keeps, and how far its named readers have got.
+      responses:
+        "200": {$ref: "#/components/responses/FeedStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: setFeedRetention
+      tags: [admin]
+      summary: Change how much a function's feed keeps. What is left out stays as it is.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                keep_seconds: {type: integer, minimum: 60, maximum: 31536000}
+                max_bytes: {type: integer, minimum: 1048576, maximum: 4398046511104}
+      responses:
+        "200": {$ref: "#/components/responses/FeedStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/feed/readers/{reader}/ack:
+    post:
+      operationId: acknowledgeChanges
+      tags: [admin]
+      summary: Say that a named reader has stored all changes up to a cursor, so that the feed may drop them.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - $ref: "#/components/parameters/reader"
+      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [cursor], properties: {cursor: {type: string}}}}}}
+      responses:
+        "200": {description: Every shard has stored it., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/feed/readers/{reader}/drop:
+    post:
+      operationId: dropReader
+      tags: [admin]
+      summary: Keep nothing more for a named reader, which may then miss changes.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - $ref: "#/components/parameters/reader"
+      responses:
+        "200": {$ref: "#/components/responses/FeedStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/feed/readers/{reader}/reinstate:
+    post:
+      operationId: reinstateReader
+      tags: [admin]
+      summary: Keep changes again for a reader that was dropped.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - $ref: "#/components/parameters/reader"
+      responses:
+        "200": {$ref: "#/components/responses/FeedStatus"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/modules/{hash}:
     get:
@@ -653,9 +715,32 @@ components:
   securitySchemes:
     bearer: {type: http, scheme: bearer, description: "The admin token, or a player's JWT."}
   parameters:
+    reader: {name: reader, in: path, required: true, schema: {type: string}}
     function: {name: function, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     group: {name: group, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
   responses:
+    FeedStatus:
+      description: The feed as it is now.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [keep_seconds, max_bytes, bytes, readers]
+            properties:
+              keep_seconds: {$ref: "#/components/schemas/Count"}
+              max_bytes: {$ref: "#/components/schemas/Count"}
+              bytes: {$ref: "#/components/schemas/Count"}
+              silent_shards: {type: integer, description: Those that gave no answer. The numbers leave them out.}
+              readers:
+                type: array
+                items:
+                  type: object
+                  required: [name, behind_bytes, percent_held]
+                  properties:
+                    name: {type: string}
+                    behind_bytes: {$ref: "#/components/schemas/Count"}
+                    percent_held: {type: integer, description: Of the fullest shard's room. At 100 that takes no more changes.}
+                    dropped: {type: boolean}
     Problem: {description: A refusal or a failure., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
     Done: {description: It is done., content: {application/json: {schema: {type: object}}}}
     Deployment: {description: The current version., content: {application/json: {schema: {$ref: "#/components/schemas/Deployment"}}}}
@@ -678,7 +763,7 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [bad_request, unauthenticated, forbidden, not_found, conflict, stale_id, out_of_turn, request_expired, session_lost, too_large, function_error, overloaded, no_quorum, stale, session_behind, timeout]
+          enum: [bad_request, unauthenticated, forbidden, not_found, conflict, stale_id, out_of_turn, request_expired, session_lost, feed_gap, too_large, function_error, overloaded, no_quorum, stale, session_behind, timeout]
         detail: {type: string}
         applied: {type: string, enum: ["no", unknown], description: "Whether this request has changed state, or ever will."}
         stamp_ms: {type: integer, description: "With stale_id: the date of the stamp that the request ID is below, in Unix milliseconds"}
@@ -856,7 +941,7 @@ components:
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
         cursor: {type: string}
         more: {type: boolean, description: The next page can be read at once.}
-        gap: {type: boolean, description: Changes before these are no longer kept.}
+        gap: {type: boolean, description: "Changes are missing, as accept_gap has allowed."}
         silent_shards: {type: integer, description: Their changes come in later pages.}
     Deployment:
       type: object
@@ -875,6 +960,7 @@ components:
             consistency: {$ref: "#/components/schemas/Level"}
             bound_ns: {$ref: "#/components/schemas/Count"}
             feed: {type: boolean}
+            feed_readers: {$ref: "#/components/schemas/Names"}
             lifespan_ns: {type: integer}
             local_keys: {type: string, description: "The prefix of the keys that a cut-off site may write"}
             migrations: {$ref: "#/components/schemas/Names", description: "The steps that convert a group's state, in order. Each is also a method, with `$` before its name."}
@@ -1015,6 +1101,7 @@ components:
                 in_flight: {$ref: "#/components/schemas/Count"}
                 sync_us: {$ref: "#/components/schemas/Count"}
                 clock_ahead_ms: {type: integer, description: How far its clock is beyond the cluster's time. Absent within a second.}
+                feed_holds: {type: array, description: How full its feeds' shards are of changes that a named reader lacks., items: {type: object, properties: {function: {type: string}, reader: {type: string}, percent_held: {type: integer}}}}
                 time_lag_ms: {type: integer, description: "How far the cluster's time has yet to catch up with the regionals' clocks, after a stop of every machine."}
                 went_back_with: {$ref: "#/components/schemas/Names"}
                 stopped_by: {$ref: "#/components/schemas/Names"}

@@ -87,6 +87,11 @@ func (s *Server) endpoints() []route {
 		at("PUT /v1/functions/{function}/next-bound", adminOnly, s.atRegional(s.prepareBound)),
 		always("GET /v1/functions/{function}/logs", s.streamLogs),
 		at("GET /v1/functions/{function}/changes", adminOnly, s.polledAtRegional(s.readFeed)),
+		at("GET /v1/functions/{function}/feed", adminOnly, s.atRegional(s.showFeed)),
+		at("PATCH /v1/functions/{function}/feed", adminOnly, s.atRegional(s.setFeedRetention)),
+		at("POST /v1/functions/{function}/feed/readers/{reader}/ack", adminOnly, s.polledAtRegional(s.acknowledgeFeed)),
+		at("POST /v1/functions/{function}/feed/readers/{reader}/drop", adminOnly, s.atRegional(s.dropFeedReader(true))),
+		at("POST /v1/functions/{function}/feed/readers/{reader}/reinstate", adminOnly, s.atRegional(s.dropFeedReader(false))),
 		at("GET /v1/modules/{hash}", adminOnly, s.module),
 
 		always("GET /v1/members", s.listMembers),

@@ -18,6 +18,7 @@ const (
 	StaleID         Code = "stale_id"
 	RequestExpired  Code = "request_expired"
 	SessionLost     Code = "session_lost"
+	FeedGap         Code = "feed_gap"
 	TooLarge        Code = "too_large"
 	FunctionError   Code = "function_error"
 	Overloaded      Code = "overloaded"

@@ -24,11 +24,14 @@ func changesCommand() *cobra.Command {
 		Long: `Print the committed writes of a function that has a feed, as a line of JSON each.
 A write may come again: skip one whose version isn't above the last of its group.
 The last line of each page also has a "cursor", from which --from goes on.
-A line with "gap" and no group says that the feed no longer has some changes.`,
+If the feed lacks changes that are yet to be printed, the command fails, unless you accept that. A line with "gap" and no group then marks the place.
+With --as it is one of the readers that a complete feed names: it goes on from what that has acknowledged, and acknowledges what it prints.`,
 		Args: operands(1, 1),
 	}
 	var q client.FeedQuery
-	cmd.Flags().StringVar(&q.Cursor, "from", "", "begin after this `cursor`, and not at the oldest change that is kept")
+	cmd.Flags().StringVar(&q.Cursor, "from", "", "begin after this `cursor`, and not at the feed's beginning")
+	cmd.Flags().StringVar(&q.As, "as", "", "be the reader with this `name`")
+	cmd.Flags().BoolVar(&q.AcceptGap, "accept-gap", false, "go on past changes that the feed no longer has")
 	cmd.Flags().IntVar(&q.Readers, "readers", 1, "share the groups among this `number` of readers")
 	cmd.Flags().IntVar(&q.Reader, "reader", 1, "be the one with this `number` among them")
 	aboveZero(cmd, "readers", "reader")

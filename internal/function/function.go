@@ -45,6 +45,8 @@ type Manifest struct {
 	LocalWrites bool `json:"local_writes,omitempty"`
 	// Feed has the platform report every committed write.
 	Feed bool `json:"feed,omitempty"`
+	// FeedReaders, unless empty, make the feed complete: it drops no change until each of them has acknowledged it.
+	FeedReaders []string `json:"feed_readers,omitempty"`
 	// Deadline is how soon a player should have an answer. Zero means call.DefaultDeadline.
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
 	// Lifespan, unless zero, is how long after its first write a group is deleted.

@@ -21,6 +21,8 @@ type Config struct {
 	MemoryBytes int64
 	// LeastIndexed is how many keys a prefix needs to be given an index. Zero means the usual number.
 	LeastIndexed int
+	// FeedShardBytes is the most that a feed's shard holds itself. Zero means the usual number.
+	FeedShardBytes uint64
 	// AcceptsJumps has the cluster's time follow any jump of the regionals' clocks. It spares a cluster on one machine the operator's command
 	// after its virtual machine was frozen. Anywhere else one bad time server would end keys: see journal/decisions/bounded-and-causal/cluster-time.md.
 	AcceptsJumps bool

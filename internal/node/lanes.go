@@ -26,12 +26,13 @@ func (n *Node) openLanes(e env.Env) {
 			e.Disk = e.Threads.Disk(i)
 		}
 		prefetcher, _ := e.Disk.(env.Prefetcher)
+		feeds := n.feedPolicies()
 		n.lanes = append(n.lanes, lane.New(lane.Node{
 			View: *view, Catalog: n.catalog.NewView(view.Agenda), Locator: n.locator.NewView(view.Agenda),
-			Planner: n.planner, Places: places{n, i}, Prefetcher: prefetcher,
+			Planner: n.planner, Places: places{n, i}, Prefetcher: prefetcher, Feeds: feeds,
 			Natives: map[string]invoke.Native{
 				directory.Root.Public().Function: n.catalog.RootFunction(view.Disk, places{n, i}.makeViable), directory.ShardFunction: n.catalog.ShardFunction(places{n, i}.makeViable),
-				blobFunction: runBlob, feed.Function: feed.Kept.Run,
+				blobFunction: runBlob, feed.Function: feeds.RunShard, feed.VolumeFunction: feed.RunVolume,
 			},
 		}, n.config.laneLimits()))
 		view.Links.Overtaken = n.Deliver

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -134,6 +136,24 @@ func parseManifests(text []byte) (functions map[string]function.Manifest, err er
 	return functions, nil
 }
 
+var readerName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
+
+func checkFeedReaders(m function.Manifest) error {
+	const most = 8
+	if m.FeedReaders != nil && (!m.Feed || len(m.FeedReaders) == 0 || len(m.FeedReaders) > most) {
+		return fmt.Errorf("a complete feed must name 1 to %d readers", most)
+	}
+	for i, name := range m.FeedReaders {
+		if !readerName.MatchString(name) {
+			return fmt.Errorf(`%.100q can't name a feed's reader: use up to 64 letters, digits, "-" and "_"`, name)
+		}
+		if slices.Contains(m.FeedReaders[:i], name) {
+			return fmt.Errorf("it names the feed's reader %q twice", name)
+		}
+	}
+	return nil
+}
+
 func checkManifest(m function.Manifest) error {
 	const maxLifespan = 3650 * 24 * time.Hour
 	switch {
@@ -149,6 +169,9 @@ func checkManifest(m function.Manifest) error {
 		return fmt.Errorf("the prefix of its local keys may have %d bytes at most", call.MaxNameBytes)
 	case len(m.Methods) == 0:
 		return errors.New("it has no methods")
+	}
+	if err := checkFeedReaders(m); err != nil {
+		return err
 	}
 	steps := map[string]bool{function.MigrateMethod: len(m.Migrations) == 0}
 	for _, name := range m.Migrations {

@@ -9,17 +9,29 @@ import (
 // Changes is what a node offers for following a function's writes, and for repairing a group.
 type Changes interface {
 	// ReadFeed fetches a page of a function's feed. Decoding it may take long, and needs no turn.
-	ReadFeed(function string, q FeedQuery, done func(decode func() ChangePage, err *call.Error))
+	ReadFeed(function string, q FeedQuery, done func(PageDecoder, *call.Error))
+	// AcknowledgeFeed lets a feed drop the changes up to a cursor, as far as one of its named readers goes.
+	AcknowledgeFeed(function, reader, cursor string, done func(*call.Error))
+	ShowFeed(function string, done func(FeedStatus, *call.Error))
+	// MayChangeFeed says why a function's FeedSettings can't be changed, or can't name a reader unless that is empty.
+	MayChangeFeed(function, reader string, done func(*call.Error))
 	// Patch makes one write of an encoded patch, and is a Conflict unless the group is at the patch's version.
 	Patch(group call.Group, patch []byte, done func(Patched, *call.Error))
 }
+
+// A PageDecoder gives a FeedGap unless the reader has missed nothing, or accepts that.
+type PageDecoder func() (ChangePage, *call.Error)
 
 // FeedShards is how many parts a function's feed has. All of a group's changes are in one.
 const FeedShards = 16
 
 // FeedQuery says what to read of a feed.
 type FeedQuery struct {
-	Cursor string // of the page before; empty for the oldest change that is kept
+	Cursor string // of the page before; empty for the feed's beginning
+	// As is one of the readers that the function names. With no Cursor, the page begins after what that has acknowledged.
+	As string
+	// AcceptGap goes on past changes that the feed no longer has. Without it, those give FeedGap.
+	AcceptGap bool
 	// Readers share the feed by group, and this is the one with the number Reader, from 1. Both are zero for the whole feed.
 	Reader, Readers int
 }
@@ -29,7 +41,7 @@ type ChangePage struct {
 	Changes []Change `json:"changes"`
 	Cursor  string   `json:"cursor"`
 	More    bool     `json:"more,omitempty"` // can be read at once
-	Gap     bool     `json:"gap,omitempty"`  // changes before these are no longer kept, and may be of any group
+	Gap     bool     `json:"gap,omitempty"`  // that the reader has accepted. The changes that are missing may be of any group
 	// Silent counts the shards that gave no answer. Their changes come in later pages.
 	Silent int `json:"silent_shards,omitempty"`
 }

@@ -174,7 +174,9 @@ type Status struct {
 	// Waiting are the messages in the groups that it owns.
 	Waiting *Backlog `json:"waiting,omitempty"`
 
-	Unfed int64 `json:"unfed,omitempty"` // groups whose changes can't reach their feed
+	Unfed int64 `json:"unfed,omitempty"` // groups whose changes their feed has failed to take
+	// FeedHolds are those of the feeds' shards that it owns.
+	FeedHolds []FeedHold `json:"feed_holds,omitempty"`
 
 	Unloadable []LoadFailure `json:"unloadable,omitempty"`
 
@@ -208,6 +210,7 @@ type Counters struct {
 	LocalWrites   uint64 `json:"local_writes,omitempty"`
 	SheetsDropped uint64 `json:"sheets_dropped,omitempty"` // whose writes could not be saved
 	FeedGaps      uint64 `json:"feed_gaps,omitempty"`
+	FeedRefusals  uint64 `json:"feed_refusals,omitempty"`
 	Evictions     uint64 `json:"evictions"`
 	BytesCopied   uint64 `json:"bytes_copied"`
 	Syncs         uint64 `json:"syncs"`

@@ -36,7 +36,7 @@ async function deployBadly(): Promise<string> {
     `import { define, write } from "tagalong";
      const spend = write("own", (call, { item }) => { call.delete("i/" + item); call.add("i/ash", 1); return {}; });
      const grant = write("none", (call, { item, n }) => ({ count: call.add("i/" + item, n) }));
-     define("inventory", { consistency: "strict", feed: true, methods: { spend, grant } });`,
+     define("inventory", { consistency: "strict", feed: { complete: ["warehouse"] }, methods: { spend, grant } });`,
   );
   return /version (\d+)/.exec(await cluster.run("deploy", folder))?.[1] ?? "";
 }
@@ -66,6 +66,9 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   await expect.poll(() => owners("jade")).toEqual({ [ann]: 5, bob: 3, cy: 3, di: 3, flo: 5 });
   expect(await owners(odd)).toEqual({ [ann]: 1 });
   await expect.poll(() => owners("sword")).toEqual({ gus: 1 });
+
+  const behind = async () => (await cluster.admin("GET", "functions/inventory/feed")).readers[0].behind_bytes;
+  await expect.poll(behind).toBe(0);
 
   await kill();
   // As if the feed had dropped Gus's sword before it was read.

@@ -1,4 +1,5 @@
 // Copies the satchels' feed into PostgreSQL, for as long as it runs. A change that comes again hits a unique index, and is dropped.
+// The feed keeps each change until this has acknowledged it. If some are missing all the same, it stops, unless it is run with --accept-gap.
 
 import { readFile } from "node:fs/promises";
 import { setTimeout } from "node:timers/promises";
@@ -21,18 +22,32 @@ async function insert(table, types, rows) {
   await db.query(`insert into ${table} select * from unnest(${columns}) on conflict do nothing`, values);
 }
 
+/**
+ * Gives nothing if the request is worth making again.
+ * @param {string} method
+ * @param {string} path
+ * @param {unknown} [request]
+ */
+async function attempt(method, path, request) {
+  const { status, body } = await ask(method, `functions/inventory/${path}`, request).catch((error) => ({
+    status: 503,
+    body: { detail: error.message },
+  }));
+  if (status === 200) return body;
+  if (status < 500 && status !== 429) throw new Error(body.detail);
+  console.warn(body.detail);
+}
+
 await db.query(await readFile(new URL("schema.sql", import.meta.url), "utf8"));
 await db.query("insert into progress select '' where not exists (select from progress)");
 let [{ cursor }] = (await db.query("select cursor from progress")).rows;
 
+const acceptsGap = process.argv.includes("--accept-gap");
+let acknowledged = { cursor: "", at: 0 };
+
 for (;;) {
-  const { status, body: page } = await ask("GET", `functions/inventory/changes?cursor=${cursor}`).catch((error) => ({
-    status: 503,
-    body: { detail: error.message },
-  }));
-  if (status !== 200) {
-    if (status < 500 && status !== 429) throw new Error(page.detail);
-    console.warn(page.detail);
+  const page = await attempt("GET", `changes?cursor=${cursor}&accept_gap=${acceptsGap}`);
+  if (!page) {
     await setTimeout(1000);
     continue;
   }
@@ -54,6 +69,10 @@ for (;;) {
     await db.query("update progress set cursor = $1", [page.cursor]);
     await db.query("commit");
     cursor = page.cursor;
+  }
+  if (cursor !== acknowledged.cursor && performance.now() - acknowledged.at >= 1000) {
+    const stored = await attempt("POST", "feed/readers/warehouse/ack", { cursor });
+    acknowledged = { cursor: stored ? cursor : acknowledged.cursor, at: performance.now() };
   }
   if (!page.more) await setTimeout(100);
 }

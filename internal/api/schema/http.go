@@ -123,6 +123,7 @@ var Statuses = map[call.Code]int{
 	call.StaleID:         http.StatusConflict,
 	call.OutOfTurn:       http.StatusConflict,
 	call.RequestExpired:  http.StatusGone,
+	call.FeedGap:         http.StatusGone,
 	call.SessionLost:     http.StatusGone,
 	call.TooLarge:        http.StatusRequestEntityTooLarge,
 	call.FunctionError:   http.StatusUnprocessableEntity,

@@ -161,7 +161,7 @@ func (s *Server) runDue(g *group) {
 		s.install(g)
 		return
 	}
-	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Health.TimeKnown() {
+	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Health.TimeKnown() || s.feeder.Refusal(g.Replica) != nil {
 		return
 	}
 	if g.dueInDoubt = s.doubtOf(g) != ""; g.dueInDoubt {

@@ -29,6 +29,9 @@ func (s *Server) WaitingMessages() *service.Backlog { return s.outbox.Backlog() 
 // Unfed is that of the feed.Feeder.
 func (s *Server) Unfed() int64 { return s.feeder.Unfed() }
 
+// FeedHolds is Holds of the feed.Feeder.
+func (s *Server) FeedHolds() []service.FeedHold { return s.feeder.Holds() }
+
 // Moving implements moves.Owner.
 func (s *Server) Moving(r *core.Replica, anew bool) *moves.Group {
 	if r.Listener == nil && !anew {

@@ -33,7 +33,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 		job = &invoke.Job{Version: s.VersionOf(g.Group), Deployed: s.VersionOf(g.Group)}
 		job.Method, job.Argument, job.Write = c.Method, c.Argument, c.MayWrite && !c.Order.Read
 	}
-	reads := !job.Write && !s.wantsFence(c) && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Appends(c.Group, c.Method)
+	reads := !job.Write && !s.wantsFence(c) && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Writes(c.Group, c.Method)
 	switch {
 	case !reads && (!s.mayWrite(g, c) || by.answerIfSpent(g, c, job)):
 	case refusal != nil:
@@ -45,6 +45,7 @@ func (s *Server) invoke(g *group, c *route.Call) {
 	case reads && s.joinRead(g, c):
 		s.Invoker.Release(job)
 	case job.Write && s.answerIfExpired(g, c):
+	case job.Write && c.Op != route.Migrate && s.answerIfFeedIsFull(g, c):
 	default:
 		job.Now, job.SkippedTicks = now, c.SkippedTicks
 		s.run(g, c, job)

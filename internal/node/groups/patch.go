@@ -17,7 +17,7 @@ import (
 
 // patch is an operator's write. Unlike an import, it turns back no message, request record or session.
 func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
-	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) {
+	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) || s.answerIfFeedIsFull(g, c) {
 		return
 	}
 	if s.VersionOf(g.Group) < g.Header.Form() {

@@ -84,6 +84,16 @@ func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *s
 	return err != nil || s.answerUnlessPaid(g, c, effects)
 }
 
+// answerIfFeedIsFull refuses a write that a complete feed might have to drop, and reports whether it did. A message is sent again, and a timer stays due.
+func (s *Server) answerIfFeedIsFull(g *group, c *route.Call) bool {
+	err := s.feeder.Refusal(g.Replica)
+	if err != nil {
+		s.Counters.FeedRefusals++
+		s.Router.Answer(c, &route.Answer{Err: err})
+	}
+	return err != nil
+}
+
 // awaitsRoomForMail lets a group that is full of mail take more only from one that is as full. So the fullest of a ring can always send,
 // and a receiver that is out makes none grow without end.
 func (s *Server) awaitsRoomForMail(g *group, c *route.Call) bool {

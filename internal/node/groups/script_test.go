@@ -50,7 +50,7 @@ func serving(t *testing.T, nodes ...string) *lanetest.Node {
 		View: n.View, Catalog: known.NewView(n.View.Agenda), Indexes: index.New(table.Store, index.UsualLeastKeys, 0),
 		Natives: map[string]invoke.Native{"$count": count},
 	}
-	New(table, router, invoker, n.Planner, locate.New(n.Mesh, n.Planner, 1<<10).NewView(n.View.Agenda), 1<<20)
+	New(table, router, invoker, n.Planner, locate.New(n.Mesh, n.Planner, 1<<10).NewView(n.View.Agenda), nil, 1<<20)
 	n.Flush, router.Places = table.Flush, nowhere{}
 	first := state.Header{Level: call.Strict, Config: state.Config{Number: 1}}
 	for _, name := range nodes {

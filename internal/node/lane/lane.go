@@ -19,6 +19,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups"
+	"tagalong/internal/node/groups/feed"
 	"tagalong/internal/node/index"
 	"tagalong/internal/node/intake"
 	"tagalong/internal/node/invoke"
@@ -49,6 +50,7 @@ type Node struct {
 	Locator    *locate.View
 	Planner    *placement.Planner
 	Places     Places
+	Feeds      feed.Policies
 	Natives    map[string]invoke.Native
 	Prefetcher env.Prefetcher // may be nil
 }
@@ -100,7 +102,7 @@ func New(n Node, limits Limits) *Lane {
 	l.Invoker = &invoke.Invoker{View: n.View, Catalog: n.Catalog, Natives: n.Natives, Indexes: index.New(l.Table.Store, limits.LeastIndexed, limits.IndexBytes)}
 	l.Invoker.Indexes.ShareBudget(n.Share, n.Lanes)
 	l.Table.Prefetcher, limits.Copies.Copies = n.Prefetcher, n.Part(limits.Copies.Copies)
-	l.Groups = groups.New(l.Table, l.Router, l.Invoker, n.Planner, n.Locator, limits.WaitingBytes)
+	l.Groups = groups.New(l.Table, l.Router, l.Invoker, n.Planner, n.Locator, n.Feeds, limits.WaitingBytes)
 	l.Groups.Repairs.AskStranded = n.Places.Stranded
 	l.Copies = copies.New(l.Router, l.Table.Store, l.Invoker, n.Places, limits.Copies)
 	l.Leftovers = leftover.Open(l.Router)

@@ -22,6 +22,7 @@ func (l *Lane) AddTo(s *service.Status) {
 	s.Sheets += int64(l.Copies.Sheets())
 	s.InFlight += int64(l.Router.InFlight())
 	s.Unfed += l.Groups.Unfed()
+	s.FeedHolds = service.JoinHolds(s.FeedHolds, l.Groups.FeedHolds()...)
 	s.Failed += l.Groups.Failures.Count()
 	s.UnderStrength += int64(t.Floored() + t.Copying())
 	s.Remnants += l.Groups.Repairs.Remnants()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -22,8 +23,18 @@ const FedFrom = 3 * TwoDisksFrom
 // fedWithin is how long the changes of a group that has an owner may take.
 const fedWithin = 90 * time.Second
 
+// warehouse is the name under which a follower reads a complete feed.
+const warehouse = "warehouse"
+
+// A small feed's shard holds smallShard itself, and has room for several volumes.
+const smallShard, smallFeed = 8 << 10, service.FeedShards * 4 * smallShard
+
 // withFeeds begins at the latest cluster version, since no earlier one has them.
-func (p plan) withFeeds() plan {
+// In every other seed they are complete, and so small that they fill, and move their changes to volumes.
+func (p plan) withFeeds(seed uint64) plan {
+	if seed%2 == 1 {
+		p.feedReaders, p.feedShardBytes = []string{warehouse}, smallShard>>(seed%8/2)
+	}
 	p.fed, p.faults = true, append(slices.DeleteFunc(p.faults, func(name string) bool { return name == "upgrade" }), "move")
 	return p
 }
@@ -35,6 +46,7 @@ type follower struct {
 	latest    map[string]service.Change // by FUNCTION/GROUP
 	meddled   []call.Group              // that an operator imports, patches and deletes, and whose calls are therefore not judged
 	mayMiss   bool                      // a story has made a gap
+	away      bool                      // it reads nothing
 	functions []string
 }
 
@@ -49,25 +61,67 @@ func (w *world) follow() *follower {
 func (f *follower) keepReading(function string) {
 	if !slices.Contains(f.functions, function) {
 		f.functions = append(f.functions, function)
+		if f.feedShardBytes != 0 {
+			f.setFeed(function, service.FeedSettings{KeepSeconds: pick[int64](f.rand, 5, 3600), MaxBytes: smallFeed / smallShard * f.feedShardBytes})
+		}
 		f.read(function, 0)
+	}
+}
+
+func (w *world) setFeed(function string, settings service.FeedSettings) {
+	w.demand("setting a feed", func(at *node.Node, done func(*call.Error)) {
+		at.SetSetting(service.FeedSetting(function), encode(settings), done)
+	})
+}
+
+// askFeed is a reader's request, which any regional may get. As a named reader it first acknowledges what it has, now and then.
+func (f *follower) askFeed(function string, q service.FeedQuery, done func(service.ChangePage, *call.Error)) {
+	var page service.ChangePage
+	pick(f.rand, f.machines...).nearestRegional().operate(func(at *node.Node, done func(*call.Error)) {
+		if q.As != "" && q.Cursor != "" && f.chance(0.5) {
+			at.AcknowledgeFeed(function, q.As, q.Cursor, func(*call.Error) {})
+		}
+		at.ReadFeed(function, q, func(decode service.PageDecoder, err *call.Error) {
+			if err == nil {
+				page, err = decode()
+			}
+			done(err)
+		})
+	}, func(err *call.Error) { done(page, err) })
+}
+
+func (f *follower) noteFullFeeds() {
+	for _, m := range f.machines {
+		if m.Kind == member.Regional && m.process != nil && slices.ContainsFunc(ask(m.process, (*node.Node).Status).FeedHolds, func(h service.FeedHold) bool { return h.Percent == 100 }) {
+			f.stats["full feeds"]++
+		}
 	}
 }
 
 // read asks ever more seldom while it gets nothing.
 func (f *follower) read(function string, idle time.Duration) {
-	var page service.ChangePage
-	pick(f.rand, f.machines...).nearestRegional().operate(func(at *node.Node, done func(*call.Error)) {
-		at.ReadFeed(function, service.FeedQuery{Cursor: f.cursors[function]}, func(decode func() service.ChangePage, err *call.Error) {
-			if err == nil {
-				page = decode()
-			}
-			done(err)
-		})
-	}, func(*call.Error) {
+	if f.away {
+		f.noteFullFeeds()
+		f.after(time.Second, func() { f.read(function, 0) })
+		return
+	}
+	q := service.FeedQuery{Cursor: f.cursors[function], AcceptGap: f.mayMiss}
+	if len(f.feedReaders) > 0 {
+		if q.As = warehouse; f.chance(0.05) { // as after a crash
+			q.Cursor = ""
+		}
+	}
+	f.askFeed(function, q, func(page service.ChangePage, err *call.Error) {
+		if err != nil && err.Code == call.FeedGap {
+			f.failf("the feed of %s stops its reader: %v", function, err)
+		}
 		if f.take(function, page); len(page.Changes) > 0 {
 			idle = 0
 		}
 		pause := between(f.rand, 100*time.Millisecond, time.Second) + min(idle/8, 20*time.Second)
+		if page.More {
+			pause = 10 * time.Millisecond
+		}
 		f.after(pause, func() { f.read(function, idle+pause) })
 	})
 }
@@ -91,10 +145,10 @@ func (f *follower) take(function string, page service.ChangePage) {
 		}
 		if c.Gap {
 			f.stats["fed gaps"]++
-			page.Gap = page.Gap || !f.mayMiss
+			page.Gap = true
 		}
 	}
-	if page.Gap {
+	if page.Gap && !f.mayMiss {
 		f.failf("the feed of %s has a gap", function)
 	}
 }
@@ -118,6 +172,10 @@ func (f *follower) meddle() {
 		g := call.Group{Function: meddledFunction, Name: level.String()}
 		f.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g, level, done) })
 		f.meddled = append(f.meddled, g)
+	}
+	if len(f.feedReaders) > 0 {
+		f.away = true
+		f.after(f.upTo(2*f.length), func() { f.away = false })
 	}
 	until, saved := f.now+f.length, map[call.Group][]byte{}
 	var act func()

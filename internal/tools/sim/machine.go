@@ -88,7 +88,8 @@ func (m *machine) boot(found bool) {
 	if _, next := m.releases(); m.disk.format() > m.Versions.Latest { // as a disk that is put back may have
 		m.Versions = next
 	}
-	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes, LeastIndexed: 1, TimeByUptime: m.timeByUptime()}
+	config := node.Config{Self: m.Profile, Seeds: m.seeds, Policy: m.policy, MemoryBytes: m.memoryBytes, LeastIndexed: 1, TimeByUptime: m.timeByUptime(),
+		FeedShardBytes: m.feedShardBytes}
 	runner := &runner{process: p, loaded: map[string]bool{}}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: runner, Host: p, OldDiskNote: p, Authority: p, Outbound: p.wayOut(),
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), m.rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.trustsDisks, MostSteps: 1 << 19}

@@ -56,6 +56,7 @@ type network struct {
 	full    bool     // nodes are told that no link has room for a large frame
 	cuts    []*cut
 	tap     func(from, to *machine, frame []byte) // if set, sees each frame that leaves
+	loses   func(to *machine, frame []byte) bool  // if set, picks frames that are lost
 	// crowded, if set, has no room for the frames over fullFrameBytes that it is sent.
 	crowded    *machine
 	passedOver []string // their senders
@@ -107,7 +108,7 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	if p.said |= content; content&w.net.victims != 0 {
 		luck = 10
 	}
-	if to == nil || !p.known[peer] || w.chance(min(luck*w.net.drop, 0.5)) {
+	if to == nil || !p.known[peer] || w.net.loses != nil && w.net.loses(to, frame) || w.chance(min(luck*w.net.drop, 0.5)) {
 		return
 	}
 	if to == w.net.crowded && len(frame) > fullFrameBytes {

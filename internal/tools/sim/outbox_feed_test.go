@@ -19,7 +19,7 @@ func TestSeedsWithFeeds(t *testing.T) {
 	t.Parallel()
 	summary := sweep(t, FedFrom, *seeds/5)
 	t.Logf("\n%s", summary)
-	for _, name := range []string{"fed repeats", "fed calls by admin", "fed calls by group", "fed calls by timer", "fed $expire", "fed $migrate", "fed $import", "fed $patch", "fed $delete",
+	for _, name := range []string{"fed repeats", "fed calls by admin", "fed calls by group", "fed calls by timer", "fed $expire", "fed $migrate", "fed $import", "fed $patch", "fed $delete", "full feeds",
 		"moves", "takeovers"} {
 		if summary.Stats[name] == 0 {
 			t.Errorf("no seed had %s", name)
@@ -200,7 +200,7 @@ var _ = outboxStories.tell(story{
 	play: func(s *stage) {
 		s.feed()
 		if s.command(s.c, func(at *node.Node, done func(*call.Error)) {
-			at.ReadFeed(s.g.Function, service.FeedQuery{}, func(_ func() service.ChangePage, err *call.Error) { done(err) })
+			at.ReadFeed(s.g.Function, service.FeedQuery{}, func(_ service.PageDecoder, err *call.Error) { done(err) })
 		}) == nil {
 			s.failf("an edge has read the feed")
 		}

@@ -36,6 +36,9 @@ type plan struct {
 	twoBadDisks bool // at a time, and not one
 	blind       bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
 
+	feedReaders    []string // which make every feed complete
+	feedShardBytes uint64
+
 	kinds      []groupKind
 	players    int
 	pause      time.Duration // the longest between a client's calls

@@ -43,7 +43,7 @@ var postMethods = map[string]method{
 		c.world.post.woke(c.Group.Name, "got/"+from)
 	})},
 	"arm": {true, current(func(c *invocation) {
-		timer := function.Effect{Op: function.SetTimer, Key: c.arg.Key, Method: "fire", Value: c.Argument, At: c.world.wallMillis() + c.arg.Lat}
+		timer := function.Effect{Op: function.SetTimer, Key: c.arg.Key, Method: "fire", Value: c.Argument, At: c.deadline()}
 		if c.arg.N > 1 {
 			timer.N = max(c.arg.Lat, 1000)
 		}
@@ -76,7 +76,7 @@ var postMethods = map[string]method{
 		c.world.post.woke(c.Group.Name, "due/"+c.arg.Key)
 	})},
 	"lease": {true, current(func(c *invocation) {
-		c.emit(function.Effect{Op: function.Put, Key: "lease/" + c.arg.Key, Value: []byte("held"), At: c.world.wallMillis() + c.arg.Lat})
+		c.emit(function.Effect{Op: function.Put, Key: "lease/" + c.arg.Key, Value: []byte("held"), At: c.deadline()})
 	})},
 	function.MigrateMethod: {true, func(c *invocation) object {
 		if c.arg.From == c.arg.To {
@@ -91,7 +91,12 @@ var postMethods = map[string]method{
 	}},
 }
 
-// wallMillis is the true time. A deadline taken from a node's wrong clock could rightly lie beyond the end of the run.
+// deadline goes by the true time, or the cluster's if that lags. By a clock that is ahead of either, it could rightly lie beyond the end of the run.
+func (c *invocation) deadline() int64 {
+	return min(c.world.wallMillis(), c.Now.UnixMilli()) + c.arg.Lat
+}
+
+// wallMillis is the true time.
 func (w *world) wallMillis() int64 { return epoch.Add(w.now).UnixMilli() }
 
 // current makes a write that notices if it runs on state which was migrated to another module.

@@ -61,7 +61,7 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	case seed >= TradeFrom:
 		p = p.withTraders(rng).withPursuedUpgrade(seed)
 	case seed >= FedFrom:
-		p = p.withFeeds()
+		p = p.withFeeds(seed)
 	case seed >= TrustedDisksFrom:
 		p = p.withTrustedDisks()
 	case seed >= TwoDisksFrom:
@@ -193,6 +193,7 @@ func (p *plan) deployment(name string, release int) func(*node.Node, func(*call.
 			code.Module += fmt.Sprint(" of ", at.Time().UnixMicro())
 		}
 		manifest.LocalWrites, manifest.Feed = release != carefulRelease && release != frozenRelease, p.fed
+		manifest.FeedReaders = p.feedReaders
 		at.Deploy(name, code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}
 }

@@ -22,7 +22,7 @@ func (p plan) withSheets(seed uint64) plan {
 	p.visited, p.length = true, p.length+6*time.Second
 	switch seed % 4 {
 	case 0:
-		return p.withFeeds()
+		return p.withFeeds(0)
 	case 1:
 		return p.withTrustedDisks()
 	}

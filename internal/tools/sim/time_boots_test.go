@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/service"
+	"tagalong/internal/wire"
 )
 
 // demandLag holds some nodes to a time that is not ahead, and that they know to be behind the clocks by as much as it is.
@@ -127,7 +128,12 @@ var _ = timeStories.tell(
 		s.cutPower(s.allBut(away...), 25*time.Second)
 		s.pass(40 * time.Second)
 		a.lasts(45*time.Second, func() {
-			rejoin()
+			hear := s.drop(anyone, anyone, wire.Pong) // so that only the others' probes can tell them
+			if rejoin(); s.chance(0.5) {
+				hear = s.once(hear)
+				hear()
+			}
+			defer hear()
 			s.pass(6 * time.Second)
 			for _, m := range away {
 				if ask(m.process, (*node.Node).SureOfTime) && m.timeAhead()-s.b.timeAhead() > timesAgreeWithin {

@@ -21,7 +21,7 @@ A log is an ordinary system group, so it needs no new kind of message, and has r
 It doesn't drop repeats, which would take a key for each group and a write of it for each change. A reader does that with a unique index.
 
 By arithmetic, if all 300,000 writes a second of the full city were of one function, and took 200 bytes, each log would take 3,000 batches a second of six changes, and 3.8 MB/s. Its 256 MiB would last 70 s.
-At a tenth of that it is 12 minutes. So the feed is a buffer, and the history is the reader's. That size has not been run. If the batches prove too small, a regional could join those of its edges, as it does for the directory.
+At a tenth of that it is 12 minutes. So the feed was a buffer, and the history the reader's; [it can now keep hours](complete-feeds.md). That size has not been run. If the batches prove too small, a regional could join those of its edges, as it does for the directory.
 
 ## What keeps it cheap
 

@@ -1,4 +1,4 @@
-// The satchel. It takes the sample inventory's place and keeps its keys, but has a feed.
+// The satchel. It takes the sample inventory's place and keeps its keys, but has a feed, of which the warehouse misses nothing.
 package main
 
 import (
@@ -10,7 +10,7 @@ import (
 	"tagalong/guest/typed"
 )
 
-var inventory = guest.Define("inventory", guest.Strict).Feed().
+var inventory = guest.Define("inventory", guest.Strict).CompleteFeed("warehouse").
 	Write("grant", guest.NoPlayers, typed.Handler(grant)).
 	Write("deposit", guest.NoPlayers, typed.Handler(grant)).
 	Write("escrow", guest.NoPlayers, typed.Handler(escrow)).

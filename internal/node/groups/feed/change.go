@@ -16,6 +16,7 @@ type head struct {
 	Time                     int64
 	state.Cause
 	Gap, Reset, Partial bool
+	Lost                bool // the gap is of writes that were to be reported
 }
 
 func (h *head) Code(c *wire.Coder) {
@@ -25,7 +26,7 @@ func (h *head) Code(c *wire.Coder) {
 	wire.String(c, &h.Method)
 	wire.Uint(c, &h.Caller.Kind)
 	wire.String(c, &h.Caller.ID)
-	wire.Flags(c, &h.Gap, &h.Reset, &h.Partial)
+	wire.Flags(c, &h.Gap, &h.Reset, &h.Partial, &h.Lost)
 }
 
 // filledIn gives a change that refers to values, with those.
@@ -49,26 +50,27 @@ func (it *item) Code(c *wire.Coder) {
 	wire.Bytes(c, &it.change)
 }
 
-// appendChanges decodes a batch. A shard takes an edge's batch unread, so it may be malformed.
-func (p *packer) appendChanges(changes []service.Change, stored []byte) (_ []service.Change, sound bool) {
+// appendChanges decodes a batch. That isn't whole if a group has lost changes before one of these,
+// or if it is malformed, since a shard takes an edge's batch unread.
+func (p *packer) appendChanges(changes []service.Change, stored []byte) (_ []service.Change, whole bool) {
 	batch, sound := p.unpack(stored)
 	if !sound {
 		return changes, false
 	}
-	c := wire.Reading(batch)
+	c, whole := wire.Reading(batch), true
 	for !c.AtEnd() {
 		var it item
 		it.Code(&c)
-		change, ok := it.show()
+		change, lost, ok := it.show()
 		if !ok {
 			return changes, false
 		}
-		changes = append(changes, change)
+		changes, whole = append(changes, change), whole && !lost
 	}
-	return changes, c.ReadAll()
+	return changes, whole && c.ReadAll()
 }
 
-func (it *item) show() (_ service.Change, sound bool) {
+func (it *item) show() (_ service.Change, lost, sound bool) {
 	var h head
 	c := wire.Reading(it.change)
 	h.Code(&c)
@@ -83,7 +85,7 @@ func (it *item) show() (_ service.Change, sound bool) {
 			shown.Keys = append(shown.Keys, v.Show())
 		}
 	}
-	return shown, c.ReadAll()
+	return shown, h.Lost, c.ReadAll()
 }
 
 func showCaller(c state.Cause) string {

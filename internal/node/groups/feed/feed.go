@@ -2,7 +2,7 @@
 //
 // A write adds its change to its group's backlog, in the same commit (record.go). The owner ships committed changes, those of
 // many groups at once (ship.go), to the function's shards: system groups that each keep a log (shard.go), which readers page through (read.go).
-// See journal/decisions/messages-and-backups/change-feed.md.
+// See change-feed.md and complete-feeds.md, in journal/decisions/messages-and-backups.
 package feed
 
 import (
@@ -21,17 +21,19 @@ import (
 // Feeder serves the groups that one lane owns.
 type Feeder struct {
 	*parts.Node
-	owner Owner
+	owner  Owner
+	policy Policies
 
-	groups         map[state.Group]*group
-	queues         map[string]*[service.FeedShards]queue // by function
-	occupied       []*queue
-	windows        [2]window // for the shards that took their last batch, and for the others
-	backfill       backfill
-	shipAt, tidyAt time.Duration
-	afterStart     func() // see restart.go
-	scratch        []byte
-	packer         packer
+	groups                 map[state.Group]*group
+	queues                 map[string]*[service.FeedShards]queue // by function
+	occupied               []*queue
+	windows                [2]window // for the shards that took their last batch, and for the others
+	backfill               backfill
+	tenders                map[state.Group]*tender
+	shipAt, tidyAt, tendAt time.Duration
+	afterStart             func() // see restart.go
+	scratch                []byte
+	packer                 packer
 }
 
 // Owner is the way to change a group.
@@ -55,8 +57,8 @@ type group struct {
 }
 
 // New makes a feeder. Audit sees to it that a group has an owner.
-func New(node *parts.Node, owner Owner, sweeper *sweep.Sweeper, audit func(r *core.Replica, done func())) *Feeder {
-	f := &Feeder{Node: node, owner: owner, groups: map[state.Group]*group{}, queues: map[string]*[service.FeedShards]queue{}}
+func New(node *parts.Node, owner Owner, policy Policies, sweeper *sweep.Sweeper, audit func(r *core.Replica, done func())) *Feeder {
+	f := &Feeder{Node: node, owner: owner, policy: policy, tenders: map[state.Group]*tender{}, groups: map[state.Group]*group{}, queues: map[string]*[service.FeedShards]queue{}}
 	f.backfill = backfill{Feeder: f, sweeper: sweeper, audit: audit}
 	if pass := f.leftovers(audit); pass != nil {
 		f.afterStart = func() { sweeper.Begin(pass) }
@@ -71,6 +73,12 @@ func (f *Feeder) Feeds(r *core.Replica) bool {
 		return r.Header.Backlog.Whole
 	}
 	return d.Manifest.Feed
+}
+
+// isComplete reports whether a group's changes must all reach the feed. An owner that has yet to hear of its code takes no chance.
+func (f *Feeder) isComplete(r *core.Replica) bool {
+	d := f.Catalog.Current(r.Group.Public().Function)
+	return d == nil || d.Version < r.Header.FunctionVersion || len(d.Manifest.FeedReaders) > 0
 }
 
 // mayBeKnown reports whether a reader may have heard of a group, though its function may have no feed now.
@@ -106,6 +114,7 @@ func (f *Feeder) Tick() {
 		f.afterStart = nil
 	}
 	f.backfill.tick(now)
+	f.tickTenders(now)
 	if now >= f.tidyAt {
 		f.tidyAt = now + linger
 		maps.DeleteFunc(f.groups, func(_ state.Group, g *group) bool { return !g.waiting && now-g.usedAt > 2*linger })

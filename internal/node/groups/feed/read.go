@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
@@ -43,8 +45,8 @@ func (send Send) Create(function string, done func(*call.Error)) {
 }
 
 // Read implements ReadFeed of service.Changes.
-func (send Send) Read(function string, q service.FeedQuery, done func(func() service.ChangePage, *call.Error)) {
-	r := &reading{function: function}
+func (send Send) Read(function string, q service.FeedQuery, done func(service.PageDecoder, *call.Error)) {
+	r := &reading{function: function, acceptsGap: q.AcceptGap}
 	if q.Reader == 0 && q.Readers == 0 {
 		q.Reader, q.Readers = 1, 1
 	}
@@ -53,15 +55,14 @@ func (send Send) Read(function string, q service.FeedQuery, done func(func() ser
 		return
 	}
 	if !r.cursor.parse(function, q.Cursor) {
-		done(nil, call.Errorf(call.BadRequest, "%.40q is not a cursor that the feed of %q gave", q.Cursor, function))
+		done(nil, errNoCursor(function, q.Cursor))
 		return
 	}
 	r.turns = r.cursor.drawTurns()
 	awaited := (service.FeedShards-q.Reader)/q.Readers + 1
 	for n := q.Reader - 1; n < service.FeedShards; n += q.Readers {
-		c := &route.Call{Group: Shard(function, n), Method: readMethod, Argument: binary.AppendUvarint(nil, r.cursor[n])}
-		send(c, route.Options{Timeout: readTimeout}, func(a *route.Answer) {
-			r.take(n, a)
+		send.readShard(Shard(function, n), r.cursor[n], q.As, func(x *excerpt, absent bool) {
+			r.take(n, x, absent)
 			if awaited--; awaited > 0 {
 				return
 			}
@@ -77,31 +78,56 @@ func (send Send) Read(function string, q service.FeedQuery, done func(func() ser
 	}
 }
 
+// readShard gives nil if the shard, or the volume that it names, gives no answer.
+func (send Send) readShard(shard state.Group, from uint64, reader string, done func(x *excerpt, absent bool)) {
+	ask := func(group state.Group, argument []byte, done func(x *excerpt, absent bool)) {
+		send(&route.Call{Group: group, Method: readMethod, Argument: argument}, route.Options{Timeout: readTimeout}, func(a *route.Answer) {
+			x := new(excerpt)
+			if a.Err != nil || wire.Decode(a.Result, x) != nil {
+				x = nil
+			}
+			done(x, a.Absent)
+		})
+	}
+	ask(shard, placeOf(from, reader), func(x *excerpt, absent bool) {
+		if x == nil || x.Volume.To == 0 {
+			done(x, absent)
+			return
+		}
+		ask(x.Volume.group(shard), wire.Encode(&stretch{x.Next, x.Volume.To}), func(older *excerpt, _ bool) {
+			if older != nil {
+				older.Gap = older.Gap || x.Gap
+			}
+			done(older, false)
+		})
+	})
+}
+
 // reading is a page that is being put together.
 type reading struct {
-	function string
-	cursor   cursor
-	batches  [][]byte
-	turns    []int          // by shard: the lowest has the first claim on largeBytes
-	large    []shardExcerpt // those that have room so far, by their turns
-	page     service.ChangePage
-	failure  *call.Error
+	function   string
+	acceptsGap bool
+	cursor     cursor
+	batches    [][]byte
+	turns      []int          // by shard: the lowest has the first claim on largeBytes
+	large      []shardExcerpt // those that have room so far, by their turns
+	page       service.ChangePage
+	failure    *call.Error
 }
 
 type shardExcerpt struct {
-	excerpt
+	*excerpt
 	shard int
 }
 
-func (r *reading) take(shard int, a *route.Answer) {
-	x := shardExcerpt{shard: shard}
-	switch {
-	case a.Absent:
-		r.failure = call.Errorf(call.NotFound, "function %q has no feed: declare .Feed() in Go or `feed: true` in TypeScript, and deploy it", r.function)
-	case a.Err != nil || wire.Decode(a.Result, &x.excerpt) != nil:
+func (r *reading) take(shard int, read *excerpt, absent bool) {
+	switch x := (shardExcerpt{read, shard}); {
+	case absent:
+		r.failure = ErrNoFeed(r.function)
+	case read == nil:
 		r.failure = call.Errorf(call.NoQuorum, "shard %d of the feed of %q is out of reach", shard, r.function)
 		r.page.Silent++
-	case x.bytes() > shareBytes:
+	case x.plainBytes() > shareBytes:
 		r.offerLarge(x)
 	default:
 		r.add(x)
@@ -114,7 +140,7 @@ func (r *reading) offerLarge(x shardExcerpt) {
 	slices.SortFunc(r.large, func(a, b shardExcerpt) int { return r.turns[a.shard] - r.turns[b.shard] })
 	bytes := 0
 	for i := range r.large {
-		if bytes += r.large[i].bytes(); i > 0 && bytes > largeBytes {
+		if bytes += r.large[i].plainBytes(); i > 0 && bytes > largeBytes {
 			r.large, r.page.More = slices.Delete(r.large, i, len(r.large)), true
 			return
 		}
@@ -126,16 +152,20 @@ func (r *reading) add(x shardExcerpt) {
 	r.page.Gap, r.page.More = r.page.Gap || x.Gap, r.page.More || x.More
 }
 
-func (r *reading) decode() service.ChangePage {
+func (r *reading) decode() (service.ChangePage, *call.Error) {
 	page := r.page
 	page.Changes, page.Cursor = []service.Change{}, r.cursor.text(r.function)
 	var p packer
 	for _, batch := range r.batches {
-		var sound bool
-		page.Changes, sound = p.appendChanges(page.Changes, batch)
-		page.Gap = page.Gap || !sound
+		var whole bool
+		page.Changes, whole = p.appendChanges(page.Changes, batch)
+		page.Gap = page.Gap || !whole
 	}
-	return page
+	if page.Gap && !r.acceptsGap && !mutant.On("a reader passes a gap unasked") {
+		return service.ChangePage{}, call.Errorf(call.FeedGap, "the feed of %q lacks changes that this reader has yet to get: they were dropped, or its cursor is from another cluster. "+
+			"To go on without them, ask again with accept_gap=true (--accept-gap)", r.function)
+	}
+	return page, nil
 }
 
 // cursor is a position in each shard. Its text ends with a checksum, which covers the function's name too.

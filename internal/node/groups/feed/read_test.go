@@ -18,7 +18,7 @@ type testFeed map[state.Group]*testShard
 func newTestFeed() testFeed {
 	f := testFeed{}
 	for n := range service.FeedShards {
-		f[Shard("f", n)] = newShard(Kept, noon)
+		f[Shard("f", n)] = newShard(usual, noon)
 	}
 	return f
 }
@@ -34,7 +34,7 @@ func (f testFeed) read(cursor string) (page service.ChangePage) {
 	send := Send(func(c *route.Call, _ route.Options, done func(*route.Answer)) {
 		done(&route.Answer{Result: f[c.Group].run(c.Method, c.Argument)})
 	})
-	send.Read("f", service.FeedQuery{Cursor: cursor}, func(decode func() service.ChangePage, _ *call.Error) { page = decode() })
+	send.Read("f", service.FeedQuery{Cursor: cursor}, func(decode service.PageDecoder, _ *call.Error) { page, _ = decode() })
 	return page
 }
 

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
 const (
-	// A group whose shard is out of reach keeps up to maxBacklog. Its writes then go unreported until half of that has left.
+	// A group whose shard is full or out of reach keeps up to maxBacklog. If the feed is complete, the group then refuses writes.
+	// Otherwise they go unreported until half of that has left.
 	maxBacklog = 16 << 20
 	copyBytes  = 256 << 10 // of one part of a copy of a group's values
 	// Shipped changes are dropped by the group's next write. If none comes within linger, it wakes: to drop them, or because its owner has died with them.
@@ -20,6 +23,10 @@ const (
 
 // Record adds to a draft, which is about to be written, the changes that report it.
 func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
+	if isShard(r) {
+		f.noteShard(r.Group, d)
+		return
+	}
 	b, raised := &d.Header.Backlog, d.Header.Version != r.Header.Version
 	if !raised && d.Cause.Method == "" { // it changes no value, and may be one that must touch no key
 		return
@@ -42,8 +49,8 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	case feeds && d.Header.Deleted:
 		f.leap(d)
 		d.Header.Version++
-		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Reset: true}, nil, true)
-	case feeds && hasRoom(b):
+		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Lost: b.Overflowed, Reset: true}, nil, true)
+	case feeds && (hasRoom(b) || f.isComplete(r) && !mutant.On("a complete feed's backlog overflows")):
 		if d.Leapt == 0 { // the platform's own writes don't ask
 			if f.leap(d); d.Leapt != 0 && raised {
 				d.Header.Version++
@@ -52,6 +59,7 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 		w.report(r)
 	case raised || d.Cause.Method == state.ImportMethod:
 		if feeds && b.Whole {
+			b.Overflowed = f.Links.Version() >= version.Fourth && !mutant.On("an overflow stops no reader")
 			f.Counters.FeedGaps++
 			f.Log.Warn("a group's changes can't reach their feed, which will have a gap", "group", string(r.Group))
 		}
@@ -67,6 +75,28 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 		d.SleepUntil(w.now+linger.Milliseconds(), w.now)
 	}
 	g.wait()
+}
+
+// Refusal is not nil if a group must take no write for now, since its complete feed has yet to take its earlier ones.
+// What the platform writes by itself is reported all the same.
+func (f *Feeder) Refusal(r *core.Replica) *call.Error {
+	b := &r.Header.Backlog
+	if b.Bytes < maxBacklog || !f.Feeds(r) || !f.isComplete(r) || mutant.On("a full backlog takes more writes") {
+		return nil
+	}
+	g, unshipped := f.group(r), b.Bytes
+	b.Visit(r.Keys(), func(version uint64, change []byte) bool {
+		if version <= g.shipped {
+			unshipped -= uint32(len(change))
+		}
+		return version < g.shipped && unshipped >= maxBacklog
+	})
+	if unshipped < maxBacklog {
+		return nil
+	}
+	g.wait()
+	return call.Errorf(call.Overloaded, "%q has %d MiB of changes that its feed has yet to take, since that is full or out of reach; see `tagalong feed %s`",
+		r.Group, maxBacklog>>20, r.Group.Public().Function)
 }
 
 // Leap comes before a draft's first write. After a restore, readers may have had changes under the group's name from a cluster that is gone,
@@ -101,13 +131,15 @@ func (w recording) report(r *core.Replica) {
 	own := head{Version: h.Version, FunctionVersion: h.FunctionVersion, Cause: w.Cause}
 	if w.Cause.Method == state.ImportMethod {
 		if h.Backlog.Whole = !missed(was) || !h.Importing; !h.Importing {
-			own.Gap, own.Reset = missed(was), !mutant.On("an import only adds to the feed")
+			own.Gap, own.Lost, own.Reset = missed(was), was.Backlog.Overflowed, !mutant.On("an import only adds to the feed")
+			h.Backlog.Overflowed = false
 			w.copyValues(own, w.Draft, "")
 		}
 		return
 	}
-	if h.Backlog.Whole = true; missed(was) || w.Leapt != 0 {
-		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: missed(was), Reset: true}, r.Keys(), "")
+	if h.Backlog.Whole, h.Backlog.Overflowed = true, false; missed(was) || w.Leapt != 0 {
+		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: missed(was), Lost: was.Backlog.Overflowed, Reset: true},
+			r.Keys(), "")
 	}
 	for _, step := range w.Steps {
 		w.add(head{Version: step.Version, FunctionVersion: step.FunctionVersion, Cause: step.Cause}, step.Values, false)

@@ -1,35 +1,56 @@
 package feed
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"strconv"
+	"strings"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
+
+// A shard is a log of batches. A position counts bytes, and a reader has missed something just when no batch begins at its own.
+// Positions begin at a number taken from the clock, so one from another cluster, such as the one that a backup was made of, is none of them.
+//
+// The shard holds its newest batches itself. Older ones move to volumes (volume.go), and go when the Policy lets them (upkeep.go).
+// Nothing goes that a named reader has yet to acknowledge: a shard that has no room refuses the next batch, which stays in its groups.
 
 // Function names the shards' function.
 const Function = "$feed"
 
 const (
 	appendMethod = "append" // takes a batch
-	readMethod   = "read"   // takes a position, and gives an excerpt
+	readMethod   = "read"   // takes a position and perhaps a reader's name, and gives an excerpt
+	ackMethod    = "ack"    // takes the same
+	lookMethod   = "look"   // gives the extent
+	tendMethod   = "tend"   // takes a report, and gives a plan
 
-	headKey   = "h"
+	extentKey = "h"
 	batchKeys = "b" // position
+	markKeys  = "m" // position: when the last batch below it came
+	chainKey  = "v"
+	alarmKey  = "w" // whose end gives an idle shard an owner
 
-	excerptBytes = 128 << 10
+	// ShardBytes is the most that a shard holds itself.
+	ShardBytes = 256 << 20
+	// stepBytes and stepBatches bound what one write moves or drops, so that it holds up no other work.
+	stepBytes, stepBatches = 1 << 20, 2048
 )
 
 // Shard names one of a function's shards.
 func Shard(function string, n int) state.Group {
 	return state.Group(Function + "/" + function + "/" + strconv.Itoa(n))
+}
+
+// functionOf takes the name that a shard has among its function's groups.
+func functionOf(shard string) string {
+	function, _, _ := strings.Cut(shard, "/")
+	return function
 }
 
 // ShardOf numbers the shard that has a group's changes.
@@ -38,115 +59,143 @@ func ShardOf(group state.Group) int { return int(group.Bucket()) % service.FeedS
 // EdgeMayAsk reports whether a shard runs a method for an edge, which has no need to read.
 func EdgeMayAsk(method string) bool { return method == appendMethod }
 
-// Appends reports whether a call brings a shard a batch. That is a write, though it has no request ID.
-func Appends(to state.Group, method string) bool {
-	return method == appendMethod && to.Public().Function == Function
-}
-
-// Retention says how much a shard keeps.
-type Retention struct {
-	Bytes uint64
-	For   time.Duration
-}
-
-// Kept is every shard's retention.
-var Kept = Retention{Bytes: 256 << 20, For: 7 * 24 * time.Hour}
-
-// extent is a shard's positions, which count bytes. They begin at a number taken from the clock,
-// so a position from another cluster, such as the one that a backup was made of, is none of them.
-type extent struct {
-	Began, End uint64
-	Trimmed    uint64 // no batch is below it
-}
-
-func (e *extent) Code(c *wire.Coder) {
-	wire.Uint(c, &e.Began)
-	wire.Uint(c, &e.End)
-	wire.Uint(c, &e.Trimmed)
-}
-
-// excerpt is the batches that follow a position.
-type excerpt struct {
-	Batches   [][]byte
-	Next      uint64
-	Gap, More bool
-}
-
-func (e *excerpt) Code(c *wire.Coder) {
-	wire.Each(c, &e.Batches, wire.Bytes)
-	wire.Uint(c, &e.Next)
-	wire.Flags(c, &e.Gap, &e.More)
-}
-
-func (e *excerpt) bytes() (sum int) {
-	for _, batch := range e.Batches {
-		sum += plainBytes(batch)
+// Writes reports whether a call may change a shard or a volume. None has a request ID, since each does no harm if it is repeated.
+func Writes(to state.Group, method string) bool {
+	switch method {
+	case appendMethod, ackMethod, tendMethod:
+		return to.Public().Function == Function
+	case storeMethod, emptyMethod:
+		return to.Public().Function == VolumeFunction
 	}
-	return sum
+	return false
 }
 
-func plainBytes(batch []byte) int { return max(len(batch), unpackedBytes(batch)) }
-
-func batchKey(position uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte(batchKeys), position))
+func positionKey(prefix string, position uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(prefix), position))
 }
 
-func scanBatches(keys function.State, from uint64, visit func(position uint64, batch []byte) bool) {
-	keys.Scan(batchKeys, batchKey(from), func(key, batch []byte) bool { return visit(binary.BigEndian.Uint64(key[len(batchKeys):]), batch) })
+func scanPositions(keys function.State, prefix string, from uint64, visit func(position uint64, value []byte) bool) {
+	keys.Scan(prefix, positionKey(prefix, from), func(key, value []byte) bool { return visit(binary.BigEndian.Uint64(key[len(prefix):]), value) })
 }
 
-// Run runs a shard's method.
-func (r Retention) Run(inv *function.Invocation) function.Outcome {
-	var e extent
-	if stored, ok := inv.State.Get(headKey); ok {
-		wire.MustDecode(stored, &e)
+// shard is one run of a method.
+type shard struct {
+	extent
+	keys    function.State
+	now     int64
+	effects []function.Effect
+}
+
+// RunShard runs a shard's method.
+func (policy Policies) RunShard(inv *function.Invocation) function.Outcome {
+	s := &shard{keys: inv.State, now: inv.Now.UnixMilli()}
+	if stored, ok := inv.State.Get(extentKey); ok {
+		wire.MustDecode(stored, &s.extent)
 	}
-	switch {
+	s.adopt(policy(functionOf(inv.Group.Name)))
+	var r report
+	switch position, length := binary.Uvarint(inv.Argument); {
 	case inv.Method == appendMethod && len(inv.Argument) > 0:
-		return function.Outcome{Effects: r.append(inv, e), Observed: inv.Now.UnixMilli()}
-	case inv.Method == readMethod:
-		from, _ := binary.Uvarint(inv.Argument)
-		return function.Outcome{Result: wire.Encode(e.read(inv.State, from))}
+		return s.outcome(nil, s.append(inv.Argument))
+	case inv.Method == readMethod && length > 0:
+		return function.Outcome{Result: wire.Encode(s.read(position, string(inv.Argument[length:])))}
+	case inv.Method == ackMethod && length > 0:
+		return s.outcome(nil, s.acknowledge(string(inv.Argument[length:]), position))
+	case inv.Method == lookMethod:
+		return function.Outcome{Result: wire.Encode(&s.extent)}
+	case inv.Method == tendMethod && wire.Decode(inv.Argument, &r) == nil:
+		return s.outcome(wire.Encode(s.tend(&r)), nil)
 	}
 	return function.Outcome{Err: call.Errorf(call.BadRequest, "a feed's shard can't run %q on that argument", inv.Method)}
 }
 
-func (r Retention) append(inv *function.Invocation, e extent) []function.Effect {
-	if e.Began == 0 {
-		start := uint64(max(inv.Now.UnixMilli(), 1)) << 20
-		e = extent{start, start, start}
+func (s *shard) outcome(result []byte, err *call.Error) function.Outcome {
+	if err != nil {
+		return function.Outcome{Err: err}
 	}
-	expires := inv.Now.Add(r.For + time.Hour).Truncate(time.Hour) // so that the shard seldom wakes
-	effects := []function.Effect{{Op: function.Put, Key: batchKey(e.End), Value: inv.Argument, At: expires.UnixMilli()}}
-	if e.End += uint64(len(inv.Argument)); e.End-e.Trimmed > r.Bytes+r.Bytes/1024 { // one scan serves many appends
-		scanBatches(inv.State, e.Trimmed, func(position uint64, _ []byte) bool {
-			if e.End-position > r.Bytes {
-				effects = append(effects, function.Effect{Op: function.Delete, Key: batchKey(position)})
-			}
-			return e.End-position > r.Bytes
-		})
-		e.Trimmed = min(e.End-r.Bytes, e.End-uint64(len(inv.Argument)))
-	}
-	return append(effects, function.Effect{Op: function.Put, Key: headKey, Value: wire.Encode(&e)})
+	s.put(extentKey, wire.Encode(&s.extent), 0)
+	return function.Outcome{Result: result, Effects: s.effects, Observed: s.now}
 }
 
-// read takes zero for the shard's first position.
-func (e *extent) read(keys function.State, from uint64) *excerpt {
-	x := &excerpt{Next: cmp.Or(from, e.Began)}
-	if from > e.End {
-		x.Next, x.Gap = e.Began, true
+func (s *shard) put(key string, value []byte, expires int64) {
+	s.effects = append(s.effects, function.Effect{Op: function.Put, Key: key, Value: value, At: expires})
+}
+
+func (s *shard) delete(key string) {
+	s.effects = append(s.effects, function.Effect{Op: function.Delete, Key: key})
+}
+
+func (s *shard) append(batch []byte) *call.Error {
+	if r := s.slowest(); r != nil && s.End-r.Holds >= s.Bytes && !mutant.On("a full shard takes more") {
+		return call.Errorf(call.Overloaded, "the feed is full of changes that its reader %q has yet to acknowledge", r.Name)
 	}
-	size := 0
-	scanBatches(keys, x.Next, func(position uint64, batch []byte) bool {
-		if x.More = size >= excerptBytes || size > 0 && position != x.Next; !x.More {
-			x.Batches, x.Gap = append(x.Batches, bytes.Clone(batch)), x.Gap || position != x.Next
-			x.Next, size = position+uint64(len(batch)), size+plainBytes(batch)
+	if s.Bytes > s.ownBytes && s.End-s.Trimmed >= s.ownBytes {
+		return call.Errorf(call.Overloaded, "the feed's shard is full, since its older changes have yet to move to other regionals")
+	}
+	if s.Began == 0 {
+		s.begin(uint64(max(s.now, 1)) << 20)
+	}
+	var expires int64
+	if s.Catalog == 0 { // nobody tends such a shard. It wakes once an hour at most
+		expires = time.UnixMilli(s.now).Add(service.DefaultFeedKeep + time.Hour).Truncate(time.Hour).UnixMilli()
+	} else {
+		s.markTime()
+	}
+	s.put(positionKey(batchKeys, s.End), batch, expires)
+	s.End += uint64(len(batch))
+	if floor := min(s.floor(0), s.End-uint64(len(batch))); floor > s.Trimmed+s.Bytes/1024 { // one scan serves many appends
+		s.trim(floor, len(batch))
+	}
+	return nil
+}
+
+// trim deletes a step's worth, and some bytes more, of the shard's own batches that begin below a position. It reports whether others remain.
+func (s *shard) trim(below uint64, extraBytes int) (more bool) {
+	from, reached, batches := s.Trimmed, s.Trimmed, 0
+	scanPositions(s.keys, batchKeys, from, func(position uint64, batch []byte) bool {
+		if position >= below {
+			return false
 		}
-		return !x.More
+		if more = batches > 0 && reached-from >= uint64(stepBytes+extraBytes) || batches == stepBatches+extraBytes; !more {
+			s.delete(positionKey(batchKeys, position))
+			reached, batches = position+uint64(len(batch)), batches+1
+		}
+		return !more
 	})
-	if size == 0 && x.Next != e.End {
-		x.Next, x.Gap = e.End, true
+	if s.Trimmed = reached; !more {
+		s.Trimmed = max(reached, min(below, s.End))
 	}
-	x.More = x.Next != e.End
+	return more
+}
+
+// acknowledge moves a named reader on. Zero is its place in a shard that it hasn't read.
+func (s *shard) acknowledge(name string, position uint64) *call.Error {
+	r := s.reader(name)
+	switch {
+	case r == nil:
+		return call.Errorf(call.NoQuorum, "the feed's shard has yet to hear of the reader %.40q", name)
+	case position > s.End:
+		return call.Errorf(call.Conflict, "the cursor is beyond the feed's end: it is from another cluster")
+	}
+	r.Cursor, r.Holds = max(r.Cursor, position), max(r.Holds, position)
+	return nil
+}
+
+// read takes zero for where the named reader has got to, or else for the shard's first position.
+func (s *shard) read(from uint64, name string) *excerpt {
+	if r := s.reader(name); r != nil && from == 0 {
+		from = r.Cursor
+	}
+	x := &excerpt{Next: from}
+	if from == 0 || from > s.End {
+		x.Next, x.Gap = s.Began, from != 0
+	}
+	if x.Next < s.Trimmed {
+		if x.Volume = s.chain().holding(x.Next); x.Volume.To != 0 {
+			return x
+		}
+	}
+	scanPositions(s.keys, batchKeys, x.Next, x.take)
+	x.end(s.End)
 	return x
 }

@@ -11,6 +11,7 @@ import (
 
 	"tagalong/internal/function"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -20,19 +21,29 @@ func (noKeys) Get(string) ([]byte, bool)                  { return nil, false }
 func (noKeys) Scan(_, _ string, _ func(_, _ []byte) bool) {}
 
 type testShard struct {
-	Retention
+	Policy
 	keys *state.Draft
 	now  time.Time
 }
 
-func newShard(r Retention, now time.Time) *testShard {
-	return &testShard{r, state.NewDraft(state.Header{}, noKeys{}), now}
+var usual = Policy{Catalog: 1, Bytes: service.DefaultFeedBytes, Keep: service.DefaultFeedKeep, OwnBytes: ShardBytes}
+
+func newShard(p Policy, now time.Time) *testShard {
+	return &testShard{p, state.NewDraft(state.Header{}, noKeys{}), now}
+}
+
+func (s *testShard) try(native func(*function.Invocation) function.Outcome, method string, argument []byte) function.Outcome {
+	outcome := native(&function.Invocation{Method: method, Argument: argument, Now: s.now, State: state.Values{Keys: s.keys, Now: s.now.UnixMilli()}})
+	s.keys.Apply(outcome.Effects, s.now.UnixMilli())
+	return outcome
+}
+
+func (s *testShard) runShard(inv *function.Invocation) function.Outcome {
+	return Policies(func(string) Policy { return s.Policy }).RunShard(inv)
 }
 
 func (s *testShard) run(method string, argument []byte) []byte {
-	outcome := s.Run(&function.Invocation{Method: method, Argument: argument, Now: s.now, State: state.Values{Keys: s.keys, Now: s.now.UnixMilli()}})
-	s.keys.Apply(outcome.Effects, s.now.UnixMilli())
-	return outcome.Result
+	return s.try(s.runShard, method, argument).Result
 }
 
 func (s *testShard) read(from uint64) (x excerpt) {
@@ -42,15 +53,15 @@ func (s *testShard) read(from uint64) (x excerpt) {
 
 var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
 
-func TestAReaderIsToldOfAGapJustWhenItHasMissedABatch(t *testing.T) {
+func TestBeforeVersion8AReaderIsToldOfAGapJustWhenItHasMissedABatch(t *testing.T) {
 	gaps := 0
 	for seed := range uint64(200) {
-		rng, s := rand.New(rand.NewPCG(seed, 0)), newShard(Retention{Bytes: 2000, For: 24 * time.Hour}, noon)
+		rng, s := rand.New(rand.NewPCG(seed, 0)), newShard(Policy{Bytes: 2000 * service.FeedShards, OwnBytes: ShardBytes}, noon)
 		var appended, seen, position uint64
 		for range 300 {
 			switch draw := rng.IntN(20); draw {
 			case 0:
-				s.now = s.now.Add(time.Duration(rng.IntN(30)) * time.Hour)
+				s.now = s.now.Add(time.Duration(rng.IntN(200)) * time.Hour)
 			case 1:
 				x, first := s.read(position), appended+1
 				if len(x.Batches) > 0 {
@@ -77,7 +88,7 @@ func TestAReaderIsToldOfAGapJustWhenItHasMissedABatch(t *testing.T) {
 }
 
 func TestAnotherClustersPositionIsAGapAndSkipsNothing(t *testing.T) {
-	earlier, later := newShard(Kept, noon), newShard(Kept, noon.Add(time.Minute))
+	earlier, later := newShard(usual, noon), newShard(usual, noon.Add(time.Minute))
 	earlier.run(appendMethod, []byte("batch"))
 	if x := later.read(earlier.read(0).Next); !x.Gap || later.read(x.Next).Gap {
 		t.Errorf("an empty shard gives %+v", x)
@@ -91,7 +102,7 @@ func TestAnotherClustersPositionIsAGapAndSkipsNothing(t *testing.T) {
 }
 
 func TestALongLogComesInExcerpts(t *testing.T) {
-	s := newShard(Kept, noon)
+	s := newShard(usual, noon)
 	for i := range 3 {
 		s.run(appendMethod, bytes.Repeat([]byte{byte(i)}, excerptBytes))
 	}
@@ -106,7 +117,7 @@ func TestALongLogComesInExcerpts(t *testing.T) {
 func TestPackedBatchesAreSmallAndReadBackWithinTheLimits(t *testing.T) {
 	var p packer
 	one := wire.Encode(&item{"g", wire.Encode(&head{Version: 1})})
-	s, many := newShard(Kept, noon), excerptBytes/len(one)+1
+	s, many := newShard(usual, noon), excerptBytes/len(one)+1
 	for range 2 {
 		s.run(appendMethod, p.pack(bytes.Repeat(one, many)))
 	}

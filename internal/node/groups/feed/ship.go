@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -19,6 +20,8 @@ const (
 	// After a full batch the next leaves at once.
 	batchBytes, batchGroups = 512 << 10, 1024
 	windowBytes             = 1 << 20 // of a node
+	// A shard that is full may stay so for hours. It is offered one change now and then, and not every edge's backlog.
+	offerEvery = 3 * time.Second
 )
 
 // queue has the groups whose changes a lane has yet to bring to one shard.
@@ -28,8 +31,9 @@ type queue struct {
 	shard              state.Group
 	waiting            []*group
 	occupied, shipping bool
-	stuck              int      // groups in the last batch, if that was not stored
-	awaiting           []func() // the end of the next batch, which leaves at once
+	stuck              int           // groups that waited when the last batch was not stored
+	offerAt            time.Duration // unless zero, the shard has refused the last batch
+	awaiting           []func()      // the end of the next batch, which leaves at once
 }
 
 func (f *Feeder) queueOf(group state.Group) *queue {
@@ -58,6 +62,9 @@ func (g *group) wait() {
 
 // Inherit has a new owner ship the backlog that it finds, and make any copy that is owed.
 func (f *Feeder) Inherit(r *core.Replica) {
+	if isShard(r) {
+		f.noteShard(r.Group, r.Keys())
+	}
 	if !r.Header.Backlog.Empty() || owesCopy(&r.Header) && f.Feeds(r) {
 		f.group(r).wait()
 	}
@@ -86,7 +93,9 @@ func (f *Feeder) drained(r *core.Replica) bool {
 
 func (f *Feeder) shipAll() {
 	turn.Visit(&f.occupied, func(q *queue) bool {
-		q.ship()
+		if f.Now() >= q.offerAt {
+			q.ship()
+		}
 		q.occupied = len(q.waiting) > 0 || q.shipping
 		return q.occupied
 	})
@@ -147,7 +156,7 @@ func (q *queue) send(w *window) {
 	q.awaiting = nil
 	ended := func(stored bool) {
 		if q.stuck = 0; !stored {
-			q.stuck = len(shipments)
+			q.stuck = len(shipments) + len(q.waiting)
 		}
 		for _, s := range shipments {
 			f.conclude(s, stored)
@@ -172,6 +181,9 @@ func (q *queue) send(w *window) {
 		if w.bytes -= bytes; len(w.held) > 0 {
 			f.soon(func() { f.fill(w) })
 		}
+		if q.offerAt = 0; a.Err != nil && a.Err.Code == call.Overloaded && !mutant.On("a full shard is sent whole batches") {
+			q.offerAt = f.Now() + offerEvery
+		}
 		ended(a.Err == nil || mutant.On("a batch counts as stored unanswered"))
 	})
 }
@@ -185,10 +197,14 @@ func (q *queue) load(batch *wire.Coder) (shipments []shipment, full bool) {
 		if r := f.Table.Get(g.name); r != nil && r.Owns() { // or the next owner inherits them
 			shipments = append(shipments, f.group(r).load(r, batch))
 		}
-		full = len(batch.Written()) >= batchBytes || taken+1 == batchGroups
+		full = q.isFull(batch) || taken+1 == batchGroups
 	}
 	q.waiting = slices.Delete(q.waiting, 0, taken)
 	return shipments, full
+}
+
+func (q *queue) isFull(batch *wire.Coder) bool {
+	return len(batch.Written()) >= batchBytes || q.offerAt != 0 && len(batch.Written()) > 0
 }
 
 // reported is the last version whose change a state may hold. An import takes its version in its first write, and is reported in its last.
@@ -208,7 +224,7 @@ func (g *group) load(r *core.Replica, batch *wire.Coder) shipment {
 		case version > g.committed && !mutant.On("an uncommitted change is fed"):
 			s.more = true
 			g.awaitCommit(r)
-		case len(batch.Written()) >= batchBytes:
+		case g.queue.isFull(batch):
 			s.more = true
 		default:
 			if s.through = version; r.Header.Backlog.Refers {
