@@ -46,8 +46,9 @@ func TestHooksOfTheFifthReleaseCarryOver(t *testing.T) {
 	}
 
 	deploy("owed", "old", strict)
+	deploy("meanwhile", "old", strict)
 	for _, node := range c.Names() {
-		add("owed/" + node)
+		add("owed/"+node, "meanwhile/"+node)
 	}
 	add("owed/late", "owed/converted")
 	deploy("owed", "new", strict+movingHook)
@@ -75,11 +76,16 @@ func TestHooksOfTheFifthReleaseCarryOver(t *testing.T) {
 	c.Run("backup", filepath.Join(dir, "backup")) // which may say that e4 is out
 
 	program.become(t, localtest.Binary(t))
-	for _, node := range c.Names("e4") {
+	for i, node := range c.Names("e4") {
 		c.Restart(node)
-		c.AwaitReady(node)
-		for _, entry := range c.Names("e4") {
-			wantJSON(t, c.MustCall(entry, "owed/"+node, "show", ""), "101")
+		if c.AwaitReady(node); i == 0 {
+			deploy("meanwhile", "new", strict+movingHook)
+		}
+		for _, entry := range c.Names("e4") { // each of which takes the groups over, whichever release it runs
+			for _, group := range []string{"owed/" + node, "meanwhile/" + node} {
+				c.Move(group, entry)
+				wantJSON(t, c.MustCall(entry, group, "show", ""), "101")
+			}
 		}
 	}
 	c.Command = ""

@@ -219,7 +219,7 @@ func (k *Catalog) addFunction(value []byte) {
 	if json.Unmarshal(value, &d) != nil {
 		return
 	}
-	if d.At, d.Secret = d.Date, d.Key; !d.Recent {
+	if d.Secret = d.Key; !d.Recent {
 		k.early[d.Name] = d.Version
 	}
 	if i, known := slices.BinarySearch(k.names, d.Name); !known {

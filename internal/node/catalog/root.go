@@ -63,7 +63,7 @@ type deployRequest struct {
 	Notice      []byte          // of a change of level
 	BoundNotice []byte          // of a lower bound
 	Restoring   uint64          // the deployment's Barrier
-	Date        int64           `json:",omitempty"` // its At
+	Date        int64           `json:",omitempty"` // in Unix milliseconds. Only the fifth release reads it
 	Key         function.Secret `json:",omitzero"`  // its Secret
 }
 

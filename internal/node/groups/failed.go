@@ -39,6 +39,9 @@ func (s *Server) review(g *group, c *route.Call) {
 	}
 	named := func(f state.Failed) bool { return len(review.IDs) == 0 || slices.Contains(review.IDs, f.ID) }
 	d, now := g.Draft(), s.Health.Time().UnixMilli()
+	if !s.Invoker.Outdated(g.Group, &g.Header) {
+		d.OweHooks(nil) // an earlier release may have listed a failed migration that is no longer owed
+	}
 	var done service.Reviewed
 	switch review.Action {
 	case service.RetryFailed:

@@ -2,7 +2,6 @@ package groups
 
 import (
 	"slices"
-	"strings"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -61,7 +60,7 @@ func (s *Server) runsThoughExpired(g *group, c *route.Call, job *invoke.Job) boo
 // noteEra begins an era with a causal group's write that replaces its keys, or is the first by other code.
 func (s *Server) noteEra(g *group, d *state.Draft) {
 	was, h := &g.Header, &d.Header
-	if was.TakesWritesOf(h.FunctionVersion) && !strings.HasPrefix(d.Cause.Method, "$migrate") && d.Cause.Method != state.ImportMethod {
+	if was.TakesWritesOf(h.FunctionVersion) && d.Cause.Method != function.MigrateMethod && d.Cause.Method != state.ImportMethod {
 		return
 	}
 	if slices.ContainsFunc(s.Catalog.Versions(g.Group.Public().Function), func(v function.Deployment) bool { return s.Invoker.LocalKeys(g.Group, v.Version) != "" }) {

@@ -129,8 +129,6 @@ func (iv *Invoker) Revert(c *route.Call, job *Job, header *state.Header) *route.
 	}
 	job.Code, job.Secret, job.Version, job.Outdated, job.Doubtful = d.Code, d.Secret, d.Version, false, false
 	job.narrowed = iv.Catalog.Current(d.Name).Manifest.Methods[job.Method].Access < method.Access
-	if !mutant.On("old code goes by the new code's order of maps") {
-		job.seedHashing(c, header)
-	}
+	job.seedHashing(c, header)
 	return nil
 }

@@ -95,9 +95,10 @@ func (r ladderRelease) deploy(at *node.Node, done func(*call.Error)) {
 type ladder struct {
 	*world
 	groups       []call.Group
-	saved, tried map[call.Group]int64 // adds
-	releases     []ladderRelease      // that have been tried
-	reached      int                  // the highest rung that is known to be deployed
+	saved, tried map[call.Group]int64  // adds
+	versions     map[call.Group]uint64 // the highest seen
+	releases     []ladderRelease       // that have been tried
+	reached      int                   // the highest rung that is known to be deployed
 	archives     map[call.Group][]byte
 }
 
@@ -109,12 +110,15 @@ func (w *world) mayListMigrations() bool {
 	return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.disk.format() < version.Fourth })
 }
 
-// playLadder deploys steps, and tries to roll them back, amid calls, timers, messages, imports, moves, cuts and crashes.
+// playLadder deploys steps, and tries to roll them back, amid calls, watches, timers, messages, imports, moves, cuts and crashes.
 func (w *world) playLadder() {
 	if !w.mayListMigrations() {
 		return
 	}
-	l := &ladder{world: w, saved: map[call.Group]int64{}, tried: map[call.Group]int64{}, archives: map[call.Group][]byte{}, releases: []ladderRelease{{0, "ladder"}}}
+	l := &ladder{
+		world: w, saved: map[call.Group]int64{}, tried: map[call.Group]int64{}, versions: map[call.Group]uint64{},
+		archives: map[call.Group][]byte{}, releases: []ladderRelease{{0, "ladder"}},
+	}
 	w.demand("deploy", l.releases[0].deploy)
 	for level := call.Strict; level <= call.Causal; level++ {
 		for _, name := range []string{"busy ", "idle "} {
@@ -142,8 +146,11 @@ func (l *ladder) call(entry *machine, g call.Group) {
 	if l.chance(0.15) {
 		req.Method, req.ID = pick(l.rand, "add", "add", "stir"), l.timedID(0)
 		l.tried[g]++
+	} else if l.chance(0.2) {
+		req.Watch, req.After = true, l.versions[g]
 	}
 	l.send(entry, req, func(reply call.Reply) {
+		l.versions[g] = max(l.versions[g], reply.Version)
 		if reply.Err == nil && req.ID != "" {
 			l.saved[g]++
 		}
