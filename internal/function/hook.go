@@ -48,7 +48,7 @@ func UndoneHook(versions []Deployment, written, upTo uint64) uint64 {
 		return 0
 	}
 	hook := versions[written-1].lastHook
-	if slices.ContainsFunc(versions[written:upTo], func(d Deployment) bool { return d.original() < hook }) {
+	if slices.ContainsFunc(versions[written:upTo], func(d Deployment) bool { return d.Original() < hook }) {
 		return hook
 	}
 	return 0
@@ -60,12 +60,12 @@ func UndoneHook(versions []Deployment, written, upTo uint64) uint64 {
 func PostponedHooks(versions []Deployment, written, first uint64) (hooks []uint64) {
 	latest := uint64(len(versions))
 	if first != 0 && first <= latest {
-		written = max(written, versions[first-1].original()-1)
+		written = max(written, versions[first-1].Original()-1)
 	}
 	for v, since := latest, commonAncestor(versions, written); v > since; {
 		d := &versions[v-1]
 		if v = d.parent(); d.HasHook() {
-			v = d.original() - 1
+			v = d.Original() - 1
 		}
 		if d.HasHook() && d.Version != latest {
 			hooks = append(hooks, d.Version)
@@ -75,8 +75,8 @@ func PostponedHooks(versions []Deployment, written, first uint64) (hooks []uint6
 	return hooks
 }
 
-// original is the first version that had the same code.
-func (d *Deployment) original() uint64 { return cmp.Or(d.rollsBackTo, d.Version) }
+// Original is the first version that had the same code.
+func (d *Deployment) Original() uint64 { return cmp.Or(d.rollsBackTo, d.Version) }
 
 func (d *Deployment) parent() uint64 { return cmp.Or(d.rollsBackTo, d.Version-1) }
 

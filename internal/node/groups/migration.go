@@ -34,7 +34,7 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) {
 	if !s.mayWrite(g, c) || !s.hasTime(g, c) {
 		return
 	}
-	if g.Header.Postponed && s.Invoker.NextHook(g.Group, &g.Header, g.Keys()) == 0 {
+	if g.Header.MayOweHooks() && s.Invoker.NextHook(g.Group, &g.Header, g.Keys()) == 0 {
 		d := g.Draft()
 		d.OweHooks(nil)
 		s.write(g, d, nil)

@@ -150,7 +150,7 @@ func (s migrationTrigger) ready(g *group, c *route.Call, _ time.Time) bool {
 
 // It may have waited, or come back from a worker, while the group was migrated.
 func (migrationTrigger) answerIfSpent(g *group, c *route.Call, job *invoke.Job) bool {
-	noneLeft := !job.Outdated || g.Header.Postponed && c.FunctionVersion == 0
+	noneLeft := !job.Outdated || g.Header.MayOweHooks() && c.FunctionVersion == 0
 	return noneLeft && !mutant.On("a migration runs again")
 }
 

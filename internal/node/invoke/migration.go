@@ -44,7 +44,7 @@ func (job *Job) judge(versions []function.Deployment, header *state.Header) *rou
 		return route.Refusal(call.FunctionError, "%q has had the migrations %q, and a restore has since left its function with %q: import or restore the group, or deploy those steps again",
 			job.Group, []string(header.Migrations(versions)), versions[len(versions)-1].Manifest.Migrations)
 	}
-	job.Outdated = f == lacksSteps || header.Postponed
+	job.Outdated = f == lacksSteps || header.MayOweHooks()
 	job.Doubtful = (job.Outdated || f == skipsHook) && !mutant.On("a copy answers from a state that lacks a step")
 	return nil
 }
@@ -77,12 +77,12 @@ func (iv *Invoker) fit(group state.Group, header *state.Header) fit {
 
 // Outdated reports whether a state must be migrated before its function's current code may run on it, or may have to be.
 func (iv *Invoker) Outdated(group state.Group, header *state.Header) bool {
-	return header.Postponed || iv.fit(group, header) >= lacksSteps
+	return header.MayOweHooks() || iv.fit(group, header) >= lacksSteps
 }
 
 // SkipsHook reports whether a state goes without a hook that was dropped, and has yet to say so.
 func (iv *Invoker) SkipsHook(group state.Group, header *state.Header) bool {
-	return !header.Postponed && iv.fit(group, header) == skipsHook
+	return !header.MayOweHooks() && iv.fit(group, header) == skipsHook
 }
 
 // NextHook gives the earlier version whose hook a state is to get first, or zero.

@@ -42,6 +42,7 @@ type Archive struct {
 	Answered bool
 	// migrate is an answer of the fifth release's command, which doesn't name the hooks.
 	migrate bool
+	undone  bool // as in Header, in that release's archives
 	// Lasting says that the function has a life span, which has not begun for this group. It is false before version.Third.
 	Lasting bool
 	// Mortal says that it has begun. It too is false before version.Third.
@@ -85,9 +86,9 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Int(c, &a.Horizon)
 	a.Lineage.Code(c)
 	wire.Optional(c, &a.Home)
-	var keep, undone, owes bool // of the fifth release
+	var keep, owes bool // of the fifth release
 	lacking, named, lists, migrated := a.Unheard != "", a.Source != "", len(a.Owed) > 0, len(a.Migrations) > 0
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &undone, &a.Mortal, &a.migrate, &keep, &owes, &lists, &a.Answered, &migrated); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.undone, &a.Mortal, &a.migrate, &keep, &owes, &lists, &a.Answered, &migrated); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
@@ -131,7 +132,7 @@ func (a *Archive) Lack() error {
 // NewArchive begins an archive with what a header says.
 func NewArchive(header *Header) Archive {
 	a := Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon}
-	if header.Unwritten && !mutant.On("an import makes a group old") {
+	if header.Unwritten {
 		a.WriterVersion = 0
 	}
 	return a

@@ -28,10 +28,11 @@ type Header struct {
 	Restored   bool      // an archive has been imported, so the keys hold a Lineage
 	Failing    bool      // it keeps messages or timers that have failed
 	Postponed  bool      // it may have OwedHooks
-	Unwritten  bool      // FunctionVersion is only that of its sites: no call has written it
+	Unwritten  bool      // no call has written it since it was born or emptied, whatever its other fields say
 	Moves      uint32
 	SkippedTo  uint32 // a later version than FunctionVersion, which takes the keys though they have missed a hook
 	Unmigrated uint32 // how many of FunctionVersion's migrations, from the last, the keys have yet to get
+	Undone     bool   // a rollback has undone a postponed hook, which is among its OwedHooks if a deploy has brought it back
 	Revocable  bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
 	TimeEra    uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
 
@@ -70,8 +71,8 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
 	fed, skipped, dated := h.Backlog != Backlog{}, h.SkippedTo != 0, h.TimeEra != 0
-	unmigrated, retired := h.Unmigrated != 0, false
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &retired, &h.HasBarrier, &unmigrated)
+	unmigrated := h.Unmigrated != 0
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier, &unmigrated)
 	if unmigrated {
 		wire.Uint(c, &h.Unmigrated)
 	} else {

@@ -33,16 +33,26 @@ func (p *postponement) Code(c *wire.Coder) {
 	}
 }
 
+// MayOweHooks is false if OwedHooks has none for certain.
+func (h *Header) MayOweHooks() bool { return h.Postponed || h.Undone }
+
 // OwedHooks lists, in order, the hooks that a state is to get before its function's current migrations.
 func OwedHooks(header *Header, keys Keys, versions []function.Deployment) Hooks {
 	var p postponement
-	if !header.Postponed || header.Form() > uint64(len(versions)) || !load(keys, postponedKey, &p) || len(p.Listed) > 0 {
+	if !header.MayOweHooks() || header.Form() > uint64(len(versions)) {
+		return nil
+	}
+	if load(keys, postponedKey, &p); len(p.Listed) > 0 {
 		return p.Listed
 	}
 	if i := slices.IndexFunc(versions, func(d function.Deployment) bool { return d.Listed }); i > 0 {
 		versions = versions[:i] // nothing has been postponed since
 	}
-	return slices.DeleteFunc(function.PostponedHooks(versions, header.Form(), p.First), func(v uint64) bool { return slices.Contains(p.Spared, v) })
+	hooks := function.PostponedHooks(versions, header.Form(), p.First)
+	if len(hooks) > 0 && !header.Postponed && versions[hooks[0]-1].Original() > header.Form() {
+		return nil // it is a later hook than the one that was undone
+	}
+	return slices.DeleteFunc(hooks, func(v uint64) bool { return slices.Contains(p.Spared, v) })
 }
 
 // OweHooks replaces those. A list that isn't empty needs version.Fourth.
@@ -52,7 +62,7 @@ func (d *Draft) OweHooks(hooks Hooks) {
 	} else if d.Header.Postponed {
 		d.delete(postponedKey)
 	}
-	d.Header.Postponed = len(hooks) > 0
+	d.Header.Postponed, d.Header.Undone = len(hooks) > 0, false
 	d.endStall(StreamPosition{At: Whole}) // an earlier release listed a failed migration as that of no stream
 }
 
@@ -63,6 +73,9 @@ func (d *Draft) EndMigration(owedHook bool) {
 		d.OweHooks(nil)
 	} else if load(d, postponedKey, &p); len(p.Listed) > 0 { // an earlier release's record goes by the state's writer
 		d.OweHooks(p.Listed[1:])
+	} else if !d.Header.Postponed { // the hooks after one that was undone are owed too
+		d.Header.Postponed, d.Header.Undone = true, false
+		d.set(postponedKey, wire.Encode(&p))
 	}
 }
 
@@ -73,7 +86,7 @@ func (h Hooks) among(versions []function.Deployment) bool {
 // owedHooks goes by the operator's answer. A restore needs none, since it brings back the versions too.
 func (a *Archive) owedHooks(versions []function.Deployment, restores bool) Hooks {
 	switch writer := a.WriterAmong(versions); {
-	case len(a.Migrations) > 0 || !a.Answered && !(restores && a.Postponed):
+	case len(a.Migrations) > 0 || !a.Answered && !(restores && (a.Postponed || a.undone)):
 		return nil
 	case (a.Answered || len(a.Owed) > 0 && writer == a.WriterVersion) && a.Owed.among(versions):
 		return slices.DeleteFunc(slices.Clone(a.Owed), func(v uint64) bool { return versions[v-1].Code == versions[len(versions)-1].Code })

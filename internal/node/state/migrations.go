@@ -61,5 +61,9 @@ func (d *Draft) TakeMigrations(a *Archive, versions []function.Deployment, resto
 	if h.Unmigrated, h.SkippedTo = 0, 0; h.FunctionVersion != 0 && !mutant.On("an import counts as migrated") {
 		h.Unmigrated = uint32(max(len(versions[h.FunctionVersion-1].Manifest.Migrations)-len(a.Migrations), 0))
 	}
+	// An empty archive makes the group new, whatever messages it keeps.
+	h.Unwritten = h.FunctionVersion == 0 && a.From == "" && !slices.ContainsFunc(a.Keys, isValueOrTimer) && !mutant.On("an emptied group is migrated")
 	d.OweHooks(a.owedHooks(versions, restores))
 }
+
+func isValueOrTimer(ch Change) bool { return ch.Key[:1] == valueKeys || ch.Key[:1] == timerKeys }

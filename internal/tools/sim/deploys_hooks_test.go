@@ -75,7 +75,7 @@ var _ = deploysStories.tell(
 		if s.callAt(s.d, look); s.stats["rooms migrated"] > 0 {
 			s.failf("the group has been migrated")
 		}
-	}, []string{"a watch makes a group old"}},
+	}, nil},
 
 	story{"a causal group that nobody has written is exported and imported before a deploy", strict, func(s *stage) {
 		s.deployRoomWithStreams()
@@ -98,5 +98,5 @@ var _ = deploysStories.tell(
 		if s.pass(3 * time.Second); s.stats["rooms migrated"] > 0 {
 			s.failf("the group has been migrated")
 		}
-	}, []string{"an import makes a group old"}},
+	}, nil},
 )

@@ -126,6 +126,19 @@ var _ = deploysStories.tell(
 		g.mustCount(1)
 	}, []string{"code runs on a state with other steps"}},
 
+	story{"a group that has taken a message is replaced by one that was never written", strict, func(s *stage) {
+		g, empty := s.ladderAt(call.Strict), aside{s, named(ladderFunction, "empty")}
+		s.expect(s.owner.Name, invoking(named(ladderFunction, "bob"), "stir", `{"key":"ann"}`, ""), `{"count":1}`)
+		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(empty.Group, call.Strict, done) })
+		s.pass(time.Second)
+		archive := empty.export()
+		s.demand("import", func(at *node.Node, done func(*call.Error)) { at.Import(g.Group, archive.Bytes(), done) })
+		s.climb(1, "sound")
+		g.add(s.owner)
+		s.climb(2, "sound")
+		g.mustCount(1)
+	}, []string{"an emptied group is migrated"}},
+
 	story{"a hook runs and is dropped before a site's copy shows it", causal, func(s *stage) {
 		g := s.ladderAt(call.Causal, s.c)
 		s.drop(anyone, s.c, wire.Update)

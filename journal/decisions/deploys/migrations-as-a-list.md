@@ -36,7 +36,6 @@ A step is declared as a method with a leading `$`. The earlier release ignores a
 Stored data still has to open whole.
 
 - A group whose hook was postponed, and then dropped or replaced, gets it from the stored module. Hooks that were deployed after the upgrade aren't added to that debt, or one that was withdrawn would run.
-- One debt is not carried over: that of a hook which was postponed, rolled back, deployed again and dropped, all with no call. The group keeps its old keys, as any idle group did, and `import --hooks` can still run it.
 - An old file that has missed such hooks needs the operator to name them. They are stored as an exact list, so no later deploy changes it. The first design ran them during the import, which a crash would have cut short.
 - The first release's files don't say whether the hook has run. That needs an answer under any design.
 
@@ -46,3 +45,4 @@ A group that it fails to replace has then had a step that the code lacks. It ref
 
 ## Tests
 The simulator's *ladder* moves a count up one key at each step, and every run checks that it finds the count on its own code's rung. About one seed in seven ends on it, amid deploys, rollbacks, broken steps, imports, moves, cuts and crashes.
+It found one bug at once. A group that had taken messages was replaced by an empty archive. Its counts of messages made it look written, by unknown code, so every step ran on it. An import now marks such a group as new.
