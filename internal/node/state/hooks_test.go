@@ -62,7 +62,7 @@ func TestHooksThatAnEarlierReleasePostponedRunInOrder(t *testing.T) {
 }
 
 func TestAPostponedHookThatWasUndoneIsOwedIfItComesBack(t *testing.T) {
-	for letters, want := range map[string]Hooks{"ahba": nil, "ahbab": {2}, "ahbahb": {5}, "ahbaic": nil} {
+	for letters, want := range map[string]Hooks{"ahba": nil, "ahbab": {2}, "ahbahb": {2}, "ahbaic": nil} {
 		header := Header{FunctionVersion: 1, SkippedTo: 4, Undone: true}
 		if got := OwedHooks(&header, newReplica().keys, history(letters)); !slices.Equal(got, want) {
 			t.Errorf("under %s it owes %v", letters, got)
