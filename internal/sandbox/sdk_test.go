@@ -115,7 +115,7 @@ func testProbe(r *rig, hash, crashSite string) {
 	}
 
 	if got, want := r.want(probe("effects", ``), "{}").Effects, []function.Effect{
-		{Op: function.Put, Key: "k", Value: []byte("1"), At: now + 60_000},
+		{Op: function.Put, Key: "k", Value: []byte("1"), At: now + 60_000, N: 60_000},
 		{Op: function.Send, To: call.Group{Function: "f", Name: "g"}, Method: "m", Value: []byte("2")},
 		{Op: function.SetTimer, Key: "once", Method: "steps", Value: []byte("3"), At: now + 1000},
 		{Op: function.SetTimer, Key: "often", Method: "steps", Value: []byte("4"), At: now + 60_000, N: 60_000},
