@@ -93,7 +93,10 @@ var backendStories = map[string]func(backend){
 			refused("trade/odd"+fmt.Sprint(len(want)), "offer", `{"give":{"player":"eve","item":"ash","n":1},"want":{"n":1,`+want+`}}`)
 		}
 		refused("presence/square", "update", `{"lat":"52","lon":13}`, `{"lat":91,"lon":13}`, `{"lat":52,"lon":1e300}`)
-		refused("inventory/eve", "spend", `{"item":"junk","n":0}`)
+		b.stock("eve", weapon("ash", 1, 1, false))
+		refused("inventory/eve", "spend", `{"item":"junk","n":0}`, `{"item":"ash","n":-5}`, `{"item":"ash","n":0.5}`, `{"item":"ash","n":"1"}`, `{"item":["ash"],"n":1}`)
+		b.holds("eve", weapon("ash", 1, 1, false))
+		refused("boss/cave", "hit", `{"n":-5}`, `{"n":1.5}`, `{"n":"7"}`)
 		refused("score/blue", "add", `{"n":-3}`, `{"n":9007199254740991}`)
 		b.as("eve", "score/blue", "add", `{"member":"cy","n":2}`, http.StatusOK)
 		b.await("score/blue", "get", `{"total":2,"top":[{"member":"eve","n":2}]}`)

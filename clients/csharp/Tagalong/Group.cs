@@ -9,7 +9,7 @@ namespace Tagalong
 {
     /// <summary>One player's view of one group. It holds nothing, so it needs no disposing.</summary>
     /// <remarks>An argument of bytes is sent as it is, null as an empty object, and any other through <see cref="ClientOptions.Json"/>.</remarks>
-    public sealed class Group
+    public sealed partial class Group
     {
         private const int MaxNameBytes = 512;
         private const int MaxIdBytes = 8 << 10;

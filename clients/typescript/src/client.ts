@@ -15,6 +15,7 @@ import { type GroupName, outgoing } from "./records.js";
 import { checkNames, prepare, type Reply } from "./reply.js";
 import { Routes } from "./routes.js";
 import { type TokenSource, Tokens } from "./tokens.js";
+import type { FunctionType, TypedGroup } from "./typed.js";
 import { Watch, type WatchOptions } from "./watch.js";
 import { WatchQueue } from "./watchqueue.js";
 
@@ -145,6 +146,9 @@ export class Client {
     this.#arrivedAt?.send(outgoing.approach(true, { function: "", group: player }, ""));
   }
 
+  group(functionName: string, groupName: string): Group;
+  /** With the type of what a function's `define` gives, wrong methods and arguments don't compile. */
+  group<F extends FunctionType>(functionName: string, groupName: string): TypedGroup<F>;
   group(functionName: string, groupName: string): Group {
     const name = { function: functionName, group: groupName };
     checkNames(name);

@@ -7,4 +7,5 @@ export type { Names } from "./names.js";
 export type { Consistency, Detour } from "./records.js";
 export type { Reply } from "./reply.js";
 export type { TokenSource } from "./tokens.js";
+export type { FunctionType, TypedGroup } from "./typed.js";
 export type { WatchOptions } from "./watch.js";

@@ -5,5 +5,5 @@ import "embed"
 
 // Source has a folder for each language, and in it one for each function.
 //
-//go:embed go ts
+//go:embed go/*/main.go ts/*/main.ts
 var Source embed.FS

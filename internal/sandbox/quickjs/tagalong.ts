@@ -92,8 +92,8 @@ type Answer<Result> = unknown extends Result ? unknown : Result extends void ? R
 /** What JSON makes of a type. */
 type Json<T> = unknown extends T
   ? unknown
-  : T extends { toJSON(...key: never): infer Shown }
-    ? Shown
+  : T extends string | number | boolean | { toJSON(...key: never): unknown }
+    ? (T extends { toJSON(...key: never): infer Shown } ? Shown : T)
     : T extends readonly unknown[]
       ? { [Index in keyof T]: Json<T[Index]> }
       : T extends object
@@ -147,11 +147,14 @@ export interface Declare<Write extends boolean> {
     handle: (call: Call, argument: Output) => Result,
   ): Method<Input, Result, Write, Players>;
   /** Without a schema the argument is whatever the caller sent: its type is not checked. */
-  <Argument, Result = unknown, Players extends Access = Access>(
+  <Argument, Result = unknown, Players extends Access = Access, Handle = unknown>(
     players: Players,
-    handle: (call: Call, argument: Argument) => Result,
-  ): Method<Argument, Result, Write, Players>;
+    handle: Handle & ((call: Call, argument: Argument) => Result),
+  ): Method<Taken<Handle, Argument>, Result, Write, Players>;
 }
+
+/** A handler that looks at no argument is sent an empty one. */
+type Taken<Handle, Argument> = Handle extends (...all: infer All) => unknown ? (All extends [] | [unknown] ? Record<string, never> : Argument) : Argument;
 
 /** Declares a method that changes nothing. */
 export const read = declaring(false);
@@ -217,15 +220,15 @@ export function define<Name extends string, Methods extends Record<string, Metho
 export class Call {
   /** The name under which the function is deployed. */
   get function(): string {
-    return host.input(Field.Function);
+    return host.input(functionField);
   }
 
   get group(): string {
-    return host.input(Field.Group);
+    return host.input(groupField);
   }
 
   get caller(): Caller {
-    return { kind: callerKinds[host.callerKind()]!, id: host.input(Field.CallerID) };
+    return { kind: callerKinds[host.callerKind()]!, id: host.input(callerField) };
   }
 
   /** When the call began, in Unix milliseconds, as Date.now() also gives. */
@@ -350,7 +353,7 @@ interface Host {
   replaceResult: Replacer;
   replaceStored: Replacer;
   hasLongDigits(text: string): boolean;
-  input(field: Field): string;
+  input(field: number): string;
   argument(): unknown;
   callerKind(): number;
   now(): number;
@@ -382,8 +385,8 @@ interface Host {
 
 type Replacer = (this: Record<string, unknown>, key: string, part: unknown) => unknown;
 
-// prettier-ignore
-const enum Field { Export, Method, Argument, Function, Group, CallerID }
+// Not an enum, which the compiler of a client that imports a function's type may refuse.
+const [exportField, methodField, functionField, groupField, callerField] = [0, 1, 3, 4, 5];
 
 const platform = globalThis as unknown as {
   __tagalong_host: Host;
@@ -586,8 +589,8 @@ function originOf(line: number): string | undefined {
 
 function serve(): void {
   try {
-    const name = host.input(Field.Method);
-    const method = functions.get(host.input(Field.Export))?.methods.get(name);
+    const name = host.input(methodField);
+    const method = functions.get(host.input(exportField))?.methods.get(name);
     if (!method) throw new Refusal(`there is no method ${name}`);
     const result = method.handle(call, method.schema ? checked(method.schema, parseArgument()) : parseArgument());
     if (result instanceof Promise) throw new Refusal("a handler can't be async: there is nothing to wait for");

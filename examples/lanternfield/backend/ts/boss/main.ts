@@ -1,15 +1,15 @@
 // A boss that a crowd hits and watches.
-import { define, Refusal, read, write } from "tagalong";
+import { define, read, write } from "tagalong";
+import * as z from "zod";
 
-type Damage = { player: string; n: number };
+const Damage = z.object({ player: z.string().default(""), n: z.int().min(1).max(100) });
 
 const fullHealth = 1_000_000_000;
 
-define("boss", {
+export default define("boss", {
   consistency: "strict",
   methods: {
-    hit: write("any", (call, { player, n }: Damage) => {
-      if (!(n >= 1 && n <= 100)) throw new Refusal("a hit does from 1 to 100");
+    hit: write("any", Damage, (call, { player, n }) => {
       call.add(`by/${call.caller.kind === "player" ? call.caller.id : player}`, n);
       return { health: fullHealth - call.add("damage", n) };
     }),

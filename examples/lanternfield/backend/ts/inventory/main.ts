@@ -1,5 +1,6 @@
 // A player's items, each under its own key.
 import { type Call, define, Refusal, read, write } from "tagalong";
+import * as z from "zod";
 
 interface Item {
   id: string;
@@ -13,7 +14,9 @@ interface Item {
   tags: string[];
 }
 
-type Amount = { item: string; n: number };
+const Amount = z.object({ item: z.string(), n: z.int().nonnegative() });
+/** Only a trade sends goods, as another inventory gave them. */
+const Gift = Amount.extend({ goods: z.custom<Item>().optional() });
 
 function material(id: string): Item {
   const stats = { attack: 0, defence: 0, luck: 0 };
@@ -31,36 +34,35 @@ function stackFor(call: Call, goods: Item, n: number): Item {
   }
 }
 
-function change(call: Call, item: Item, n: number, sign: number) {
-  if (!Number.isSafeInteger(n) || n < 0) throw new Refusal("n must be a whole number");
-  const count = item.count + sign * n;
+function change(call: Call, item: Item, n: number) {
+  const count = item.count + n;
   if (count < 0) throw new Refusal(`not enough ${item.id}`);
   if (!Number.isSafeInteger(count)) throw new Refusal(`too many ${item.id}`);
   call.put(`item/${item.id}`, { ...item, count });
   return { count };
 }
 
-define("inventory", {
+export default define("inventory", {
   consistency: "strict",
   methods: {
     stock: write("none", (call, { items }: { items: Item[] }) => {
       for (const item of items) call.put(`item/${item.id}`, item);
     }),
     // Gives more of what is held under an ID, unless it has the goods that a trade hands on.
-    grant: write("none", (call, { item: id, n, goods }: Amount & { goods?: Item }) =>
-      change(call, goods ? stackFor(call, goods, n) : (find(call, id) ?? material(id)), n, 1),
+    grant: write("none", Gift, (call, { item: id, n, goods }) =>
+      change(call, goods ? stackFor(call, goods, n) : (find(call, id) ?? material(id)), n),
     ),
-    spend: write("own", (call, { item: id, n }: Amount) => {
+    spend: write("own", Amount, (call, { item: id, n }) => {
       const item = find(call, id);
       if (!item) throw new Refusal(`not enough ${id}`);
-      return change(call, item, n, -1);
+      return change(call, item, -n);
     }),
     // Hands a stake to the trade that asks for it, or tells it that there is none.
-    escrow: write("none", (call, { item: id, n }: Amount) => {
+    escrow: write("none", Amount, (call, { item: id, n }) => {
       const goods = find(call, id);
       const ok = goods !== undefined && !goods.bound && goods.count >= n;
       // An empty stack goes, or a later grant would bring back its like.
-      if (ok && change(call, goods, n, -1).count === 0) call.delete(`item/${id}`);
+      if (ok && change(call, goods, -n).count === 0) call.delete(`item/${id}`);
       const [trade = "", ...group] = call.caller.id.split("/");
       call.send(trade, group.join("/"), "staked", ok ? { ok, goods } : { ok });
     }),

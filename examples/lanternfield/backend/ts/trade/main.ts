@@ -1,7 +1,12 @@
 // One trade between two inventories. It collects each side's stake in turn, and then hands them on, or back.
 import { type Call, define, Refusal, type Returned, read, write } from "tagalong";
+import * as z from "zod";
 
-type Stake = { player: string; item: string; n: number };
+// These refuse now whatever could make a message fail once a stake is held.
+const Name = z.string().regex(/^(\p{ASCII}{1,512}|\P{Surrogate}{1,128})$/u, "that is no name");
+const Stake = z.object({ player: Name, item: Name, n: z.int().positive() });
+
+type Stake = z.output<typeof Stake>;
 type State = "offered" | "collecting" | "paying" | "done" | "refused" | "lapsed";
 type Trade = { give: Stake; want: Stake; state: State };
 /** The goods are the item with its level and all else, which only inventories look into. */
@@ -38,22 +43,12 @@ function staked(call: Call, { ok, goods }: Verdict): Trade {
 }
 
 const speaksFor = (call: Call, player: string) => call.caller.kind !== "player" || call.caller.id === player;
-const isName = (name: unknown) => typeof name === "string" && /^(\p{ASCII}{1,512}|\P{Surrogate}{1,128})$/u.test(name);
 
-/** Types check nothing at run time. This refuses now whatever could make a message fail once a stake is held. */
-function checked(stake?: Stake): Stake {
-  if (!stake || !isName(stake.player) || !isName(stake.item) || !Number.isSafeInteger(stake.n) || stake.n < 1) {
-    throw new Refusal("that can't be offered");
-  }
-  return { player: stake.player, item: stake.item, n: stake.n };
-}
-
-define("trade", {
+export default define("trade", {
   consistency: "strict",
   lifespanMs: 3_600_000,
   methods: {
-    offer: write("any", (call, terms: Partial<Trade>) => {
-      const trade = { give: checked(terms.give), want: checked(terms.want) };
+    offer: write("any", z.object({ give: Stake, want: Stake }), (call, trade) => {
       if (call.get("trade") || !speaksFor(call, trade.give.player)) throw new Refusal("that can't be offered");
       call.after("lapse", 300_000, "lapse");
       return enter(call, trade, "offered");
