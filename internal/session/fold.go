@@ -17,18 +17,14 @@ func NeedsFolding(text string) bool {
 // has no other way to shorten its list than to have a call answered. A list that Fold can't read is given back as it is.
 func Fold(text string) string {
 	var (
-		codec    Codec
-		folded   []Token
-		receipts []string
+		codec  Codec
+		folded []Token
 	)
 	rest, count := text, strings.Count(text, ",")+1
 	for range count - keptApart {
 		var part string
 		part, rest, _ = strings.Cut(rest, ",")
-		if part = strings.TrimSpace(part); part == "" || strings.HasPrefix(part, ReceiptMark) {
-			if part != "" && len(receipts) < maxReceipts {
-				receipts = append(receipts, part)
-			}
+		if part = strings.TrimSpace(part); demandsNothing(part) {
 			continue
 		}
 		t, ok := codec.decode(part)
@@ -36,7 +32,7 @@ func Fold(text string) string {
 		if i < 0 {
 			i, folded = len(folded), append(folded, Token{})
 		}
-		if folded[i].merge(t); !ok || len(folded) > keptApart || len(folded[i].Past.Pending) > maxPending || len(folded[i].Past.Sheets) > maxSheets {
+		if folded[i].merge(t); !ok || len(folded) > keptApart || folded[i].Past.tooWide() {
 			return text
 		}
 	}
@@ -44,5 +40,5 @@ func Fold(text string) string {
 	for i := range folded {
 		all = append(all, codec.Format(&folded[i]))
 	}
-	return strings.Join(slices.Concat(all, receipts, []string{rest}), ",")
+	return strings.Join(append(all, rest), ",")
 }

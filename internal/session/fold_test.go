@@ -14,10 +14,10 @@ func listOf(count int) string {
 }
 
 func TestAFoldedListStandsForAllItsTokens(t *testing.T) {
-	receipt := ReceiptMark + new(Token{Past: Past{Born: 7}, Wrote: Position{1, 1}}).String()
+	receipt := receiptMark + new(Token{Past: Past{Born: 7}, Wrote: Position{1, 1}}).String()
 	text := Fold(receipt + "," + listOf(5000))
-	merged, resend, err := new(Codec).ParseCall(text)
-	if err != nil || NeedsFolding(text) || resend == nil || merged.Past.Seq != 5000 || len(merged.Past.Pending) != 100 {
+	merged, err := Parse(text)
+	if err != nil || NeedsFolding(text) || merged.Past.Seq != 5000 || len(merged.Past.Pending) != 100 {
 		t.Fatalf("it gives %+v, %v", merged.Past, err)
 	}
 	for _, p := range merged.Past.Pending {

@@ -1,16 +1,12 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 
 	"tagalong/internal/wire"
 )
 
-// maxReruns bounds a past. Dropping a rerun can only have its bearer refused.
-const maxReruns = 64
-
-// Position is a point in a stream.
+// Position is a point in a stream, which is a log that a site of an earlier release has kept.
 type Position struct{ Stream, At uint64 }
 
 // Code implements wire.Value.
@@ -19,8 +15,7 @@ func (p *Position) Code(c *wire.Coder) {
 	wire.Uint(c, &p.At)
 }
 
-// Rerun says that a client has sent the writes From to To of a stream again, and that a state which holds In holds them all.
-// In is zero if they had committed.
+// A Rerun is in some tokens of the first five releases. It is passed on, and means nothing.
 type Rerun struct {
 	Stream, From, To uint64
 	In               Position
@@ -38,7 +33,7 @@ func (r *Rerun) Code(c *wire.Coder) {
 type Past struct {
 	Born, Seq uint64
 	Pending   []Position
-	Reruns    []Rerun // by stream and From
+	Reruns    []Rerun
 	// NextVersion is one more than that state's version, or zero if unknown. Seq also rises with what no client can see.
 	NextVersion uint64
 	// Parts are the pasts of a call's tokens, if it has several. A restore may lie between them, and then their join stands for less than all.
@@ -117,25 +112,5 @@ func (p *Past) Join(other Past) {
 			p.Pending = append(p.Pending, seen)
 		}
 	}
-	p.AddReruns(other.Reruns...)
 	p.Sheets = p.Sheets.With(other.Sheets)
-}
-
-// AddReruns adds reruns, and makes one of those that adjoin.
-func (p *Past) AddReruns(more ...Rerun) {
-	if len(p.Reruns)+len(more) == 0 {
-		return
-	}
-	all := slices.Concat(p.Reruns, more)
-	slices.SortStableFunc(all, func(a, b Rerun) int { return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.From, b.From)) })
-	p.Reruns = nil
-	for _, r := range all {
-		i := slices.IndexFunc(p.Reruns, func(q Rerun) bool { return q.Stream == r.Stream && q.In.Stream == r.In.Stream && r.From <= q.To+1 })
-		if i >= 0 {
-			q := &p.Reruns[i]
-			q.To, q.In.At = max(q.To, r.To), max(q.In.At, r.In.At)
-		} else if len(p.Reruns) < maxReruns {
-			p.Reruns = append(p.Reruns, r)
-		}
-	}
 }

@@ -1,6 +1,6 @@
 // Package session is the token that a client keeps for each group: where the group was, and how much of it the client has seen.
 //
-// Only receipts are signed. A false route costs its bearer a hop, and a false past has only its bearer refused.
+// None is signed. A false route costs its bearer a hop, and a false past has only its bearer refused.
 package session
 
 import (
@@ -21,11 +21,10 @@ const (
 	maxVoters  = 16
 	maxPending = 256
 	maxParts   = 256
-	// ReceiptMark goes before the token of a "local" answer, to say that a call is that write again. Such a token demands nothing.
-	ReceiptMark = "~"
-	maxReceipts = 8
-	// SignatureStream is no stream's ID.
-	SignatureStream = 1 << 56
+	// The first five releases' clients send again a write that was answered "local", with that answer's token after this mark. It demands nothing.
+	receiptMark = "~"
+	// Those tokens have their site's signature as a position in this stream.
+	signatureStream = 1 << 56
 )
 
 // Route is where a group was last known to be. It is only ever a hint.
@@ -54,27 +53,13 @@ func (r *Route) Code(c *wire.Coder) {
 type Token struct {
 	Route Route
 	Past  Past
-	Wrote Position // of a write that was saved only locally
-	// Signature is that write's site's, or zero. It is coded as one more pending position, which the clients of earlier releases can read.
-	Signature uint64
+	Wrote Position // only an earlier release sets it, and nothing reads it
 }
 
 // Code implements wire.Value.
 func (t *Token) Code(c *wire.Coder) {
 	t.Route.Code(c)
-	pending := t.Past.Pending
-	if t.Signature != 0 {
-		t.Past.Pending = append(slices.Clip(pending), Position{SignatureStream, t.Signature})
-	}
-	if t.Past.codeInToken(c); c.Reads() {
-		pending = slices.DeleteFunc(t.Past.Pending, func(p Position) bool {
-			if p.Stream == SignatureStream {
-				t.Signature = p.At
-			}
-			return p.Stream == SignatureStream
-		})
-	}
-	t.Past.Pending = pending
+	t.Past.codeInToken(c)
 	t.Wrote.Code(c)
 }
 
@@ -129,6 +114,7 @@ func (c *Codec) decode(text string) (_ Token, ok bool) {
 		return Token{}, false
 	}
 	rest, err := c.coder.Next(c.data[1:], format)
+	c.token.Past.Pending = slices.DeleteFunc(c.token.Past.Pending, func(p Position) bool { return p.Stream == signatureStream })
 	return c.token, err == nil && len(rest) == 0 && len(c.token.Route.Voters) <= maxVoters && len(c.token.Past.Pending) <= maxPending
 }
 
@@ -139,54 +125,41 @@ var (
 )
 
 // Parse reads a token, or several joined by commas.
-func Parse(text string) (Token, error) {
-	t, _, err := new(Codec).ParseCall(text)
-	return t, err
-}
+func Parse(text string) (Token, error) { return new(Codec).Parse(text) }
 
-// ParseCall reads a call's tokens. The Resend is nil unless a receipt is among them.
-func (c *Codec) ParseCall(text string) (merged Token, resend *Resend, err error) {
+// Parse is the function of that name.
+func (c *Codec) Parse(text string) (merged Token, err error) {
 	if len(text) > maxBytes {
-		return Token{}, nil, errMalformed
+		return Token{}, errMalformed
 	}
 	var parts []Past
 	several := strings.Contains(text, ",")
 	for part := range strings.SplitSeq(text, ",") {
-		if part = strings.TrimSpace(part); part == "" {
+		if part = strings.TrimSpace(part); demandsNothing(part) {
 			continue
 		}
-		part, receipt := strings.CutPrefix(part, ReceiptMark)
 		t, ok := c.decode(part)
 		if !ok {
-			return Token{}, nil, errMalformed
+			return Token{}, errMalformed
 		}
-		if !receipt {
-			if merged.merge(t); len(merged.Past.Pending) > maxPending || len(merged.Past.Sheets) > maxSheets {
-				return Token{}, nil, errTooWide
-			}
-			if several {
-				parts = append(parts, t.Past)
-			}
-			continue
+		if merged.merge(t); merged.Past.tooWide() {
+			return Token{}, errTooWide
 		}
-		if resend == nil || resend.born != t.Past.Born {
-			resend = &Resend{born: t.Past.Born}
-		}
-		if t.Wrote.At > 0 && t.Wrote.Stream != SignatureStream && len(resend.wrote) < maxReceipts {
-			resend.wrote = append(resend.wrote, t.Wrote)
-			resend.receipts = append(resend.receipts, t.Wrote, Position{SignatureStream, t.Signature})
+		if several {
+			parts = append(parts, t.Past)
 		}
 	}
 	if len(parts) > 1 {
 		if merged.Past, err = joinParts(parts); err != nil {
-			return Token{}, nil, err
+			return Token{}, err
 		}
 	}
-	if resend != nil && resend.born == merged.Past.Born {
-		resend.reruns = merged.Past.Reruns
-	}
-	return merged, resend, nil
+	return merged, nil
 }
+
+func demandsNothing(part string) bool { return part == "" || strings.HasPrefix(part, receiptMark) }
+
+func (p *Past) tooWide() bool { return len(p.Pending) > maxPending || len(p.Sheets) > maxSheets }
 
 // joinParts gives the past of the last part's group.
 func joinParts(parts []Past) (Past, error) {
@@ -211,41 +184,12 @@ func joinParts(parts []Past) (Past, error) {
 func (t *Token) merge(later Token) {
 	if t.Past.Born != later.Past.Born {
 		*t = Token{Route: later.Route, Past: later.Past}
-		t.Past.AddReruns() // puts them in order
 		return
 	}
 	if later.Route.Known() && later.Route.Epoch >= t.Route.Epoch {
 		t.Route = later.Route
 	}
 	t.Past.Join(later.Past)
-}
-
-// Resend is what a call adds to its answer's token if it repeats a write that sites had saved only locally.
-type Resend struct {
-	born     uint64
-	reruns   []Rerun
-	wrote    []Position
-	receipts []Position
-}
-
-// Receipts gives the positions at which sites have run the write, each followed by its signature.
-func (r *Resend) Receipts() []Position { return r.receipts }
-
-// Complete notes in the token of a successful answer that it stands in for those sites' runs of the write.
-func (r *Resend) Complete(t *Token) {
-	if r == nil || r.born != t.Past.Born {
-		return
-	}
-	var in Position
-	if len(t.Past.Pending) > 0 && t.Past.Pending[0].Stream != timeStream { // an answer names one stream at most
-		in = t.Past.Pending[0]
-	}
-	t.Past.AddReruns(r.reruns...)
-	for _, w := range r.wrote {
-		if w.Stream != in.Stream {
-			t.Past.AddReruns(Rerun{Stream: w.Stream, From: w.At, To: w.At, In: in})
-		}
-	}
 }
 
 // Advance gives the token that a client should hold after a reply. The reply's token covers the one that its call carried,
@@ -256,12 +200,6 @@ func Advance(held, carried, got Token) Token {
 		return carried.Past.Born == held.Past.Born && slices.ContainsFunc(carried.Past.Pending, covers)
 	})
 	held.Past.Sheets = slices.DeleteFunc(slices.Clone(held.Past.Sheets), carried.Past.Sheets.Covers)
-	// Reruns go with the positions that they stand in for.
-	if carried.Past.Born == held.Past.Born && len(carried.Past.Reruns) > 0 {
-		held.Past.Reruns = slices.DeleteFunc(slices.Clone(held.Past.Reruns), func(r Rerun) bool {
-			return !slices.ContainsFunc(held.Past.Pending, func(p Position) bool { return p.Stream == r.Stream })
-		})
-	}
 	held.merge(got)
 	return held
 }

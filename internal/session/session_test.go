@@ -104,11 +104,11 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-func TestOnlyAReceiptBringsItsSignature(t *testing.T) {
+func TestAnEarlierReleasesReceiptsAndSignaturesDemandNothing(t *testing.T) {
 	wrote := Position{Stream: 3, At: 4}
-	text := (&Token{Past: Past{Pending: []Position{wrote}}, Wrote: wrote, Signature: 99}).String()
-	token, resend, err := new(Codec).ParseCall(text + "," + ReceiptMark + text)
-	if err != nil || !slices.Equal(token.Past.Pending, []Position{wrote}) || !slices.Equal(resend.Receipts(), []Position{wrote, {SignatureStream, 99}}) {
-		t.Errorf("got %+v, %+v and %v", token, resend, err)
+	signed := new(Token{Past: Past{Pending: []Position{wrote, {signatureStream, 99}}}, Wrote: wrote}).String()
+	receipt := receiptMark + new(Token{Past: Past{Pending: []Position{{Stream: 5, At: 1}}}}).String()
+	if token, err := Parse(signed + "," + receipt); err != nil || !slices.Equal(token.Past.Pending, []Position{wrote}) {
+		t.Errorf("got %+v and %v", token, err)
 	}
 }

@@ -27,7 +27,7 @@ func (s *Server) answerIfClosed(g *group, c *route.Call) bool {
 // fromCaller is true of what reads or changes a group's contents, and is neither a restore's own nor the group's.
 func fromCaller(c *route.Call) bool {
 	switch c.Op {
-	case route.Invoke, route.Deliver, route.Patch:
+	case route.Invoke, route.Deliver, route.Patch, route.HandIn:
 		return true
 	case route.Review:
 		return c.MayWrite

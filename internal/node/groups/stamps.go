@@ -29,7 +29,7 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	if doubt != "" {
 		now = 0 // a raised stamp needs no date, and a wrong one would lock its key
 	} else if jumps := s.Health.Generation(); jumps > 0 && !mutant.On("a stamp stays ahead after a jump") {
-		d.ForgiveJumps(jumps, now)
+		d.ForgiveJumps(jumps, now, s.Invoker.LatestID())
 	}
 	var err *call.Error
 	switch run.Effects, err = d.Stamp(&request, run, now, s.Invoker.LatestID()); {
@@ -64,6 +64,6 @@ func (s *Server) noteEra(g *group, d *state.Draft) {
 		return
 	}
 	if slices.ContainsFunc(s.Catalog.Versions(g.Group.Public().Function), func(v function.Deployment) bool { return s.Invoker.LocalKeys(g.Group, v.Version) != "" }) {
-		d.BeginEra(s.Health.Time().UnixMilli())
+		d.BeginEra(s.Invoker.LatestID())
 	}
 }

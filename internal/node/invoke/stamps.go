@@ -24,5 +24,7 @@ func (iv *Invoker) RequestOf(c *route.Call, job *Job) state.Request {
 	return state.Request{Prefix: prefix, ID: c.ID, Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Raise: c.Raise, GivenUp: c.Order.GivenUp}
 }
 
-// LatestID is the latest date that an ID may have now, if it is to stamp a key.
-func (iv *Invoker) LatestID() int64 { return iv.Health.Time().UnixMilli() + state.MaxStampLead }
+// LatestID is the latest date that an ID may have now, if it is to stamp a key. Its caller may go by the clocks, which the cluster's time can lag.
+func (iv *Invoker) LatestID() int64 {
+	return iv.Health.Time().Add(iv.Health.Lag()).UnixMilli() + state.MaxStampLead
+}

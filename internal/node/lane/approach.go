@@ -15,7 +15,7 @@ func (l *Lane) Busy() bool {
 
 // Approach draws a group toward this node, or fetches a copy of it.
 func (l *Lane) Approach(group call.Group, text string, caller call.Caller) {
-	token, _, err := l.tokens.ParseCall(text)
+	token, err := l.tokens.Parse(text)
 	d := l.catalog.Current(group.Function)
 	if err != nil || d == nil || invoke.CheckName(group) != nil {
 		return

@@ -13,7 +13,7 @@ import (
 
 // start begins a client's call, whose time has run since began.
 func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Reply)) {
-	token, _, err := l.tokens.ParseCall(req.Session)
+	token, err := l.tokens.Parse(req.Session)
 	if err != nil {
 		done(call.Reply{Err: call.Errorf(call.BadRequest, "%v", err)})
 		return

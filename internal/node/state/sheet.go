@@ -67,7 +67,7 @@ func (d *Draft) setBarriers(b *barriers) { d.set(barriersKey, wire.Encode(b)) }
 //
 // Stamps make a repeat harmless only under the code of its first run. A sheet brings no record of the writes that it has replaced,
 // so their IDs expire now.
-func (d *Draft) BeginEra(now int64) {
+func (d *Draft) BeginEra(latestID int64) {
 	b, r := barriersOf(d), &d.Header.Requests
 	if b.era = d.Header.Position.Seq + 1; d.Cause.Method == ImportMethod && !mutant.On("an import keeps the sessions of merged sheets") {
 		b.replaced = b.era
@@ -75,7 +75,7 @@ func (d *Draft) BeginEra(now int64) {
 	if !mutant.On("an era leaves the IDs of sheets unexpired") {
 		r.Horizon = max(r.Horizon, b.handedIn)
 	}
-	b.earlier = max(r.Horizon, min(r.Newest, now+MaxStampLead)) // a record from further ahead is kept until then
+	b.earlier = max(r.Horizon, min(r.Newest, latestID)) // a record from further ahead is kept until then
 	d.setBarriers(&b)
 }
 

@@ -265,14 +265,14 @@ func (d *Draft) forgetStamp(key string, now int64) {
 
 // ForgiveJumps lowers the stamps that a wrong time has left in the future, once an operator has put the time back.
 // It begins an era, since a sheet relies on stamps that never fall.
-func (d *Draft) ForgiveJumps(jumps uint64, now int64) {
+func (d *Draft) ForgiveJumps(jumps uint64, now, latestID int64) {
 	b := barriersOf(d)
 	if jumps <= b.jumps {
 		return
 	}
 	var ahead []function.Effect
 	d.Scan(stampKeys, after(stampKeys), func(key, stored []byte) bool {
-		if stamp(stored).date() > now+MaxStampLead {
+		if stamp(stored).date() > latestID {
 			ahead = append(ahead, function.Effect{Op: function.Delete, Key: string(key[len(stampKeys):])})
 		}
 		return true
@@ -286,6 +286,6 @@ func (d *Draft) ForgiveJumps(jumps uint64, now int64) {
 		b.floor, lowers = stampAt(now-StampLasts), true
 	}
 	if d.setBarriers(&b); lowers {
-		d.BeginEra(now)
+		d.BeginEra(latestID)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/google/uuid"
 
 	"tagalong/internal/call"
-	"tagalong/internal/session"
 	"tagalong/internal/tools/history"
 )
 
@@ -35,10 +34,8 @@ type client struct {
 	id       uint64
 	entry    *machine
 	tokens   map[*group]string
-	resent   map[*group]string // the token of the last resend
 	versions map[*group]uint64
-	unsaved  []*request // answered "local"
-	last     *request   // write
+	last     *request // write
 	bulk     bool
 }
 
@@ -55,10 +52,6 @@ type request struct {
 	watch     bool
 	forged    string // the token to send in place of the client's own
 	noStandby bool
-
-	session  string   // that its first local answer's call carried
-	receipts []string // its local answers' tokens
-	resend   bool     // it goes as a client library would send it again
 }
 
 func (r *request) writes() bool { return functions[r.Function].methods[r.method].write }
@@ -72,7 +65,7 @@ func (w *world) newClient(entry *machine) *client {
 
 // stranger is a client without a session.
 func (w *world) stranger() *client {
-	return &client{world: w, tokens: map[*group]string{}, resent: map[*group]string{}, versions: map[*group]uint64{}}
+	return &client{world: w, tokens: map[*group]string{}, versions: map[*group]uint64{}}
 }
 
 func (w *world) unique() int {
@@ -108,12 +101,6 @@ func (c *client) play() {
 	next := func() { c.after(c.upTo(c.pause), c.play) }
 	r := c.invent(pick(c.rand, c.groups...), !c.chance(c.reads))
 	switch {
-	case len(c.unsaved) > 0 && c.chance(0.3):
-		r, c.unsaved = c.unsaved[0], c.unsaved[1:]
-		if r.arg.Tag%4 > 0 {
-			again := *r
-			r, again.resend = &again, true
-		}
 	case c.last != nil && c.chance(c.twice/2):
 		r = c.last
 	case c.chance(c.forge) && len(r.tokens) > 0:
@@ -121,7 +108,7 @@ func (c *client) play() {
 	case !r.writes() && c.chance(c.watch):
 		r.watch = true
 	}
-	if r.writes() && !r.resend {
+	if r.writes() {
 		c.last = r
 		c.shareID(r)
 		if r.id != "" && c.chance(c.twice/2) {
@@ -253,10 +240,6 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 		req.Session, op.Client = r.forged, 0
 		c.stats["forged tokens"]++
 	}
-	if r.resend {
-		req.Session, op.Client = strings.Join(append([]string{r.session, c.resent[r.group]}, r.receipts...), ","), 0
-		c.stats["writes resent with receipts"]++
-	}
 	who := fmt.Sprint("client", c.id)
 	c.tracef(who, "asks %s: %s %s %.80s id=%s", entry.Name, op.Group, op.Method, op.Argument, op.ID)
 	// Until its answer comes, and for good if none does, the attempt stands in the record as unanswered.
@@ -300,8 +283,6 @@ func (c *client) recoverSession(r *request, reply call.Reply) {
 	switch {
 	case r.careful:
 		c.failf("a session lost a write to %s, whose function has no local writes", r.Group)
-	case r.resend:
-		r.session, c.resent[r.group] = reply.Session, ""
 	default:
 		c.tokens[r.group] = reply.Session
 	}
@@ -309,7 +290,7 @@ func (c *client) recoverSession(r *request, reply call.Reply) {
 
 func (c *client) learn(r *request, req call.Request, reply call.Reply, took time.Duration) {
 	c.absorb(reply.Result)
-	if reply.Level != r.level || r.writes() != (reply.Saved != 0) || reply.Saved == call.SavedLocal && (r.level != call.Causal || r.careful) {
+	if reply.Level != r.level || r.writes() != (reply.Saved != 0) || reply.Saved == call.SavedLocal {
 		c.failf("%s of %s, which is %s, was answered as %s with saved=%d", r.method, r.Group, r.level, reply.Level, reply.Saved)
 	}
 	if r.lastNode = c.byName[reply.Node]; r.level == call.Strict && reply.Epoch == 0 {
@@ -322,24 +303,10 @@ func (c *client) learn(r *request, req call.Request, reply call.Reply, took time
 			c.failf("a watch of %s after version %d ended in %v with version %d", r.Group, req.After, took, reply.Version)
 		}
 	}
-	if r.resend {
-		both, err := session.Parse(c.tokens[r.group] + "," + reply.Session)
-		if err != nil {
-			c.failf("the tokens of %s can't be joined: %v", r.Group, err)
-		}
-		c.tokens[r.group], c.resent[r.group] = both.String(), reply.Session
-	} else if reply.Session != "" {
+	if reply.Session != "" {
 		c.tokens[r.group], r.tokens = reply.Session, recent(r.tokens, reply.Session)
 	}
 	c.versions[r.group] = max(c.versions[r.group], reply.Version)
-	if reply.Saved == call.SavedLocal && r.id != "" {
-		c.stats["local writes"]++
-		if len(r.receipts) == 0 {
-			r.session = req.Session
-		}
-		r.receipts = recent(r.receipts, session.ReceiptMark+reply.Session)
-		c.unsaved = append(c.unsaved, r)
-	}
 	if r.Function == "post" || r.Function == trader && reply.Saved == call.SavedYes {
 		c.post.acknowledged(r.group, r.method, r.arg)
 	}

@@ -108,7 +108,6 @@ var _ = copiesStories.tell(
 		for _, r := range []*request{s.add(0), s.put(), s.add(0)} {
 			s.as(player, s.c, r)
 		}
-		player.unsaved = nil // it leaves them to the site
 		s.migrateAt(s.owner)
 		s.useCopy(s.d)
 		s.isolate(s.d)
@@ -132,9 +131,7 @@ var _ = copiesStories.tell(
 		player, put := s.newClient(s.c), s.put()
 		s.as(player, s.c, put)
 		s.as(player, s.c, &request{group: s.g, id: s.timedID(0), method: "delete", arg: argument{Key: put.arg.Key, Tag: s.unique()}})
-		player.unsaved = nil
 		s.migrateAt(s.owner)
-		put.resend = true
 		s.as(player, s.owner, put)
 	}, nil},
 )

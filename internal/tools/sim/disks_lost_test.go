@@ -83,7 +83,6 @@ var _ = disksStories.tell(
 		heal := s.isolate(s.c)
 		player, put := s.newClient(s.c), s.put()
 		s.as(player, s.c, put)
-		put.resend = true
 		s.as(player, s.owner, put)
 		s.c.replaceDisk(newDisk())
 		heal()

@@ -40,7 +40,7 @@ func TestAFullOwnerRefusesItsLargestHolder(t *testing.T) {
 			s.openTo(function.AnyPlayer)
 			s.settleOn(s.owner, s.a, s.b)
 			seen := s.replyTo(s.owner, s.dump())
-			token, _, _ := new(session.Codec).ParseCall(seen.Session)
+			token, _ := session.Parse(seen.Session)
 			if !watch {
 				token.Past.Seq += 1 << 40
 			}
@@ -125,7 +125,7 @@ func (s *stage) waitingAt(g call.Group, watch bool) func(player, bytes int) *cal
 	read := s.reading(s.g, 20*time.Second)
 	read.Group = g
 	seen := s.callAt(s.owner, read)
-	token, _, _ := new(session.Codec).ParseCall(seen.Session)
+	token, _ := session.Parse(seen.Session)
 	if !watch {
 		token.Past.Seq += 1 << 40
 	}

@@ -41,14 +41,14 @@ func (w *world) judgeFirstReads() {
 	}
 }
 
-// writeAcrossACut has a cut-off site take writes, and some of them run outside too. The drawn faults seldom bring that about.
+// writeAcrossACut sends writes to a site that knows that it is cut off. The drawn faults seldom bring that about.
 func (w *world) writeAcrossACut() {
 	i := slices.IndexFunc(w.groups, func(g *group) bool { return g.level == call.Causal })
 	if i < 0 {
 		return
 	}
 	g, order := w.groups[i], w.rand.Perm(len(w.machines))
-	site, outside := w.machines[order[0]], w.machines[order[1]]
+	site := w.machines[order[0]]
 	c := w.newClient(site)
 	c.must(c.invent(g, true), site, progressWithin)
 	w.pass(time.Second)
@@ -57,10 +57,5 @@ func (w *world) writeAcrossACut() {
 	for range 8 {
 		r := c.invent(g, true)
 		outcome(w, func(then func(call.Reply)) { c.attempt(r, site, 2*time.Second, then) })
-		if len(c.unsaved) > 0 && w.chance(0.3) {
-			again := *c.unsaved[0]
-			again.resend, c.unsaved = true, c.unsaved[1:]
-			outcome(w, func(then func(call.Reply)) { c.attempt(&again, outside, 2*time.Second, then) })
-		}
 	}
 }

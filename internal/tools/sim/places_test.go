@@ -121,7 +121,7 @@ func TestAForgedSessionTakesOnlyItsPlayersShareOfTheOwner(t *testing.T) {
 		s.openTo(function.AnyPlayer)
 		s.settleOn(s.owner, s.a, s.b)
 		seen := s.replyTo(s.owner, s.dump())
-		token, _, err := new(session.Codec).ParseCall(seen.Session)
+		token, err := session.Parse(seen.Session)
 		if err != nil {
 			s.failf("%v", err)
 		}

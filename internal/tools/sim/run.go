@@ -316,14 +316,6 @@ func (w *world) conclude() {
 	}
 	w.await(repairWithin, w.weakness)
 	w.serveEveryClient()
-	for _, c := range w.clients {
-		// Half the clients are gone for good, and leave their local writes to the sites.
-		for gone := w.chance(0.5); len(c.unsaved) > 0 && !gone; {
-			r := c.unsaved[0]
-			c.mustSave(r)
-			c.unsaved = slices.DeleteFunc(c.unsaved, func(other *request) bool { return other == r })
-		}
-	}
 	w.awaitAudit()
 	for _, g := range w.groups {
 		w.await(repairWithin, func() string { return w.misplacement(g) })
