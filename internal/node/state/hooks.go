@@ -85,8 +85,9 @@ func (h Hooks) among(versions []function.Deployment) bool {
 
 // owedHooks goes by the operator's answer. A restore needs none, since it brings back the versions too.
 func (a *Archive) owedHooks(versions []function.Deployment, restores bool) Hooks {
+	owes := a.Answered || restores && (a.Postponed || a.undone)
 	switch writer := a.WriterAmong(versions); {
-	case len(a.Migrations) > 0 || !a.Answered && !(restores && (a.Postponed || a.undone)):
+	case !owes || len(a.Migrations) > 0:
 		return nil
 	case (a.Answered || len(a.Owed) > 0 && writer == a.WriterVersion) && a.Owed.among(versions):
 		return slices.DeleteFunc(slices.Clone(a.Owed), func(v uint64) bool { return versions[v-1].Code == versions[len(versions)-1].Code })

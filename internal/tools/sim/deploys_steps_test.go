@@ -126,9 +126,10 @@ var _ = deploysStories.tell(
 		g.mustCount(1)
 	}, []string{"code runs on a state with other steps"}},
 
-	story{"a group that has taken a message is replaced by one that was never written", strict, func(s *stage) {
+	story{"a group with an unsent message is replaced by one that was never written", strict, func(s *stage) {
 		g, empty := s.ladderAt(call.Strict), aside{s, named(ladderFunction, "empty")}
-		s.expect(s.owner.Name, invoking(named(ladderFunction, "bob"), "stir", `{"key":"ann"}`, ""), `{"count":1}`)
+		s.demand("hold", func(at *node.Node, done func(*call.Error)) { at.HoldMessages(g.Group, 10*time.Second, done) })
+		s.expect(s.owner.Name, invoking(g.Group, "stir", `{"key":"bob"}`, ""), `{"count":2}`)
 		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(empty.Group, call.Strict, done) })
 		s.pass(time.Second)
 		archive := empty.export()

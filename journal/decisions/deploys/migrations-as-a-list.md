@@ -45,4 +45,4 @@ A group that it fails to replace has then had a step that the code lacks. It ref
 
 ## Tests
 The simulator's *ladder* moves a count up one key at each step, and every run checks that it finds the count on its own code's rung. About one seed in seven ends on it, amid deploys, rollbacks, broken steps, imports, moves, cuts and crashes.
-It found one bug at once. A group that had taken messages was replaced by an empty archive. Its counts of messages made it look written, by unknown code, so every step ran on it. An import now marks such a group as new.
+It found one bug at once. A group with an unsent message was replaced by an empty archive. The message made it look written, by unknown code, so every step ran on it. An import now marks such a group as new.
