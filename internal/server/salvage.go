@@ -18,7 +18,7 @@ import (
 	"tagalong/internal/service"
 )
 
-// A store that is set aside may hold causal writes that no other has. They wait in a file beside it until a seed has brought them
+// A store that is set aside may hold causal writes of an earlier release that no other has. They wait in a file beside it until a seed has brought them
 // to their groups. They go on a connection of their own, since the node's name may be another box's by now.
 const (
 	salvageBatchBytes = 256 << 10

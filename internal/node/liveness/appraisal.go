@@ -11,7 +11,7 @@ import (
 )
 
 // A node can't see that its own network stalls, and one that has sent its clients away has no calls of its own to judge by.
-// Its peers can, from its answers as their voter or buddy. So each tells it, and it believes the kindest, who is least to blame.
+// Its peers can, from its answers as their voter. So each tells it, and it believes the kindest, who is least to blame.
 const (
 	appraiseEvery  = time.Second
 	appraisalLasts = 2*appraiseEvery + appraiseEvery/2

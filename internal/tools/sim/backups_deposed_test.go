@@ -10,7 +10,6 @@ import (
 
 var _ = backupsStories.tell(
 	story{"a write that a restore has undone is sent again to an owner that missed the restore", causal, func(s *stage) {
-		s.beCareful()
 		g := s.asideCalledAt(s.a)
 		archive := g.export()
 		archive.Exact = true

@@ -20,7 +20,6 @@ import (
 type group struct {
 	call.Group
 	level    call.Level
-	careful  bool      // its function never declares local writes
 	written  []*string // the last few values, for a cas to expect
 	lastNode *machine
 	tokens   []string // the last few that anyone got, for a forger to start from
@@ -192,9 +191,8 @@ func (c *client) invent(g *group, write bool) *request {
 		r.arg.Tag = c.unique()
 	}
 	// Without an ID the entry mints one, and the client's retry is a new request.
-	// Only such a call is answered early.
-	early := g.level == call.Causal && (r.method == "put" || r.method == "update") && c.chance(0.4)
-	if write && !early && (g.level == call.Causal || g.Function == "post" || g.Function == trader || c.chance(0.9)) {
+	plain := g.level == call.Causal && (r.method == "put" || r.method == "update") && c.chance(0.4)
+	if write && !plain && (g.level == call.Causal || g.Function == "post" || g.Function == trader || c.chance(0.9)) {
 		r.id = c.newID()
 	}
 	return r
@@ -267,7 +265,7 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 			c.mustNotDeny(r, saved, reply)
 		}
 		if op.Code == call.SessionLost {
-			c.recoverSession(r, reply)
+			c.failf("a session lost a write to %s, whose function has no local keys", r.Group)
 		}
 		if reply.Err == nil && r.forged == "" {
 			c.learn(r, req, reply, time.Duration(op.End-op.Start))
@@ -275,17 +273,6 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 		then(reply)
 	})
 	return op
-}
-
-// recoverSession goes on with what is left of the tokens that a call carried.
-func (c *client) recoverSession(r *request, reply call.Reply) {
-	c.stats["sessions lost"]++
-	switch {
-	case r.careful:
-		c.failf("a session lost a write to %s, whose function has no local writes", r.Group)
-	default:
-		c.tokens[r.group] = reply.Session
-	}
 }
 
 func (c *client) learn(r *request, req call.Request, reply call.Reply, took time.Duration) {

@@ -29,21 +29,15 @@ func (s *stage) farAt(sites ...*machine) aside {
 // delayPushes keeps a site's calls from the owner for less time than it takes to lose that.
 func (s *stage) delayPushes(m *machine) { s.after(600*ms, s.hold(m, anyone, wire.Call)) }
 
-// carefulFarAt is farAt for a function without local writes.
-func (s *stage) carefulFarAt(sites ...*machine) aside {
-	s.beCareful()
-	return s.farAt(sites...)
-}
-
 var _ = copiesStories.tell(
 	story{"another call comes under a used ID to a far site", causal, func(s *stage) {
-		g := s.carefulFarAt(s.c)
+		g := s.farAt(s.c)
 		s.mustWork(g.callWith("", s.owner, "put", putCause, idOf("used")).Err)
 		s.mustGet(call.Conflict, g.callWith("", s.c, "put", putEffect, idOf("used")))
 	}, nil},
 
 	story{"a write that reads comes to a far site whose copy is behind", causal, func(s *stage) {
-		g := s.carefulFarAt(s.c)
+		g := s.farAt(s.c)
 		g.add(s.owner)
 		if reply := g.callWith("", s.c, "add", `{"key":"n","n":1}`, ""); !bytes.Contains(reply.Result, []byte(`"count":3`)) {
 			s.failf("the third add gives %s, %v", reply.Result, reply.Err)

@@ -77,7 +77,6 @@ var _ = copiesStories.tell(
 	}, []string{"a causal owner refuses a write unconfirmed"}},
 
 	story{"a causal group is read at an owner that was deposed long ago", causal, func(s *stage) {
-		s.beCareful()
 		g := s.asideCalledAt(s.a)
 		s.drop(anyone, s.owner, wire.Update, wire.Prepare)
 		g.deposeQuietly(func() { g.add(s.a) })
@@ -96,7 +95,7 @@ var _ = copiesStories.tell(
 	}, []string{"an owner holds reads unconfirmed"}},
 
 	story{"an entry passes on the news of a delete that its site has missed", causal, func(s *stage) {
-		g := s.carefulAt(s.c)
+		g := s.asideAt(s.c)
 		s.drop(anyone, s.c, wire.Update, wire.Hint)
 		s.mustWork(g.delete())
 		s.mustGet(call.NotFound, g.callWith("", s.c, "add", spendOne, ""))
@@ -104,7 +103,7 @@ var _ = copiesStories.tell(
 	}, []string{"a copy outlasts its node's word of a delete"}},
 
 	story{"a write is repeated at a cut-off site after its group's delete", causal, func(s *stage) {
-		g := s.carefulAt(s.c)
+		g := s.asideAt(s.c)
 		s.mustWork(g.callWith("", s.c, "add", spendOne, "add").Err)
 		s.pass(time.Second)
 		s.isolate(s.c)

@@ -80,7 +80,6 @@ func moveKeys(c *invocation) object {
 func (w *world) movingDeployment(name string) func(*node.Node, func(*call.Error)) {
 	code := function.Code{Module: "layout" + strconv.Itoa(w.unique()), Export: "moving " + name}
 	manifest := functions[code.Export].manifest()
-	manifest.LocalWrites = true
 	return func(at *node.Node, done func(*call.Error)) {
 		at.Deploy(name, code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}

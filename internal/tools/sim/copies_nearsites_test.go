@@ -8,12 +8,6 @@ import (
 	"tagalong/internal/wire"
 )
 
-// carefulAt is asideAt for a function without local writes, as one is by default.
-func (s *stage) carefulAt(sites ...*machine) aside {
-	s.beCareful()
-	return s.asideAt(sites...)
-}
-
 func putting(key, value string) string { return `{"key":"` + key + `","value":"` + value + `"}` }
 
 // mustShow demands that a read in a session finds a key's value, and gives its reply.
@@ -55,7 +49,7 @@ var _ = copiesStories.tell(
 	}, nil},
 
 	story{"a near site without local writes goes out, and holds nothing up", causal, func(s *stage) {
-		g := s.carefulAt(s.c)
+		g := s.asideAt(s.c)
 		s.mustWork(g.callWith("", s.c, "put", putCause, "").Err)
 		s.isolate(s.c, s.d)
 		s.mustWork(g.restore(g.export()))
@@ -66,13 +60,13 @@ var _ = copiesStories.tell(
 
 	// 2
 	story{"a client reads at a site that has yet to hear of its write", causal, func(s *stage) {
-		g := s.carefulAt(s.c, s.d)
+		g := s.asideAt(s.c, s.d)
 		g.mustShow(g.callWith("", s.c, "put", putCause, "").Session, s.d, "cause", "x")
 	}, []string{"site ignores the token"}},
 
 	// 3
 	story{"a site is cut off just after it has passed on a write's answer", causal, func(s *stage) {
-		g := s.carefulAt(s.c)
+		g := s.asideAt(s.c)
 		s.drop(s.c, anyone, wire.Answer) // so that the cut comes before any fetch
 		wrote := outcome(s.world, func(then func(call.Reply)) {
 			s.c.process.post(func() {
@@ -86,7 +80,7 @@ var _ = copiesStories.tell(
 	}, []string{"an answer outruns its site's copy"}},
 
 	story{"a write takes a short cut, and its site hears no more of the owner", causal, func(s *stage) {
-		g := s.carefulAt(s.c)
+		g := s.asideAt(s.c)
 		s.drop(g.abroad(), s.c, wire.Answer, wire.Update)
 		wrote := g.callWith("", s.c, "put", putCause, "")
 		s.isolate(s.c)
@@ -97,7 +91,7 @@ var _ = copiesStories.tell(
 	}, []string{"an offer outruns its site's copy"}},
 
 	story{"a write is offered to its site, and never commits", causal, func(s *stage) {
-		g := s.carefulAt(s.c)
+		g := s.asideAt(s.c)
 		owner := g.abroad()
 		s.drop(owner, anyone, wire.Update)
 		s.send(s.c, invoking(g.Group, "put", putCause, ""), func(call.Reply) {})
@@ -106,14 +100,14 @@ var _ = copiesStories.tell(
 	}, []string{"a copy takes an offered update before its votes"}},
 
 	story{"a caller with no token writes and reads at a site that gets no updates", causal, func(s *stage) {
-		g := s.carefulAt(s.c)
+		g := s.asideAt(s.c)
 		s.drop(s.owner, s.c)
 		s.mustWork(g.callWith("", s.c, "put", putCause, "").Err)
 		g.mustShow("", s.c, "cause", "x")
 	}, []string{"a site forgets what it has passed on"}},
 
 	story{"a causal group is moved, imported and deleted, and its site is read after each", causal, func(s *stage) {
-		g := s.carefulAt(s.c)
+		g := s.asideAt(s.c)
 		archive := g.export()
 		s.voter(&group{Group: g.Group}, s.a, s.owner, s.b)
 		s.pass(300 * ms)

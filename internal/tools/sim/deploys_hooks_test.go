@@ -6,7 +6,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/wire"
 )
 
 func init() {
@@ -30,15 +29,6 @@ func init() {
 	functions["room migrating"] = native{level: call.Causal, methods: map[string]method{"look": look, function.MigrateMethod: counting("rooms migrated")}}
 }
 
-// deployRoomWithStreams declares local writes, so that a site opens a stream though it is only read.
-func (s *stage) deployRoomWithStreams() {
-	code, manifest := function.Code{Module: "room", Export: "room"}, functions["room"].manifest()
-	manifest.LocalWrites = true
-	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
-		at.Deploy("room", code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
-	})
-}
-
 var _ = deploysStories.tell(
 	story{"a deploy renames an idle group's timer, and its migration sets it again", strict, func(s *stage) {
 		s.deployAs("farm", "farm", function.AnyPlayer)
@@ -50,7 +40,7 @@ var _ = deploysStories.tell(
 	}, []string{"a renamed timer begins no migration"}},
 
 	story{"a causal group that nobody has written is watched through a deploy", strict, func(s *stage) {
-		s.deployRoomWithStreams()
+		s.deployAs("room", "room", function.AnyPlayer)
 		look := invoking(call.Group{Function: "room", Name: "empty"}, "look", `{}`, "")
 		for range 5 {
 			s.callAt(s.d, look)
@@ -67,10 +57,8 @@ var _ = deploysStories.tell(
 		}
 		watch(call.Reply{})
 		s.pass(time.Second)
-		lift := s.hold(s.c, s.d, wire.Call, wire.Holding) // so that a stream is still open when the version rises
 		s.deployAs("room", "room migrating", function.AnyPlayer)
 		s.pass(time.Second)
-		lift()
 		s.pass(8 * time.Second)
 		if s.callAt(s.d, look); s.stats["rooms migrated"] > 0 {
 			s.failf("the group has been migrated")
@@ -78,7 +66,7 @@ var _ = deploysStories.tell(
 	}, nil},
 
 	story{"a causal group that nobody has written is exported and imported before a deploy", strict, func(s *stage) {
-		s.deployRoomWithStreams()
+		s.deployAs("room", "room", function.AnyPlayer)
 		look := invoking(call.Group{Function: "room", Name: "empty"}, "look", `{}`, "")
 		for range 5 {
 			s.callAt(s.d, look)

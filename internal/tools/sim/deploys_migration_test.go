@@ -56,7 +56,6 @@ func init() {
 func (s *stage) deployExport(export string) {
 	code := function.Code{Module: "release" + strconv.Itoa(100+s.unique()), Export: export}
 	manifest := functions[export].manifest()
-	manifest.LocalWrites = true
 	s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
 		at.Deploy("kv", code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}))
@@ -89,7 +88,7 @@ var _ = deploysStories.tell(
 		g := s.asideAt(s.c)
 		s.isolate(s.c)
 		manifest := functions["mended kv"].manifest()
-		manifest.Migrations, manifest.LocalWrites = []string{"migrate"}, true
+		manifest.Migrations = []string{"migrate"}
 		deploy := func(module string) {
 			s.mustWork(s.command(s.owner, func(at *node.Node, done func(*call.Error)) {
 				at.Deploy("kv", function.Code{Module: module, Export: "mended kv"}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })

@@ -47,13 +47,6 @@ func loseLocalWrite(s *stage, replacement func() *disk) {
 	}
 }
 
-// beCareful takes local writes away from the group's function.
-func (s *stage) beCareful() {
-	s.demand("deploy", deployment("kv", carefulRelease))
-	s.await(progressWithin, s.weakness)
-	s.g.careful = true
-}
-
 // freeze pauses a machine as a hypervisor does, so that its clocks miss the time. Its date may be set right afterwards.
 func (s *stage) freeze(m *machine, meanwhile func(), setsDate bool) {
 	began, resume := s.now, m.pause()
@@ -94,7 +87,6 @@ var _ = disksStories.tell(
 	}, nil},
 
 	story{"a site is cut off, and its function has no local writes", causal, func(s *stage) {
-		s.beCareful()
 		s.openFar(s.g.Group, s.c)
 		player := s.newClient(s.c)
 		s.as(player, s.c, withNoID(s.put()))

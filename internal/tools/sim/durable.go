@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"math/bits"
-	"slices"
 	"strconv"
 
 	"tagalong/internal/call"
@@ -60,11 +59,7 @@ func (p *process) noteDurable(mark int) {
 }
 
 func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
-	needed := 2
-	careful := slices.ContainsFunc(w.groups, func(g *group) bool { return g.careful && g.Group == req.Group })
-	if reply.Level == call.Causal && reply.Saved != call.SavedYes && !careful {
-		needed = 1
-	}
+	const needed = 2
 	tag := tagIn(reply.Result)
 	holders := w.holders[tag]
 	if tag == 0 || bits.OnesCount64(holders) >= needed {

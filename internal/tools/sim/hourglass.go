@@ -49,7 +49,7 @@ type hourglass struct {
 func (c *clockmaker) turnHourglasses() {
 	for i, level := range []call.Level{call.Strict, call.Strict, call.Strict, call.Bounded, call.Causal} {
 		h := &hourglass{clockmaker: c, Manifest: functions["hourglass"].manifest(), turnedAt: map[string]time.Duration{}}
-		if h.Level, h.LocalWrites, h.group.Function = level, true, "hourglass"+strconv.Itoa(i); i == 0 {
+		if h.Level, h.group.Function = level, "hourglass"+strconv.Itoa(i); i == 0 {
 			h.Lifespan = sandLasts
 		}
 		c.demand("deploy", func(at *node.Node, done func(*call.Error)) {

@@ -139,7 +139,7 @@ func (s *swarm) deploy() {
 		next.Code.Export = "hooked mayfly"
 		next.Manifest = functions[next.Code.Export].manifest()
 	}
-	next.Manifest.Level, next.Manifest.Lifespan, next.Manifest.LocalWrites = s.level, span, false
+	next.Manifest.Level, next.Manifest.Lifespan = s.level, span
 	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
 		at.DeployVersion(next, func(_ function.Deployment, err *call.Error) { done(err) })
 	})

@@ -43,7 +43,7 @@ func (s *stage) deployBrief(export string, level call.Level, span time.Duration)
 
 func (s *stage) briefly(export string, level call.Level, span time.Duration) func(*node.Node, func(*call.Error)) {
 	manifest := functions[export].manifest()
-	manifest.Level, manifest.Lifespan, manifest.Feed, manifest.LocalWrites = level, span, s.fed, true
+	manifest.Level, manifest.Lifespan, manifest.Feed = level, span, s.fed
 	module := fmt.Sprint("brief ", s.unique())
 	return func(at *node.Node, done func(*call.Error)) {
 		at.Deploy("brief", function.Code{Module: module, Export: export}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })

@@ -44,7 +44,7 @@ var _ = outboxStories.tell(
 )
 
 var _ = outboxStories.tell(story{"a voter's lineage is damaged, and a causal write would have it bid", causal, func(s *stage) {
-	g := s.carefulFarAt(s.c)
+	g := s.farAt(s.c)
 	earlier := g.callWith("", s.owner, "count", countN, "").Session
 	s.mustWork(g.restore(g.export()))
 	s.pass(time.Second)

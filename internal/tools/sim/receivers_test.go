@@ -31,7 +31,6 @@ func init() {
 // letPlayersTell gives each player three groups to create.
 func (s *stage) letPlayersTell() {
 	manifest := functions[sendingExport].manifest()
-	manifest.LocalWrites = true
 	manifest.Methods["tell"] = function.Method{Write: true, Access: function.AnyPlayer}
 	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
 		at.Deploy("kv", function.Code{Module: sendingExport, Export: sendingExport}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })

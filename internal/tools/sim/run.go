@@ -79,7 +79,7 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		for _, kind := range w.kinds {
 			release := 0
 			if seed%3 == 0 {
-				release = carefulRelease
+				release = 3
 			}
 			w.addGroupAt(release, seed%4 == 1, kind.function, kind.level)
 		}
@@ -178,9 +178,6 @@ func (w *world) found() {
 	w.await(progressWithin, w.weakness)
 }
 
-// carefulRelease doesn't declare local writes. Nor does the frozen one, so that deploys turn them off and on.
-const carefulRelease = 3
-
 func deployment(name string, release int) func(*node.Node, func(*call.Error)) {
 	return new(plan).deployment(name, release)
 }
@@ -192,8 +189,7 @@ func (p *plan) deployment(name string, release int) func(*node.Node, func(*call.
 		if _, hooked := manifest.Methods[function.MigrateMethod]; hooked { // no such code can be rolled back to, so it is built anew
 			code.Module += fmt.Sprint(" of ", at.Time().UnixMicro())
 		}
-		manifest.LocalWrites, manifest.Feed = release != carefulRelease && release != frozenRelease, p.fed
-		manifest.FeedReaders = p.feedReaders
+		manifest.Feed, manifest.FeedReaders = p.fed, p.feedReaders
 		at.Deploy(name, code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}
 }
@@ -227,9 +223,7 @@ func (w *world) addGroupAt(release int, minted bool, function string, level call
 	if minted && level == functions[function].level {
 		name = w.mint(pick(w.rand, w.machines...), function)
 	}
-	g := w.addNamed(call.Group{Function: function, Name: name}, level)
-	g.careful = release == carefulRelease && !slices.Contains(w.faults, "deploy")
-	return g
+	return w.addNamed(call.Group{Function: function, Name: name}, level)
 }
 
 func (w *world) addNamed(name call.Group, level call.Level) *group {

@@ -7,11 +7,11 @@ import (
 	"tagalong/internal/tools/history"
 )
 
-// shareID now and then has another client use the ID of a new write to a causal group with no local writes, at about the same time.
+// shareID now and then has another client use the ID of a new write to a causal group, at about the same time.
 // It makes the same call, or another. Such an ID isn't fresh.
 func (c *client) shareID(r *request) {
 	other := c.clients[int(c.id)%len(c.clients)]
-	if r.level != call.Causal || !r.careful || r.sent || other == c || !c.chance(0.15) {
+	if r.level != call.Causal || r.sent || other == c || !c.chance(0.15) {
 		return
 	}
 	r.sent = true

@@ -81,7 +81,7 @@ var _ = stolenStories.tell(story{"a stolen edge shows the root the last ballot",
 			wire.Uint(c, new(uint64(0)))
 			wire.Slice(c, &writes)
 		}})
-		s.pass(40 * time.Second) // for the buddy to push it
+		s.pass(40 * time.Second) // in which a buddy of the fifth release would push it
 		if s.mustNotBeFooled(s.b); s.b.disk.voterOf(directory.Root.Public()).Header.Failing {
 			s.failf("the root keeps the write")
 		}

@@ -116,7 +116,7 @@ func TestExportsAndDeletesAmidFaultsLoseNoSavedCausalWrite(t *testing.T) {
 			w := newWorld(drawPlan(rng), rng, traceOf(seed))
 			failure := w.try(func() {
 				w.found()
-				w.demand("deploy", deployment("kv", carefulRelease))
+				w.demand("deploy", deployment("kv", 3))
 				w.addGroup("score", call.Bounded) // for the faults that need a group
 				ps := &tills{world: w}
 				for i := range 4 {
