@@ -95,9 +95,9 @@ func countersAtACutOffSite(t *testing.T, c *localtest.Cluster) {
 		}
 	}
 	wantJSON(t, c.MustCall("r2", pot, "take", countIt), `{"count":10}`)
-	c.MustCall("r2", pot, "add", `{"key":"k","n":7}`)
+	seven := c.MustCall("r2", pot, "add", `{"key":"k","n":7}`)
 	c.Fault("heal")
 
-	awaitCount(t, c, pot, 7, "e1", "r2")
+	wantJSON(t, c.MustCall("e1", pot, "count", countIt, seven.Session()...), `{"count":7}`)
 	wantGot(t, c.MustCall("r2", window, "count", countIt, first.Session()...), "0")
 }

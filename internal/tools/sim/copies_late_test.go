@@ -5,12 +5,10 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
-	"tagalong/internal/wire"
 )
 
 // Each release of a moving function keeps its keys under a prefix of its own, and its migration takes them there.
@@ -85,7 +83,7 @@ func (w *world) movingDeployment(name string) func(*node.Node, func(*call.Error)
 	}
 }
 
-// migrateAt deploys through a node, and calls the group, which migrates unless a site holds that up.
+// migrateAt deploys through a node, and calls the group, which migrates.
 func (s *stage) migrateAt(m *machine) {
 	deploy := s.movingDeployment("kv")
 	s.await(progressWithin, func() string {
@@ -98,7 +96,7 @@ func (s *stage) migrateAt(m *machine) {
 }
 
 var _ = copiesStories.tell(
-	story{"a site is cut off with writes of the old code through two deploys", causal, func(s *stage) {
+	story{"sites are cut off and written to, through two deploys", causal, func(s *stage) {
 		s.useCopy(s.c)
 		s.useCopy(s.d)
 		s.do(s.owner, s.add(0))
@@ -112,26 +110,6 @@ var _ = copiesStories.tell(
 		s.isolate(s.d)
 		s.do(s.d, s.add(0))
 		s.migrateAt(s.owner)
-	}, nil},
-
-	story{"a site hears of a migration before the owner hears of its writes", causal, func(s *stage) {
-		s.openFar(s.g.Group, s.c)
-		s.drop(s.c, anyone, wire.Call, wire.Hold)
-		player := s.newClient(s.c)
-		s.as(player, s.c, s.put())
-		s.migrateAt(s.owner)
-		s.pass(time.Second)
-		s.as(player, s.c, s.dump())
-	}, nil},
-
-	story{"a cut-off site deletes what a write put that the new code has run too", causal, func(s *stage) {
-		s.useCopy(s.c)
-		s.isolate(s.c)
-		player, put := s.newClient(s.c), s.put()
-		s.as(player, s.c, put)
-		s.as(player, s.c, &request{group: s.g, id: s.timedID(0), method: "delete", arg: argument{Key: put.arg.Key, Tag: s.unique()}})
-		s.migrateAt(s.owner)
-		s.as(player, s.owner, put)
 	}, nil},
 )
 

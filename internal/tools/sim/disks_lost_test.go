@@ -23,30 +23,6 @@ func (s *stage) mustGet(code call.Code, reply call.Reply) {
 	}
 }
 
-// loseLocalWrite has a cut-off site take a write that a second client reads, and then gives the site another disk.
-func loseLocalWrite(s *stage, replacement func() *disk) {
-	s.useCopy(s.c)
-	earlier, writer, reader := s.newClient(s.c), s.newClient(s.c), s.newClient(s.c)
-	s.as(earlier, s.c, s.put())
-	s.pass(time.Second)
-	heal := s.isolate(s.c)
-	s.pass(time.Second)
-	d := replacement()
-	s.as(writer, s.c, s.put())
-	s.as(reader, s.c, s.dump())
-	s.c.replaceDisk(d)
-	s.pass(time.Second) // for its last frames to vanish
-	heal()
-	s.c.start()
-	s.await(repairWithin, s.weakness)
-	s.pass(time.Second)
-	s.mustGet(call.SessionLost, s.answer(writer, s.d, s.put()))
-	s.mustGet(call.SessionLost, s.answer(reader, s.c, s.dump()))
-	for _, c := range []*client{earlier, writer, reader} {
-		s.mustGet("", s.answer(c, s.d, s.put()))
-	}
-}
-
 // freeze pauses a machine as a hypervisor does, so that its clocks miss the time. Its date may be set right afterwards.
 func (s *stage) freeze(m *machine, meanwhile func(), setsDate bool) {
 	began, resume := s.now, m.pause()
@@ -71,29 +47,14 @@ func readAfterFreeze(s *stage, m *machine, setsDate, tellsTime bool) {
 
 var _ = disksStories.tell(
 
-	story{"a client has sent its write again when the site is wiped", causal, func(s *stage) {
-		s.useCopy(s.c)
-		heal := s.isolate(s.c)
-		player, put := s.newClient(s.c), s.put()
-		s.as(player, s.c, put)
-		s.as(player, s.owner, put)
-		s.c.replaceDisk(newDisk())
-		heal()
-		s.c.start()
-		s.await(repairWithin, s.weakness)
-		s.do(s.d, s.dump())
-		s.pass(11 * time.Second)
-		s.mustGet("", s.answer(player, s.d, s.dump()))
-	}, nil},
-
-	story{"a site is cut off, and its function has no local writes", causal, func(s *stage) {
+	story{"a site is cut off, and its function has no local keys", causal, func(s *stage) {
 		s.openFar(s.g.Group, s.c)
 		player := s.newClient(s.c)
 		s.as(player, s.c, withNoID(s.put()))
 		s.pass(time.Second)
 		s.isolate(s.c)
 		if reply := s.answer(player, s.c, withNoID(s.put())); reply.Err == nil || !reply.Err.MaybeApplied {
-			s.failf("a write that the site had taken gets %v", reply.Err)
+			s.failf("a write that the site had forwarded gets %v", reply.Err)
 		}
 		s.mustGet("", s.answer(player, s.c, s.dump()))
 		s.pass(2 * time.Second)
