@@ -48,13 +48,13 @@ var _ = copiesStories.tell(
 		}
 	}, nil},
 
-	story{"a near site without local writes goes out, and holds nothing up", causal, func(s *stage) {
+	story{"a site goes out, and holds nothing up", causal, func(s *stage) {
 		g := s.asideAt(s.c)
 		s.mustWork(g.callWith("", s.c, "put", putCause, "").Err)
 		s.isolate(s.c, s.d)
 		s.mustWork(g.restore(g.export()))
 		s.deployExport("mended kv")
-		g.mustRun(s.owner, "plus", `{"key":"n","n":1}`, 3, nil)
+		g.mustRun(s.owner, "plus", `{"key":"n","n":1}`, 2, nil)
 		s.mustWork(g.delete())
 	}, nil},
 
