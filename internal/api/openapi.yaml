@@ -510,6 +510,51 @@ paths:
       responses:
         "200": {description: The nodes., content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/recover:
+    post:
+      operationId: recoverGroups
+      tags: [admin]
+      summary: Bring groups that have lost their majority back from their best replicas.
+      description: Their missing nodes must have been removed. It is safe to repeat. A 200 gives each group's own outcome.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                groups:
+                  type: array
+                  maxItems: 500
+                  items: {type: object, required: [function, group], properties: {function: {type: string}, group: {type: string}}}
+                all: {type: boolean, description: "In place of `groups`: a page of those most of whose disks are retired."}
+                cursor: {type: string, description: The `next` of the page before.}
+                force: {type: boolean, description: "Also from a damaged replica, or with no keys if none is left."}
+                dry_run: {type: boolean, description: Only say what would happen.}
+      responses:
+        "200":
+          description: What has become of each group.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties:
+                  next: {type: string, description: Absent after the last page.}
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      required: [function, group, outcome, detail, version]
+                      properties:
+                        function: {type: string}
+                        group: {type: string}
+                        outcome: {type: string, enum: [recovered, not_lost, refused, unfinished]}
+                        detail: {type: string, description: "What may be missing, or why nothing was done."}
+                        from: {type: string, description: The node whose replica it goes on from.}
+                        version: {type: integer, description: That replica's. Any later write is missing.}
+                        damaged: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/members/{node}/standing:
     put:
       operationId: setStanding

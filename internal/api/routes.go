@@ -74,6 +74,7 @@ func (s *Server) endpoints() []route {
 		at("POST /v1/bulk/export", adminOnly, s.atRegional(s.inBulk(bulkExport, service.MaxBulkGroupBytes))),
 		at("POST /v1/bulk/import", adminOnly, s.atRegional(s.inBulk(bulkImport, 0))),
 		at("POST /v1/bulk/hold", adminOnly, s.atRegional(s.inBulk(bulkHold, 0))),
+		at("POST /v1/recover", adminOnly, s.atRegional(s.recoverGroups)),
 		at("GET /v1/failed", adminOnly, s.listFailing),
 		at("POST /v1/keep-counts", adminOnly, s.atRegional(s.keepCounts)),
 		at("POST /v1/barrier", adminOnly, s.atRegional(s.raiseBarrier)),

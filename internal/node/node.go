@@ -46,6 +46,7 @@ type Node struct {
 	startedAt      time.Duration
 	unexcusedBytes int // of this turn's frames
 	condemned      bool
+	seekingNews    bool
 
 	clocksJumped, acceptingClocks bool
 
@@ -74,6 +75,9 @@ func New(config Config, e env.Env) (*Node, error) {
 		n.condemn(reason)
 	}
 	m.Health.Regional, m.Health.Cold, n.startedAt = config.Self.Kind == member.Regional, !m.Fresh, m.Now()
+	if !m.Fresh {
+		m.Health.AwaitNews()
+	}
 	if config.TimeByUptime != nil {
 		m.Health.JudgeClock(config.TimeByUptime(), config.Uptime)
 	}
@@ -82,7 +86,7 @@ func New(config Config, e env.Env) (*Node, error) {
 		return nil, err
 	}
 	n.catalog.OnMember, n.catalog.OnBirthplace, n.catalog.OnBarred = n.onMember, n.acquaint, n.sendClientsAway
-	n.catalog.Claim, n.gate.claims = n.claim, map[member.ID]*claim{}
+	n.catalog.Claim, n.gate = n.claim, gate{claims: map[member.ID]*claim{}, retiredAt: m.Now()}
 	n.planner.SetMembers(n.catalog.Members())
 	n.locator = locate.New(m, n.planner, config.locatorBytes())
 	n.openLanes(e)
@@ -121,6 +125,9 @@ func (unsynced) Sync(func()) {}
 func (n *Node) onMember(was, is *member.Member) {
 	if n.changedMembers = append(n.changedMembers, *is); is.Kind == member.Regional {
 		n.tellRepairers((*repair.Repairer).RegionalJoined)
+	}
+	if was != nil && was.Incarnation != is.Incarnation {
+		n.gate.retiredAt = n.mesh.Now()
 	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Revision != is.Revision || was.Standing != is.Standing
 	if changed && (is.Incarnation > 1 || is.Standing != member.Active || is.Revision > 0) {

@@ -65,6 +65,8 @@ func (n *Node) startQueries() {
 		answer := func(body []byte) { n.mesh.Links.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
 		var asked relianceQuestion
 		var join catalog.Join
+		var groups []state.Group
+		var empty blank
 		switch {
 		case q.RollCall:
 			n.onRollCall(q.Body, answer)
@@ -77,6 +79,10 @@ func (n *Node) startQueries() {
 			answer(marked(relianceMark, n.answerReliance(from.ID, asked)))
 		case unmark(claimMark, q.Body, &join):
 			answer(marked(claimMark, n.answerClaim(from.ID, join)))
+		case unmark(holdingsMark, q.Body, &groups):
+			answer(marked(holdingsMark, n.answerHoldings(from.ID, groups)))
+		case unmark(blankMark, q.Body, &empty):
+			answer(marked(blankMark, n.answerBlank(from.ID, &empty)))
 		default:
 			answer(n.mesh.Host.Answer(n.mesh.Links.Name(from.ID), q.Body))
 		}

@@ -7,7 +7,9 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/repair"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 )
 
 const (
@@ -24,6 +26,8 @@ type relianceQuestion struct {
 	Catalog uint64 // the version whose retired disks the count must allow for
 
 	OnlyCount bool `json:",omitempty"` // nobody need find out whether the node answers
+	// LostAfter, in a question about no node, asks for a page of the groups that are lost already.
+	LostAfter state.Group `json:",omitempty"`
 }
 
 // reliance is what one node would lose with another's disk.
@@ -78,11 +82,15 @@ func (n *Node) answerReliance(from member.ID, q relianceQuestion) reliance {
 		return reliance{Done: true}
 	case n.CatalogVersion() < q.Catalog:
 		return reliance{Behind: true}
-	case on == nil || asker == nil || asker.Kind != member.Regional:
+	case on == nil && q.Node != 0 || asker == nil || asker.Kind != member.Regional:
 		return reliance{}
 	}
 	r := &reliance{question: q}
 	*kept = append((*kept)[max(len(*kept)+1-reliancesKept, 0):], r)
+	if q.Node == 0 {
+		n.listLost(r)
+		return *r
+	}
 	each := all(len(n.lanes)+1, func(*call.Error) { r.Done = true })
 	for _, l := range n.allLanes() {
 		l.Groups.Repairs.StrandedWithout(on.ID, func(count int, some []state.Group) {
@@ -102,4 +110,17 @@ func (n *Node) answerReliance(from member.ID, q relianceQuestion) reliance {
 		each(nil)
 	})
 	return *r
+}
+
+func (n *Node) listLost(r *reliance) {
+	var lost []state.Group
+	each := all(len(n.lanes), func(*call.Error) { r.Done, r.Some = true, repair.FirstOf(lost, service.MaxRecoveredAtOnce) })
+	for _, l := range n.allLanes() {
+		l.Groups.Repairs.Lost(r.question.LostAfter, service.MaxRecoveredAtOnce, func(names []state.Group) {
+			l.Outside(func() {
+				lost = append(lost, names...)
+				each(nil)
+			})
+		})
+	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
@@ -24,6 +25,8 @@ const (
 type gate struct {
 	queue  []func() // the first is under way
 	claims map[member.ID]*claim
+	// retiredAt is when this run last heard that a disk was retired, or else when it began.
+	retiredAt time.Duration
 }
 
 // terms are what an operator allows a retirement.
@@ -103,7 +106,7 @@ func objection(node string, all map[string]reliance, allowed terms) *call.Error 
 		return call.Errorf(call.Conflict, "%s is alive, and answers %s: mend the network, or leave out --dead, and it hands its replicas over first", node, someOf(hearers))
 	case allowed.loseGroups || mutant.On("a removal strands groups"):
 	case most > 0:
-		return call.Errorf(call.Conflict, "without %s's disk, at least %d groups would lose their majority for good, such as %s: bring that disk back, or give them up with `tagalong remove --dead --lose-groups %[1]s`",
+		return call.Errorf(call.Conflict, "without %s's disk, at least %d groups would lose their majority for good, such as %s: bring that disk back, or give it up with `tagalong remove --dead --lose-groups %[1]s` and then `tagalong recover --all`",
 			node, max(most, len(stranded)), someOf(stranded))
 	case len(counting) > 0:
 		return call.Errorf(call.Timeout, "nothing was changed, since the groups that need %s are still being counted at %s", node, someOf(counting))
@@ -113,7 +116,8 @@ func objection(node string, all map[string]reliance, allowed terms) *call.Error 
 
 func someOf[S ~string](names []S) string {
 	var some []string
-	for _, name := range slices.Sorted(slices.Values(names))[:min(len(names), strandedShown)] {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	for _, name := range names[:min(len(names), strandedShown)] {
 		some = append(some, string(name))
 	}
 	return strings.Join(some, ", ")

@@ -152,4 +152,5 @@ func (n *Node) tick(now time.Duration) {
 	n.tidyBirthplaces(now)
 	n.tickVacancy(now)
 	n.mesh.Tick()
+	n.seekNews(now)
 }

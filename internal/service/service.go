@@ -59,6 +59,8 @@ type Node interface {
 	SetStanding(node string, standing member.Standing, done func(*call.Error))
 	// RemoveDead removes a node that no other hears, and may give those groups up.
 	RemoveDead(node string, loseGroups bool, done func(*call.Error))
+	// Recover brings lost groups back, each as its next generation.
+	Recover(wanted Recovery, done func(Recoveries, *call.Error))
 	// SetSetting stores a small value that every node learns; an empty value deletes it.
 	SetSetting(name string, value []byte, done func(*call.Error))
 	// SwapSetting is SetSetting for a setting that still has the old value. After a Conflict, Setting gives a later one.

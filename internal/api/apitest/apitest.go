@@ -351,6 +351,14 @@ func (n inner) RemoveDead(node string, _ bool, done func(*call.Error)) {
 	n.SetStanding(node, member.Removed, done)
 }
 
+func (n inner) Recover(wanted service.Recovery, done func(service.Recoveries, *call.Error)) {
+	answer := service.Recoveries{Groups: []service.Recovered{}}
+	for _, g := range wanted.Groups {
+		answer.Groups = append(answer.Groups, service.Recovered{Group: g, Outcome: service.NotLost, Detail: "it has a majority"})
+	}
+	done(answer, nil)
+}
+
 func (n inner) SetSetting(name string, value []byte, done func(*call.Error)) {
 	n.settings[name] = value
 	n.version++

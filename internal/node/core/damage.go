@@ -115,7 +115,7 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 		if sound := f.Holds && f.Error == (state.Checksum{}); sound && !f.Position.Less(d.replica.Header.Position) || len(d.awaited) == 0 && !d.shared {
 			d.blame()
 		} else if len(d.awaited) == 0 {
-			t.Log.Error("a group has the same fault on other nodes, so no disk is to blame: restore it from a backup under another name, and delete it", "group", string(f.Group))
+			t.Log.Error("a group has the same fault on other nodes, so no disk is to blame: `tagalong recover --force` it, and then import or delete it", "group", string(f.Group))
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// The directory begins a generation only once the one before has been deleted. So any word of it is as good as that release,
+// The directory begins a generation only once the one before has been deleted, or is lost (heir.go). So any word of it is as good as that release,
 // which the node may have missed. No voter ever serves in two generations.
 
 func (s *Voter) generation() state.Generation { return state.GenerationOf(s.MintedUnder) }

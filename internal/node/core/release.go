@@ -75,7 +75,9 @@ func (t *Table) tickReleases() {
 
 func (t *Table) onRelease(from frames.Sender, m *release) {
 	generation := m.Config.Generation()
-	if r := t.getSince(m.Group, generation); r != nil {
+	if r := t.Get(m.Group); r != nil && r.isHeirOf(&m.Config) {
+		r.inherit(m.Config)
+	} else if r := t.getSince(m.Group, generation); r != nil {
 		r.Obey(m.Config)
 	} else if !m.Config.Has(t.birthVoter(generation)) {
 		t.bury(m.Group, generation) // a birth voter that was never used must not come into being now
@@ -91,6 +93,10 @@ func (t *Table) onReleased(from frames.Sender, m *released) {
 
 // Obey deletes the voter if the directory's config shows that it is needless, and reports whether it did.
 func (r *Replica) Obey(directory state.Config) bool {
+	if r.isHeirOf(&directory) {
+		r.inherit(directory)
+		return false
+	}
 	if directory.Has(r.ID) || state.Rank(directory.Number) <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
 		return false
 	}

@@ -158,6 +158,9 @@ func (r Rules) Run(inv *function.Invocation) function.Outcome {
 	if inv.Method == Revive {
 		return r.revive(inv.State, &req, inv.Now)
 	}
+	if inv.Method == Recover {
+		return r.recover(inv.State, &req, inv.Now)
+	}
 	return r.run(inv.State, inv.Method, &req, inv.Now)
 }
 
@@ -191,7 +194,7 @@ func (r Rules) run(keys function.State, method string, req *Request, now time.Ti
 		return function.Outcome{Result: append([]byte(nil), stored...)}
 	}
 	if method == Birth && (!exists || mutant.On("birth replaces an entry")) ||
-		method == Publish && mutant.Zero("directory takes an older config", entry.Config.Number) < req.Entry.Config.Number {
+		method == Publish && state.Rank(mutant.Zero("directory takes an older config", entry.Config.Number)) < state.Rank(req.Entry.Config.Number) {
 		value := wire.Encode(&req.Entry)
 		effects := []function.Effect{{Op: function.Put, Key: key, Value: value}}
 		if len(req.Remains) > 0 {

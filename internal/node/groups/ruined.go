@@ -13,7 +13,7 @@ func (s *Server) deleteRuined(g *group, c *route.Call) {
 		return
 	}
 	if why := s.needsOwnerToEnd(g); why != "" {
-		s.Router.Answer(c, route.Refusal(call.Conflict, "%q is damaged on most of its replicas, and can't be deleted, since %s: restore it under another name", g.Group, why))
+		s.Router.Answer(c, route.Refusal(call.Conflict, "%q is damaged on most of its replicas, and can't be deleted, since %s: first `tagalong recover --force` it", g.Group, why))
 		return
 	}
 	if s.answerIfBarred(g, c) {

@@ -30,6 +30,7 @@ type health struct {
 	pulse
 	diversion
 	notices
+	newsBy time.Duration // see Returning
 	// PlaysDead has the node answer no probe, so that its peers find it to be down.
 	PlaysDead bool
 	// Cold keeps a node that has just started down at the peers that have found it so, until it could serve a call at once.
@@ -277,11 +278,14 @@ func (d *Detector) ping(p *peer) {
 }
 
 func (d *Detector) heardFrom(p *peer) {
-	now := d.turns.Now()
+	now, heard := d.turns.Now(), d.lastHeard
 	p.heard, p.warned, p.answer, d.lastHeard = now, false, deadline{}, now
 	if d.isolated {
 		if d.IsolatedFor() > driftsIn && !mutant.On("a node that was cut off trusts its time") {
 			d.checkTime()
+		}
+		if now-heard > LongAbsence {
+			d.AwaitNews()
 		}
 		d.isolated = false
 		d.cameBack(now)
@@ -350,6 +354,9 @@ func (d *Detector) Missed() bool { return d.isolated || d.backAt == d.turns.Now(
 func (d *Detector) tickHealth() {
 	now, due := d.turns.Now(), d.tickAt
 	late := now - due - d.turns.Pace
+	if late > LongAbsence {
+		d.AwaitNews()
+	}
 	if d.tickUnread(); d.paused() {
 		d.cameBack(now)
 		d.announce(false)

@@ -18,6 +18,7 @@ type opinions interface {
 	Full(member.ID) bool
 	Down() []string
 	Isolated() bool
+	Returning() bool
 	IsolatedFor() time.Duration
 	Resting() bool
 	Unneeded() bool

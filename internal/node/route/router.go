@@ -202,6 +202,9 @@ func (r *Router) Learn(group state.Group, route session.Route) {
 	}
 }
 
+// Forget drops the route that was learnt for a group.
+func (r *Router) Forget(group state.Group) { r.routes.forget(group) }
+
 // Tell gives a route to another node.
 func (r *Router) Tell(node member.ID, group state.Group, route session.Route) {
 	r.Links.Send(node, &hint{where{Group: group}, route})

@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/node/mutant"
 )
 
-// Generation rises each time that a restore revives a deleted group. Each generation is a Paxos group of its own, with its own voters.
+// Generation rises each time that a restore revives a deleted group, or a lost one is recovered. Each generation is a Paxos group of its own, with its own voters.
 // Its configs, rounds and positions are numbered above all those of the one before, so that whatever is left of that loses every comparison.
 type Generation uint32
 

@@ -32,7 +32,7 @@ func (h *Health) noteStranded() {
 		names = append(names, "and more")
 	}
 	h.note("most disks of these groups are retired, so they will never answer: "+strings.Join(names, ", "),
-		"import them under other names; for a shard of the directory, restore a backup into a new cluster")
+		"to bring them back from the replicas that are left: tagalong recover --all; for a shard of the directory, restore a backup into a new cluster")
 }
 
 func (h *Health) noteDomains(members []client.Member) {

@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 	"strings"
-	"testing"
 	"time"
 
 	"tagalong/internal/call"
@@ -329,20 +328,6 @@ var _ = disksStories.tell(
 		s.pass(progressWithin)
 	}, []string{"one damaged replica ends its group"}},
 )
-
-func TestAGroupThatHasLostTheSameRecordEverywhereCanBeDeleted(t *testing.T) {
-	t.Parallel()
-	mustShow(t, "shared-fault-blocks-delete", "the delete fails", story{kind: strict, play: func(s *stage) {
-		s.putEverywhere()
-		for _, m := range []*machine{s.owner, s.a, s.b} {
-			m.crash()
-			m.disk.keys.Delete(slices.Max(m.disk.keysUnder(slotPrefix(m.disk.voterOf(s.g.Group).Slot))))
-		}
-		s.heal()
-		s.pass(5 * time.Second)
-		s.mustDeleteRuined()
-	}})
-}
 
 // exportedKeys fetches every part of the group's archive.
 func (s *stage) exportedKeys() (keys []state.Change, err *call.Error) {

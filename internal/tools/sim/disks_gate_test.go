@@ -17,25 +17,12 @@ func TestSeedsWithAnOperatorsSlips(t *testing.T) {
 	sweep(t, SlipsFrom, *seeds/4)
 }
 
-// giveUp removes machines that are out, whatever groups need them.
-func (s *stage) giveUp(dead ...*machine) {
-	for _, m := range dead {
-		m.oldDisk = true
-		s.await(progressWithin, func() string {
-			if err := s.command(s.byName["r1"], removal(m, true)); err != nil {
-				return err.Error()
-			}
-			return ""
-		})
-	}
-}
-
 // loseForGood destroys the machines' disks, gives up the groups that need them, and lets them in again empty.
 func (s *stage) loseForGood(machines ...*machine) {
 	for _, m := range machines {
 		s.destroy(m)
 	}
-	s.giveUp(machines...)
+	s.writeOff(machines...)
 	s.setStanding(member.Active, machines...)
 	for _, m := range machines {
 		m.start()

@@ -54,6 +54,8 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		p = planWrongClocks(rng)
 	case seed >= SheetsFrom:
 		p = p.withSheets(seed)
+	case seed >= RecoveriesFrom:
+		p = p.withRecoveries(rng)
 	case seed >= SlipsFrom:
 		p = p.withSlips()
 	case seed >= LevelsFrom:
@@ -74,6 +76,9 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	failure := w.try(func() {
 		if w.found(); seed >= ClocksFrom {
 			w.upsetClocks()
+			return
+		} else if seed >= RecoveriesFrom {
+			w.playRecoveries()
 			return
 		}
 		for _, kind := range w.kinds {

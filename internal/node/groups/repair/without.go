@@ -49,6 +49,29 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(count int, some []
 	})
 }
 
+// Lost lists the first groups after a name that most disks of are retired, by this lane's voters and shards. Those may be behind.
+func (rp *Repairer) Lost(after state.Group, limit int, done func([]state.Group)) {
+	var names []state.Group
+	live := rp.unretired()
+	rp.Later(func() {
+		rp.Table.ReadAside(func(disk env.Reader) {
+			eachConfig(disk, func(name state.Group, config *state.Config) {
+				if name > after && config.Number > 0 && !config.Quorum(live) {
+					names = append(names, name)
+				}
+			})
+			names = FirstOf(names, limit)
+		}, func() { done(names) })
+	})
+}
+
+// FirstOf gives so many of some names, in order and each once.
+func FirstOf(names []state.Group, limit int) []state.Group {
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return slices.Clone(names[:min(len(names), limit)])
+}
+
 // unretired gives a test of voters, by the members as they are now, for any goroutine.
 func (rp *Repairer) unretired() func(state.VoterID) bool {
 	firstLive := map[member.ID]uint32{}

@@ -1,0 +1,21 @@
+package api
+
+import (
+	"tagalong/internal/call"
+	"tagalong/internal/service"
+)
+
+func (s *Server) recoverGroups(x *exchange) *call.Error {
+	const mostBytes = 4 << 20
+	var wanted service.Recovery
+	if err := x.decodeWithin(mostBytes, &wanted); err != nil {
+		return err
+	}
+	switch {
+	case wanted.All == (len(wanted.Groups) > 0), wanted.Cursor != "" && !wanted.All:
+		return call.Errorf(call.BadRequest, `the body must give either "groups", or "all" and perhaps its "cursor"`)
+	case len(wanted.Groups) > service.MaxRecoveredAtOnce:
+		return call.Errorf(call.TooLarge, "one request recovers %d groups at most", service.MaxRecoveredAtOnce)
+	}
+	return x.send(Ask(x.Context(), s, func(n service.Node, done func(service.Recoveries, *call.Error)) { n.Recover(wanted, done) }))
+}
