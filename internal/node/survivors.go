@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
 )
 
 // A recovery asks every node in reach what it holds, and not only the voters that the directory names:
@@ -31,14 +32,14 @@ type survey struct {
 	answered map[member.ID]bool
 }
 
-func (n *Node) answerHoldings(from member.ID, groups []state.Group) map[state.Group]*core.Holding {
+func (n *Node) answerHoldings(from member.ID, groups []state.Group) map[state.Group][]byte {
 	if !n.mesh.Links.IsRegional(from) || n.mesh.Guard.Incarnation == 0 {
 		return nil
 	}
-	held := map[state.Group]*core.Holding{}
+	held := map[state.Group][]byte{}
 	for _, group := range groups {
 		if h := n.laneOf(group).Table.Holding(group); h != nil {
-			held[group] = h
+			held[group] = wire.Encode(h)
 		}
 	}
 	return held
@@ -58,11 +59,12 @@ func (n *Node) survey(groups []state.Group, done func(*survey)) {
 	for _, m := range nodes {
 		n.mesh.Health.Probe(m.ID)
 		n.Query(m.Name, question, func(answer []byte, _ *call.Error) {
-			var held map[state.Group]*core.Holding
+			var held map[state.Group][]byte
 			s.answered[m.ID] = unmark(holdingsMark, answer, &held) && held != nil
-			for group, h := range held {
-				if h != nil && h.Voter.Node == m.ID {
-					s.held[group] = append(s.held[group], *h)
+			for group, record := range held {
+				var h core.Holding
+				if wire.Decode(record, &h) == nil && h.Voter.Node == m.ID {
+					s.held[group] = append(s.held[group], h)
 				}
 			}
 			each(nil)

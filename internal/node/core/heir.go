@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/wire"
 )
 
 // The directory alone decides that a group is recovered, and from which replica. That replica becomes the heir when it hears of the entry,
@@ -18,6 +19,14 @@ type Holding struct {
 	Damaged bool
 	// Floor is what a voter that was emptied had held.
 	Floor state.Position
+}
+
+// Code implements wire.Value.
+func (h *Holding) Code(c *wire.Coder) {
+	h.Voter.Code(c)
+	h.Header.Code(c)
+	wire.Flags(c, &h.Damaged)
+	h.Floor.Code(c)
 }
 
 // Holding checks the node's voter of a group, and gives what it holds, or nil.
@@ -61,7 +70,7 @@ func (r *Replica) inherit(config state.Config) {
 		return
 	}
 	r.retire()
-	r.redeem()
+	t.shortcutWrites.set(t.Disk, r.Group, nil)
 	r.dropTail()
 	r.abandon(t.Store)
 	d := state.NewDraft(r.Header, r.Keys())

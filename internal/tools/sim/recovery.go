@@ -201,7 +201,7 @@ func (w *world) finishRecovery(g *counted, kept uint64, living []*machine) {
 	w.await(repairWithin, func() string {
 		all, err := w.recoverAt(pick(w.rand, living...), service.Recovery{Groups: []call.Group{g.Group}, Force: kept == 0})
 		if err != nil || all[0].Outcome != service.WasRecovered && all[0].Outcome != service.NotLost {
-			return fmt.Sprintf("%s isn't recovered: %v, %v", g.Group, all, err)
+			return fmt.Sprintf("%s isn't recovered: %#v, %v", g.Group, all, err)
 		}
 		return ""
 	})
