@@ -1154,6 +1154,7 @@ components:
                 unchecked: {type: boolean, description: It has yet to read all the replicas that it started with.}
                 time_doubt: {type: string, description: Why it refuses the work that needs the time. Absent if it does not.}
                 held: {type: string, description: "Why the node, whose store is empty, may not take the place of its last disk. Absent unless it waits."}
+                unconfirmed: {type: array, items: {type: string}, description: "A few groups whose state is from the first release, and which no other replica could confirm."}
                 drain_awaits: {type: string}
                 stranded: {$ref: "#/components/schemas/Count"}
                 some_stranded: {type: array, items: {type: string}}

@@ -156,6 +156,8 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	err = admin.Logs(ctx, "f", client.LogQuery{}, func(line client.LogLine) { lines = append(lines, line) })
 	check(len(lines) == 1 && lines[0].Text == "two\nlines", err)
 
+	recovered, err := admin.Recover(ctx, client.Recovery{Groups: []call.Group{{Function: "f", Name: "g"}}, DryRun: true})
+	check(len(recovered.Groups) == 1, err)
 	check(true, admin.SetStanding(ctx, "b", "draining"))
 	members, err := admin.Members(ctx)
 	check(len(members) == 2 && members[1].Standing == "draining", err)

@@ -3,13 +3,18 @@ package api
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/service"
+	"tagalong/internal/strictjson"
 )
 
 func (s *Server) recoverGroups(x *exchange) *call.Error {
-	const mostBytes = 4 << 20
+	const mostBytes = 1 << 20 // for the most groups, with the longest names
 	var wanted service.Recovery
-	if err := x.decodeWithin(mostBytes, &wanted); err != nil {
+	data, err := x.body("body", mostBytes)
+	if err != nil {
 		return err
+	}
+	if err := strictjson.Decode(data, &wanted); err != nil {
+		return call.Errorf(call.BadRequest, "bad JSON body: %v", err)
 	}
 	switch {
 	case wanted.All == (len(wanted.Groups) > 0), wanted.Cursor != "" && !wanted.All:

@@ -36,7 +36,7 @@ type reliance struct {
 
 	Done, Hears bool
 	Behind      bool `json:",omitempty"` // it has yet to get that version
-	Stranded    int  // groups that could never have a quorum again
+	Stranded    int  // at least so many groups could never have a quorum again
 	Some        []state.Group
 }
 
@@ -91,11 +91,16 @@ func (n *Node) answerReliance(from member.ID, q relianceQuestion) reliance {
 		n.listLost(r)
 		return *r
 	}
-	each := all(len(n.lanes)+1, func(*call.Error) { r.Done = true })
+	var stranded []state.Group
+	unnamed := 0
+	each := all(len(n.lanes)+1, func(*call.Error) {
+		stranded = repair.FirstOf(stranded, len(stranded))
+		r.Done, r.Stranded, r.Some = true, len(stranded)+(unnamed+1)/2, repair.FirstOf(stranded, strandedShown)
+	})
 	for _, l := range n.allLanes() {
-		l.Groups.Repairs.StrandedWithout(on.ID, func(count int, some []state.Group) {
+		l.Groups.Repairs.StrandedWithout(on.ID, func(names []state.Group, more int) {
 			l.Outside(func() {
-				r.Stranded, r.Some = r.Stranded+count, append(r.Some, some...)
+				stranded, unnamed = append(stranded, names...), unnamed+more
 				each(nil)
 			})
 		})

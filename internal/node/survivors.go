@@ -115,16 +115,16 @@ func (n *Node) canGoOn(r *remnant) bool {
 	})
 }
 
-// best gives the replica to go on from, or nil. A sound state that the group once had is better than a later one that it never had.
+// best gives the replica to go on from, or nil. That is the latest, even if it is damaged: the operator then decides.
 func (r *remnant) best() (best *core.Holding) {
 	better := func(a, b *core.Holding) bool {
 		switch {
 		case mutant.On("a group goes on from its worst replica"):
 			return a.Header.Position.Less(b.Header.Position)
-		case a.Damaged != b.Damaged && r.current(a) && r.current(b):
-			return b.Damaged
 		case a.Header.Position != b.Header.Position:
 			return b.Header.Position.Less(a.Header.Position)
+		case a.Damaged != b.Damaged:
+			return b.Damaged
 		}
 		return a.Voter.Node < b.Voter.Node
 	}

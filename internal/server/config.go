@@ -64,6 +64,7 @@ type Config struct {
 
 	governor *governor        // of the whole process
 	date     func() time.Time // the machine's, by which its boot is dated
+	vmclock  string           // the device that counts the machine's restores
 
 	// AcceptsJumps is for a cluster on one machine: see node.Config.
 	AcceptsJumps bool
@@ -90,6 +91,7 @@ func (c *Config) complete() error {
 	c.CacheDir = cmp.Or(c.CacheDir, filepath.Join(c.DataDir, "cache"))
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.governor = cmp.Or(c.governor, newGovernor(c.Self, cgroup.Own()))
+	c.vmclock = cmp.Or(c.vmclock, "/dev/vmclock0")
 	if c.date == nil {
 		c.date = time.Now
 	}

@@ -148,7 +148,7 @@ func (r joinRequest) grant(own *credentials, members []member.Member) (credentia
 		}
 	}
 	certificate, err := own.Authority.Issue(holder, r.Key)
-	granted := credentials{Identity: pki.Identity{Root: own.Identity.Root, Certificate: certificate}, Trust: own.Trust}
+	granted := credentials{Identity: pki.Identity{Root: own.Identity.Root, Certificate: certificate}, Trust: own.Trust, Stamp: own.Stamp}
 	if r.Kind == member.Regional {
 		granted.Authority = own.Authority
 	}

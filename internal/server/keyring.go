@@ -26,6 +26,9 @@ type credentials struct {
 	Disks []uint64 `json:"disks,omitempty"`
 	// Birth is that of the folder's lock when the root last counted it. A copy of the folder has another.
 	Birth uint64 `json:"birth,omitempty"`
+	// WentBack is set while the folder is known to have been put back, and Stamp once a loss has been accepted (wentback.go).
+	WentBack bool   `json:"went_back,omitempty"`
+	Stamp    string `json:"stamp,omitempty"`
 	// SeedNames are the names of the seeds that were given by address alone.
 	SeedNames map[string]string `json:"seed_names,omitempty"`
 }

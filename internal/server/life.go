@@ -17,6 +17,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/placement"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/openfiles"
 	"tagalong/internal/outbound/endpoint"
 	"tagalong/internal/sandbox"
@@ -57,12 +58,17 @@ type life struct {
 	condemned      bool
 	catalogVersion uint64
 	publishedAs    pki.SignedTrust
-	memos          [][]byte // in shared memory
+	memos          [][]byte       // in shared memory
+	watermark      *env.Watermark // the first of those
+	generation     machineGeneration
 	uptime         uptimeClock
 	bootIsDated    bool
 }
 
-var errCondemned = errors.New("the cluster no longer counts this store")
+var (
+	errCondemned = errors.New("the cluster no longer counts this store")
+	errRestored  = errors.New("the machine has been restored from a snapshot")
+)
 
 // newLife makes all the parts of a life but the node.
 func (p *process) newLife() (_ *life, err error) {
@@ -97,7 +103,7 @@ func (p *process) newLife() (_ *life, err error) {
 		return nil, err
 	}
 	network := transport.Config{
-		Name: p.cfg.Self.Name, Credentials: p.keys, Loop: l.loop, QueueBytes: shares.queue, Conditions: p.cfg.Conditions, Log: p.cfg.Log,
+		Name: p.cfg.Self.Name, Credentials: p.keys, History: rollback.History(p.keys.get().Stamp), Loop: l.loop, QueueBytes: shares.queue, Conditions: p.cfg.Conditions, Log: p.cfg.Log,
 		Receive: func(from string, frame []byte) { l.node.Receive(from, frame) },
 	}
 	if p.keys.get().Authority != nil {
@@ -198,7 +204,12 @@ func (l *life) env() env.Env {
 // start makes the node, and opens it to peers and clients.
 func (l *life) start(seeds []member.Profile) error {
 	return l.besideStore(func() (err error) {
+		if err := l.openGeneration(); err != nil {
+			l.cfg.Log.Warn("can't read the machine's generation, so a restore of its memory would go unnoticed", "cause", err)
+		}
+		l.Watermark() // which may show that the disk can't be trusted
 		e := l.env()
+		e.TrustDisk, l.restored = e.TrustDisk && !l.restored, false
 		e.Threads = l.newThreads()
 		if l.node, err = node.New(l.nodeConfig(seeds), e); err != nil {
 			return err
@@ -233,7 +244,11 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 	if !l.condemned {
 		wakeAt = l.node.EndTurn()
 	}
-	if l.condemned {
+	if l.generation.changed() { // the last moment before this turn's frames and answers leave
+		l.restored = true
+		l.stop(errRestored)
+	}
+	if l.condemned || l.restored {
 		return loop.Never
 	}
 	if now := l.node.CatalogVersion(); now != l.catalogVersion {

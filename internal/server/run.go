@@ -34,6 +34,8 @@ type process struct {
 	salvage   [][]byte   // of a life that has just been condemned
 	salvaging sync.Mutex // guards the folder's file of those
 
+	restored bool // the machine has been, from a snapshot, since the last life began
+
 	burdened bool   // a store has failed while it was open, and can't be freed
 	damage   string // why, if that store has yet to be mended
 }
@@ -120,7 +122,10 @@ func (p *process) live(ctx context.Context) error {
 	for {
 		var err error
 		if p.damage == "" {
-			if err = p.liveOnce(ctx); p.rebuildStore(ctx, err) {
+			if err = p.liveOnce(ctx); errors.Is(err, errRestored) {
+				p.cfg.Log.Warn("the node starts again", "cause", err)
+				continue
+			} else if p.rebuildStore(ctx, err) {
 				continue
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -31,7 +32,7 @@ const (
 )
 
 // memo is a kind of file in shared memory. After the node's bytes it has the time of the machine's boot, and then
-// the folder's path and the number of its device, each ended by a zero.
+// the folder's path, the number of its device and the machine's generation, each ended by a zero.
 type memo struct {
 	prefix string
 	bytes  int
@@ -47,7 +48,10 @@ func (m memo) folderAt() int { return m.bytes + 8 }
 
 // Watermark is part of env.Host.
 func (l *life) Watermark() *env.Watermark {
-	return (*env.Watermark)(l.remember(watermarks, "no watermark is kept, so a crash will count as a power cut"))
+	if l.watermark == nil {
+		l.watermark = (*env.Watermark)(l.remember(watermarks, "no watermark is kept, so a crash will count as a power cut"))
+	}
+	return l.watermark
 }
 
 // PromiseLog is part of env.Host.
@@ -56,13 +60,14 @@ func (l *life) PromiseLog() *env.PromiseLog {
 }
 
 func (l *life) remember(m memo, without string) unsafe.Pointer {
-	memory, dropped, err := m.open(sharedMemory, l.folder.dir, l.cfg.Self.Name, bootTime(l.cfg.date()))
+	memory, dropped, err := m.open(sharedMemory, l.folder.dir, l.cfg.Self.Name, bootTime(l.cfg.date()), l.generation.found)
 	if err != nil {
 		l.cfg.Log.Info(without, "cause", err)
 		return nil
 	}
-	if dropped && m == watermarks {
-		l.cfg.Log.Warn("the watermark is dropped, so this start counts as one after a power cut: the date has moved ahead of the time since boot, as on a machine that is put back with its memory")
+	if dropped != nil && m == watermarks {
+		l.restored = l.restored || errors.Is(dropped, errRestored)
+		l.cfg.Log.Warn("the watermark is dropped, so this start counts as one after a power cut: " + dropped.Error())
 	}
 	l.memos = append(l.memos, memory)
 	runtime.AddCleanup(l, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
@@ -105,37 +110,62 @@ func setBoot(memory []byte, booted time.Time) {
 	binary.BigEndian.PutUint64(memory[len(memory)-8:], uint64(booted.UnixMilli()))
 }
 
-// open maps the node's bytes and the time of the boot. The file is locked for as long as it is mapped.
-func (m memo) open(dir, folder, node string, booted time.Time) (memory []byte, dropped bool, err error) {
+// open maps the node's bytes and the time of the boot. The file is locked for as long as it is mapped. Dropped says why its bytes were cleared, if they were.
+func (m memo) open(dir, folder, node string, booted time.Time, generation uint64) (memory []byte, dropped, err error) {
 	// On a disk it could go back together with the folder.
 	var volume unix.Statfs_t
 	if unix.Statfs(dir, &volume) != nil || volume.Type != unix.TMPFS_MAGIC {
-		return nil, false, fmt.Errorf("%s is not in memory", dir)
+		return nil, nil, fmt.Errorf("%s is not in memory", dir)
 	}
 	if folder, err = filepath.Abs(folder); err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	m.prune(dir)
-	name := sha256.Sum256([]byte(node + "\x00" + folder))
-	file, err := openOwn(filepath.Join(dir, fmt.Sprintf("%s%x", m.prefix, name[:16])), os.O_RDWR|os.O_CREATE)
+	file, err := openOwn(m.path(dir, folder, node), os.O_RDWR|os.O_CREATE)
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	defer func() { _ = file.Close() }()
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_SH); err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	content := make([]byte, m.folderAt())
 	n, _ := file.ReadAt(content, 0) // a new file is all zeros
-	if dropped = n > 0 && booted.Sub(bootOf(content)) > bootDrift; dropped {
+	counted := strconv.FormatUint(generation, 10)
+	if fields := m.fields(file); len(fields) > 3 && fields[2] != counted {
+		dropped = errRestored
+	} else if n > 0 && booted.Sub(bootOf(content)) > bootDrift {
+		dropped = errors.New("the date has moved ahead of the time since boot, as on a machine that is put back with its memory")
+	}
+	if dropped != nil {
 		clear(content)
 	}
 	setBoot(content, booted)
-	if _, err := file.WriteAt(append(content, folder+"\x00"+deviceOf(folder)+"\x00"...), 0); err != nil {
-		return nil, false, err
+	if _, err := file.WriteAt(append(content, folder+"\x00"+deviceOf(folder)+"\x00"+counted+"\x00"...), 0); err != nil {
+		return nil, nil, err
 	}
 	memory, err = unix.Mmap(int(file.Fd()), 0, m.folderAt(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return memory, dropped, err
+}
+
+func (m memo) path(dir, folder, node string) string {
+	name := sha256.Sum256([]byte(node + "\x00" + folder))
+	return filepath.Join(dir, fmt.Sprintf("%s%x", m.prefix, name[:16]))
+}
+
+// fields gives those that follow the time of the boot, and one more. The fifth release wrote no generation.
+func (m memo) fields(file *os.File) []string {
+	text := make([]byte, 2*unix.PathMax)
+	n, _ := file.ReadAt(text, int64(m.folderAt()))
+	return strings.Split(string(text[:n]), "\x00")
+}
+
+func dropWatermark(folder, node string) error {
+	folder, err := filepath.Abs(folder)
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(watermarks.path(sharedMemory, folder, node))
 }
 
 func bootTime(now time.Time) time.Time {
@@ -185,9 +215,7 @@ func (m memo) prune(dir string) {
 		if err != nil {
 			continue
 		}
-		text := make([]byte, 2*unix.PathMax)
-		n, _ := file.ReadAt(text, int64(m.folderAt()))
-		if fields := strings.Split(string(text[:n]), "\x00"); len(fields) > 2 && unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+		if fields := m.fields(file); len(fields) > 2 && unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
 			if _, err := os.Stat(fields[0]); errors.Is(err, fs.ErrNotExist) && deviceOf(fields[0]) == fields[1] {
 				_ = os.Remove(path)
 			}

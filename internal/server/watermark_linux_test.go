@@ -34,7 +34,7 @@ func (r *memoRig) files() []string { return must(filepath.Glob(filepath.Join(r.d
 
 // run plays a node's run, which leaves a mark. It reports whether it found the last one's.
 func (r *memoRig) run(folder string, meanwhile func(memory []byte)) (found bool) {
-	memory, _, err := r.open(r.dir, folder, "e1", r.booted)
+	memory, _, err := r.open(r.dir, folder, "e1", r.booted, 0)
 	must(0, err)
 	if found, memory[0] = memory[0] == 7, 7; meanwhile != nil {
 		meanwhile(memory)
@@ -50,7 +50,7 @@ func TestAMemoLastsAsLongAsItsFolder(t *testing.T) {
 			t.Error("the next run doesn't find it")
 		}
 		must(0, os.Chmod(r.files()[0], 0o666))
-		if _, _, err := r.open(r.dir, folder, "e1", r.booted); err == nil {
+		if _, _, err := r.open(r.dir, folder, "e1", r.booted, 0); err == nil {
 			t.Error("it is trusted though anyone could have written it")
 		}
 		must(0, os.Chmod(r.files()[0], 0o600))

@@ -27,3 +27,10 @@ func (*uptimeClock) open(string)                    {}
 func (*uptimeClock) close()                         {}
 func (*uptimeClock) follow(func() (_, _ time.Time)) {}
 func (*uptimeClock) now() time.Time                 { return time.Time{} }
+
+func dropWatermark(_, _ string) error { return nil }
+
+type machineGeneration struct{}
+
+func (*life) openGeneration() error      { return nil }
+func (*machineGeneration) changed() bool { return false }

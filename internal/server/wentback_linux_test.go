@@ -38,5 +38,44 @@ func TestFoldersThatAllGoBackServeOnlyOnceTheLossIsAccepted(t *testing.T) {
 	areStopped()
 
 	whileStopped(func(dir, _ string) error { return os.RemoveAll(filepath.Join(dir, "WENT-BACK")) })
+	areStopped()
+
+	for _, refused := range []error{AcceptLoss("first", c.r1.cfg.DataDir), AcceptLoss("two words", copies), AcceptLoss("first", copies)} {
+		if refused == nil {
+			t.Error("a running node's folder, a bad stamp or a folder of no node is taken")
+		}
+	}
+	whileStopped(func(dir, _ string) error { return AcceptLoss("first", dir) })
 	c.add(c.r1.awaitReady(), "team", 2)
+}
+
+func TestANodeThatMissedAnAcceptedLossIsRefusedUntilItIsEmpty(t *testing.T) {
+	c := newCluster(t)
+	c.add(c.r1, "team", 1)
+	regionals, copies := []*box{c.r1, c.r2, c.r3}, t.TempDir()
+	for _, b := range regionals {
+		b.stop()
+		must(0, os.CopyFS(filepath.Join(copies, b.cfg.Self.Name), os.DirFS(b.cfg.DataDir)))
+	}
+	for _, b := range regionals {
+		b.start()
+	}
+	c.add(c.r1.awaitReady(), "team", 2)
+	c.add(c.e1, "team", 3)
+	c.e1.stop()
+	for _, b := range regionals {
+		b.stop()
+		must(0, errors.Join(os.RemoveAll(b.cfg.DataDir), os.Rename(filepath.Join(copies, b.cfg.Self.Name), b.cfg.DataDir), AcceptLoss("first", b.cfg.DataDir)))
+	}
+	for _, b := range append(regionals, c.e1) {
+		b.start()
+	}
+	c.r1.awaitLog(`the peer's folder has the stamp \"\" while this one has \"first\"`)
+
+	c.e1.stop()
+	must(0, os.RemoveAll(c.e1.cfg.DataDir))
+	c.add(c.e1.start().awaitReady(), "team", 2)
+	for _, b := range regionals {
+		b.wantFirstStore()
+	}
 }

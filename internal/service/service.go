@@ -161,6 +161,8 @@ type Status struct {
 	WentBackWith []string `json:"went_back_with,omitempty"`
 	// Release is the versions at which the running program can work. Those that lack version 7 don't say.
 	Release version.Range `json:"release,omitzero"`
+	// Unconfirmed names a few groups whose state is from the first release, and which no other replica could confirm.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
 	// Held says why the node, whose store is empty, may not take the place of its last disk.
 	Held string `json:"held,omitempty"`
 	// Unchecked is true until it has read all the replicas that it started with.

@@ -51,6 +51,7 @@ const (
 	// core, about a replica that has failed its check
 	Inquiry Kind = 32
 	Finding Kind = 33
+	Sample  Kind = 59 // or has yet to get its first checksum
 
 	// groups
 	Audit Kind = 34

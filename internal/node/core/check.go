@@ -16,10 +16,12 @@ import (
 const checkBytes = pieceBytes // at a time, so that a large group keeps no other waiting
 
 type checks struct {
-	running   []*check
-	failed    []*damage
-	retractAt time.Duration
-	scrub     scrub
+	running     []*check
+	failed      []*damage
+	comparing   map[state.Group]*comparison
+	unconfirmed []string // see UnconfirmedSums
+	retractAt   time.Duration
+	scrub       scrub
 }
 
 type check struct {
@@ -35,13 +37,15 @@ func (t *Table) openChecks() {
 	if t.checks.scrub.first = t.Store.Voters > 0 && !mutant.On("idle replica isn't checked"); !t.checks.scrub.first {
 		t.checks.scrub.at = t.Now() + scrubEvery
 	}
+	t.checks.comparing = map[state.Group]*comparison{}
+	frames.Handle(t.Links.Inbox, heard(t, t.onSample))
 	frames.Handle(t.Links.Inbox, t.onInquiry)
 	frames.Handle(t.Links.Inbox, heard(t, t.onFinding))
 }
 
 // Sound reports whether the replica's keys are known to be those that its header names.
 func (r *Replica) Sound() bool {
-	return (!r.beingChecked() || mutant.On("replica votes while it is checked")) && !r.damaged()
+	return (!r.beingChecked() || mutant.On("replica votes while it is checked")) && !r.damaged() && !r.provisional()
 }
 
 func (r *Replica) beingChecked() bool { return r.runningCheck() != nil }
@@ -100,18 +104,19 @@ func (c *check) conclude() {
 	if !r.damaged() {
 		r.judge(c.Sum)
 	}
+	if r.provisional() { // its askers try again
+		return
+	}
 	for _, asker := range c.askers {
 		r.table.Links.Send(asker, &finding{Group: r.Group, Holds: true, Position: r.Header.Position, Error: r.checksumError()})
 	}
 }
 
-// judge compares the sum of the keys with the header's. A replica of disk format 2 gets its checksum here.
+// judge compares the sum of the keys with the header's, or with the other voters' if it has none.
 func (r *Replica) judge(sum state.Checksum) {
-	if r.Header.Checksum == state.NoChecksum {
-		r.Header.Checksum = sum
-		r.save()
-	}
-	if sum == r.Header.Checksum {
+	if r.provisional() {
+		r.compare(sum)
+	} else if sum == r.Header.Checksum {
 		r.table.Store.SetChecked(r.Slot)
 	} else {
 		r.quarantine(sum.Minus(r.Header.Checksum))
@@ -133,6 +138,7 @@ func (t *Table) tickChecks() {
 	for _, d := range t.checks.failed {
 		d.inquire()
 	}
+	t.tickComparisons()
 	t.tickScrub()
 }
 

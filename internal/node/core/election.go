@@ -53,7 +53,7 @@ func (r *Replica) Campaign(cause Cause) bool {
 		return true
 	}
 	r.standAside()
-	return r.Changing() || r.beingChecked()
+	return r.Changing() || r.beingChecked() || r.provisional() && !r.disputed()
 }
 
 func (r *Replica) stand(cause Cause) bool {

@@ -35,7 +35,7 @@ func (t *Table) Holding(group state.Group) *Holding {
 	if r == nil {
 		return nil
 	}
-	h := &Holding{Voter: r.ID, Header: r.Header, Damaged: r.damaged() || r.beingChecked() && state.Sum(r.Keys()) != r.Header.Checksum}
+	h := &Holding{Voter: r.ID, Header: r.Header, Damaged: r.damaged() || r.disputed() || r.beingChecked() && !r.provisional() && state.Sum(r.Keys()) != r.Header.Checksum}
 	for _, f := range t.floors.of[group] {
 		if f.Holder == (state.VoterID{}) && h.Floor.Less(f.Position) {
 			h.Floor = f.Position
@@ -100,5 +100,6 @@ func (r *Replica) dismissChecks() {
 		c.failed = slices.DeleteFunc(c.failed, func(d *damage) bool { return d.replica == r })
 		r.Pins--
 	}
+	r.endComparison()
 	r.table.Store.SetChecked(r.Slot)
 }

@@ -31,7 +31,9 @@ type scrub struct {
 }
 
 // Unchecked reports whether the node has replicas that it has yet to read in this run, or is reading now.
-func (t *Table) Unchecked() bool { return t.checks.scrub.first || len(t.checks.running) > 0 }
+func (t *Table) Unchecked() bool {
+	return t.checks.scrub.first || len(t.checks.running)+len(t.checks.comparing) > 0
+}
 
 func (t *Table) tickScrub() {
 	o := &t.checks.scrub

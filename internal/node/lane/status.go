@@ -28,7 +28,7 @@ func (l *Lane) AddTo(s *service.Status) {
 	s.Remnants += l.Groups.Repairs.Remnants()
 	s.Waiting = joinBacklogs(s.Waiting, l.Groups.WaitingMessages())
 	s.StoppedBy = slices.Compact(slices.Sorted(slices.Values(append(s.StoppedBy, l.Groups.Repairs.StoppedBy()...))))
-	s.Unchecked = s.Unchecked || t.Unchecked()
+	s.Unchecked, s.Unconfirmed = s.Unchecked || t.Unchecked(), append(s.Unconfirmed, t.UnconfirmedSums()...)
 	s.Draining = s.Draining || l.Copies.Draining()
 
 	addCounts(s.TakeoversByCause, t.TakenOver)

@@ -47,7 +47,7 @@ func (g *Guard) distrusts(p *peer, v *vouch) bool {
 			})
 		if p.distrusted {
 			g.turns.Log.Error("this node's disk and a peer's were both put back, so their groups may have lost writes, and are stopped: "+
-				"to accept the loss, delete WENT-BACK in each folder and restart those nodes; a node that is out and wasn't put back must then return empty, or they give up their disks", "peer", g.net.Name(p.id))
+				"to accept the loss, see `tagalong accept-loss --help`", "peer", g.net.Name(p.id))
 		}
 	}
 	return p.distrusted
@@ -56,4 +56,10 @@ func (g *Guard) distrusts(p *peer, v *vouch) bool {
 // WentBackWith lists the peers whose word is refused for that.
 func (g *Guard) WentBackWith() []string {
 	return g.names(func(p *peer) bool { return p.distrusted && !p.diskless })
+}
+
+// History names the one that a folder belongs to, by the stamp with which an operator has last accepted a loss.
+// Nodes of two histories must exchange no frame: each would show the other's disk to be old.
+func History(stamp string) string {
+	return mutant.Zero("a node is heard from before an accepted loss", stamp)
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 
+	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
 )
 
@@ -49,6 +50,10 @@ func (d *Draft) Recover(config Config, ballot Ballot, now int64) {
 	d.CutStreams("the group has since been recovered")
 	if h.Position.Seq = floor; !mutant.On("a recovery keeps every session") {
 		d.Descend(survived)
+	}
+	if h.Level == call.Causal { // as after an import, since the sites' sheets may rest on writes that are gone
+		d.Cause.Method = ImportMethod
+		d.BeginEra(now)
 	}
 	h.Position = Position{Ballot: ballot, Seq: floor + 1}
 	// An unsettled voter wakes by itself, and its owner syncs before it sends.

@@ -71,9 +71,9 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	}
 	rationed := &rationedConn{Conn: socket}
 	if dialed != nil {
-		c.tls = tls.Client(socket, dialConfig(id, protocols(dialed.lane), check))
+		c.tls = tls.Client(socket, dialConfig(id, protocols(dialed.lane, n.cfg.History), check))
 	} else {
-		c.tls = tls.Server(rationed, n.withStrangers(tcp, tlsConfig(id, n.acceptedProtocols(laneProtocols), check)))
+		c.tls = tls.Server(rationed, n.withStrangers(tcp, tlsConfig(id, n.acceptedProtocols(laneProtocols(n.cfg.History)), check)))
 	}
 	if err := c.tls.Handshake(); err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (n *Network) withStrangers(tcp net.Conn, config *tls.Config) *tls.Config {
 			return nil, errOwnCall
 		}
 		if !asks(rollCallProtocol) && (n.cfg.ServeJoiner == nil || !asks(joinProtocol)) {
-			return nil, checkRelease(hello.SupportedProtos)
+			return nil, checkOffer(hello.SupportedProtos, n.cfg.History)
 		}
 		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: config.Certificates, NextProtos: hello.SupportedProtos, SessionTicketsDisabled: true}, nil
 	}

@@ -41,7 +41,9 @@ type Credentials interface {
 type Config struct {
 	Name        string
 	Credentials Credentials
-	Loop        *loop.Loop
+	// History must be the same at both ends of a lane. It is empty until a loss has been accepted.
+	History string
+	Loop    *loop.Loop
 	// Receive is called within a turn, and may keep frame.
 	Receive func(from string, frame []byte)
 	// ServeJoiner, if set, talks to a caller that has no certificate yet.

@@ -10,27 +10,36 @@ import (
 	"tagalong/internal/version"
 )
 
-// ALPN agrees on a connection's lane, and on a cluster version that both releases know.
+// ALPN agrees on a connection's lane, on a cluster version that both releases know, and on their history.
 var lanePrefixes = []string{env.Prompt: "tagalong/", env.Bulk: "tagalong-bulk/"}
 
+const historyMark = "+"
+
 // protocols names a lane at each version of this release, the latest first.
-func protocols(lane env.Lane) (names []string) {
+func protocols(lane env.Lane, history string) (names []string) {
 	for r := version.Supported(); r.Latest >= r.Oldest; r.Latest-- {
-		names = append(names, fmt.Sprint(lanePrefixes[lane], r.Latest))
+		names = append(names, strings.TrimSuffix(fmt.Sprint(lanePrefixes[lane], r.Latest, historyMark, history), historyMark))
 	}
 	return names
 }
 
-var laneProtocols = slices.Concat(protocols(env.Prompt), protocols(env.Bulk))
+func laneProtocols(history string) []string {
+	return slices.Concat(protocols(env.Prompt, history), protocols(env.Bulk, history))
+}
 
 func laneOf(protocol string) int {
 	return slices.IndexFunc(lanePrefixes, func(prefix string) bool { return strings.HasPrefix(protocol, prefix) })
 }
 
-// checkRelease fails for a node that offers a lane only at versions which this release lacks.
-func checkRelease(offered []string) error {
-	if len(offered) == 0 || laneOf(offered[0]) < 0 || slices.ContainsFunc(offered, func(p string) bool { return slices.Contains(laneProtocols, p) }) {
+// checkOffer fails for a node that offers a lane only in another history, or at versions which this release lacks.
+func checkOffer(offered []string, history string) error {
+	own := laneProtocols(history)
+	if len(offered) == 0 || laneOf(offered[0]) < 0 || slices.ContainsFunc(offered, func(p string) bool { return slices.Contains(own, p) }) {
 		return nil
+	}
+	if _, peers, _ := strings.Cut(offered[0], historyMark); peers != history {
+		return fmt.Errorf("a loss has been accepted, and the peer's folder has the stamp %.64q while this one has %q: "+
+			"if the one that missed it was put back too, run `tagalong accept-loss` on it, and otherwise start that node with an empty folder", peers, history)
 	}
 	return fmt.Errorf("the peer offers %.60q, and this release works at cluster version %v: upgrade the older of the two", strings.Join(offered, " "), version.Supported())
 }
@@ -48,6 +57,7 @@ func (n *Network) Outdated(v version.Cluster) (names []string) {
 
 // versionOf reads one of laneProtocols.
 func versionOf(protocol string) version.Cluster {
+	protocol, _, _ = strings.Cut(protocol, historyMark)
 	v, _ := strconv.Atoi(strings.TrimPrefix(protocol, lanePrefixes[laneOf(protocol)]))
 	return version.Cluster(v)
 }

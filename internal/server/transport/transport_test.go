@@ -302,13 +302,13 @@ func TestAPeerWithoutTheClustersCertificateGetsNothing(t *testing.T) {
 	withoutKey := genuine
 	withoutKey.Key = stranger.Key
 	cases := map[string]*tls.Config{
-		"no certificate":          {NextProtos: laneProtocols},
-		"another cluster's":       {NextProtos: laneProtocols, Certificates: []tls.Certificate{stranger.TLS()}},
-		"ours, without its key":   {NextProtos: laneProtocols, Certificates: []tls.Certificate{withoutKey.TLS()}},
+		"no certificate":          {NextProtos: laneProtocols("")},
+		"another cluster's":       {NextProtos: laneProtocols(""), Certificates: []tls.Certificate{stranger.TLS()}},
+		"ours, without its key":   {NextProtos: laneProtocols(""), Certificates: []tls.Certificate{withoutKey.TLS()}},
 		"an unknown wire version": {NextProtos: []string{"tagalong/0"}, Certificates: []tls.Certificate{genuine.TLS()}},
 		"no wire version":         {Certificates: []tls.Certificate{genuine.TLS()}},
 		"a joiner":                {NextProtos: []string{joinProtocol}},
-		"a joiner, on a lane too": {NextProtos: []string{joinProtocol, laneProtocols[0]}},
+		"a joiner, on a lane too": {NextProtos: []string{joinProtocol, laneProtocols("")[0]}},
 	}
 	for name, config := range cases {
 		t.Run(name, func(t *testing.T) {

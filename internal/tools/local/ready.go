@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,12 +22,16 @@ func (s *Supervisor) serve(ctx context.Context) error {
 	if err := s.awaitCalls(ctx); !errors.Is(err, errWentBack) {
 		return err
 	}
+	if len(s.opts.Share.Machines) > 1 { // each would choose its own stamp
+		return fmt.Errorf("%w: to accept the loss of later writes, run `tagalong accept-loss` on every machine, with one stamp", errWentBack)
+	}
+	stamp := rand.Text()
 	s.opts.Log.Warn("this folder was put back to an earlier state, so later writes are lost", "dir", string(s.dir))
 	if err := s.onAll(func(n *node) error { return n.kill(ctx) }); err != nil {
 		return err
 	}
 	err := s.onAll(func(n *node) error {
-		if err := server.AcceptLoss(n.dataDir()); err != nil {
+		if err := server.AcceptLoss(stamp, n.dataDir()); err != nil {
 			return err
 		}
 		n.mu.Lock()

@@ -137,6 +137,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	h.noteUpgrade(upgrade)
 	h.noteRestore()
 	h.noteStranded()
+	h.noteUnconfirmed()
 	h.noteDomains(members)
 	h.noteLeftoverWrites()
 	h.noteSlowDisks()
@@ -211,6 +212,16 @@ func (h *Health) noteLeftoverWrites() {
 		if n.Status != nil && n.Status.Streams > 0 && n.Status.Release.Latest >= version.Fourth {
 			h.note("still holds causal writes from before the upgrade, which it hands to their groups",
 				"wait, and keep its disk; if it lasts, check that those groups answer", n.Name)
+		}
+	}
+}
+
+// noteUnconfirmed leaves the cluster Healthy: those states are probably right.
+func (h *Health) noteUnconfirmed() {
+	for _, n := range h.Nodes {
+		if n.Status != nil && len(n.Status.Unconfirmed) > 0 {
+			h.note("no other replica could confirm the keys that the first release left of "+strings.Join(n.Status.Unconfirmed, ", "),
+				"look at them with `tagalong dump`; if one doesn't answer, its replicas differ: tagalong recover --force GROUP. The node's log names all", n.Name)
 		}
 	}
 }

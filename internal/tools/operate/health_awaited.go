@@ -21,7 +21,7 @@ func (h *Health) noteAwaited(standing map[string]client.NodeStatus) {
 		}
 		if wentBack(n) {
 			h.note("put back to old copies together, so their groups may have lost writes, and are stopped",
-				"to accept the loss, delete WENT-BACK in each folder and restart those nodes; a node that is out and wasn't put back must then return empty, or they give up their disks", n.Name)
+				"to accept the loss, stop all nodes, and give every folder that was put back one new stamp: tagalong accept-loss STAMP DATA; start the other nodes empty", n.Name)
 		}
 		for _, peer := range n.Status.Unexcused {
 			if p, known := standing[peer]; known && (p.Status == nil || p.Status.Isolated) && !n.Status.Isolated {

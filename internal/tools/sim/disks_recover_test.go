@@ -35,7 +35,7 @@ func (s *stage) mustRecover(name call.Group, wanted service.Recovery, outcome se
 	wanted.Groups = []call.Group{name}
 	all, err := s.recoverAt(s.byName["r1"], wanted)
 	if err != nil || all[0].Outcome != outcome || !strings.Contains(all[0].Detail, saying) {
-		s.failf("a recovery should be %s with %q, and gives %+v, %v", outcome, saying, all, err)
+		s.failf("a recovery should be %s with %q, and gives %#v, %v", outcome, saying, all, err)
 	}
 	return all[0]
 }

@@ -2,13 +2,16 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
-	"testing"
 	"time"
 )
 
 var _ = disksStories.tell(
+	story{"an edge returns after all other folders were put back, and the loss was accepted", strict, func(s *stage) {
+		s.remember()
+		s.blind = false
+		s.acceptLossWithout(s.d)
+	}, []string{"a node is heard from before an accepted loss"}},
 	story{"every folder goes back beneath its watermark, and the latest are then put in place", strict, putEveryFolderBack,
 		[]string{"disks that know they went back vouch for each other", "a restart hides that a disk went back"}},
 )
@@ -31,7 +34,7 @@ func putEveryFolderBack(s *stage) {
 	s.heal()
 	s.pass(6 * time.Second)
 	s.mustHold(s.b, put)
-	if problems := fmt.Sprint(plainStatus(s.statusAt(s.b)).Problems); !strings.Contains(problems, "WENT-BACK") || strings.Contains(problems, "remove --dead") {
+	if problems := fmt.Sprint(plainStatus(s.statusAt(s.b)).Problems); !strings.Contains(problems, "accept-loss") || strings.Contains(problems, "remove --dead") {
 		s.failf("status says %s", problems)
 	}
 	for _, m := range s.machines {
@@ -43,45 +46,4 @@ func putEveryFolderBack(s *stage) {
 		m.crash()
 		m.wentBack = false
 	}
-}
-
-func TestAnEdgeThatReturnsAfterALossWasAcceptedCostsNoOtherDisk(t *testing.T) {
-	t.Parallel()
-	const givenUp = "gives up the disk that the operator has accepted"
-	mustShow(t, "returning-edge-undoes-accepted-loss", givenUp, story{kind: strict, play: func(s *stage) {
-		s.remember()
-		s.blind = false
-		copies := map[*machine]*disk{}
-		for _, m := range s.machines {
-			copies[m] = m.disk.afterCrash(0)
-		}
-		s.mustWriteAt(s.d, failOverWithin)
-		s.pass(3 * time.Second)
-		s.stopCleanly(s.d)
-		restartOthers := func(meanwhile func(*machine)) {
-			others := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == s.d })
-			for _, m := range others {
-				m.crash()
-				meanwhile(m)
-			}
-			for _, m := range others {
-				m.start()
-			}
-			s.pass(6 * time.Second)
-		}
-		restartOthers(func(m *machine) { m.replaceDisk(copies[m]) })
-		restartOthers(func(m *machine) { m.wentBack = false })
-		s.mustWriteAt(s.owner, progressWithin)
-		runs := map[*machine]*process{}
-		for _, m := range s.machines {
-			runs[m] = m.process
-		}
-		s.d.start()
-		s.pass(10 * time.Second)
-		for _, m := range s.machines {
-			if m != s.d && m.process != runs[m] {
-				s.failf("%s %s", m.Name, givenUp)
-			}
-		}
-	}})
 }

@@ -11,13 +11,11 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/node"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/placement"
@@ -223,41 +221,4 @@ func loadStored(path string) (stored storedCluster, _ error) {
 		err = gob.NewDecoder(packed).Decode(&stored)
 	}
 	return stored, err
-}
-
-// A replica of the first release gets its checksum from whatever it holds when it is first loaded.
-func TestAReplicaThatLostAKeyUnderTheFirstReleaseIsNotServed(t *testing.T) {
-	t.Parallel()
-	stored, err := loadStored(storedPath(2))
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "first-releases-damage-goes-unseen", func() (broken error) {
-		s, lost := storedWorld(), 0
-		failure := s.try(func() {
-			s.now = stored.At + time.Second
-			for _, m := range s.machines {
-				for key, value := range stored.Disks[m.Name] {
-					if m.Name == "e4" && keyspace.Space(key[0]) == keyspace.Data && strings.HasSuffix(key, "word") {
-						lost++
-					} else {
-						m.disk.keys.Set(key, value)
-					}
-				}
-				m.start()
-			}
-			s.await(progressWithin, s.weakness)
-			s.demand("move", moving(strictGroup, s.byName["e4"]))
-			if seen := s.callAt(s.byName["e4"], invoking(strictGroup, "dump", `{}`, "")); seen.Err == nil && !bytes.Contains(seen.Result, []byte("word")) {
-				broken = fmt.Errorf("a read gives %s", seen.Result)
-			}
-		})
-		if strings.Contains(failure, "names both") { // the damaged replica has been counted beside a sound one
-			return errors.New(failure)
-		}
-		if failure != "" || lost == 0 {
-			t.Fatalf("with %d keys lost: %s", lost, failure)
-		}
-		return broken
-	})
 }

@@ -30,6 +30,7 @@ type machine struct {
 	stalls      int           // faults that keep its syncs from ending
 	stalledSync func()        // the sync that they hold up
 	cpu         *cpu          // nil if work takes no time
+	stamp       string        // with which a loss was last accepted
 	wentBack    bool          // a note beside the disk
 	watermark   env.Watermark
 	promises    env.PromiseLog // counts only beside the watermark

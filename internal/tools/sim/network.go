@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/env"
+	"tagalong/internal/node/rollback"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -163,6 +164,9 @@ func (w *world) transit(from, to *machine, lane env.Lane, size int) time.Duratio
 }
 
 func (w *world) passCuts(from, to *machine, content kinds, arrive func()) {
+	if rollback.History(from.stamp) != rollback.History(to.stamp) { // as the handshake has it
+		return
+	}
 	for _, c := range w.net.cuts {
 		if (c.only == 0 || c.only&content != 0) && c.blocks(from, to) {
 			if c.holds {

@@ -33,6 +33,7 @@ type plan struct {
 	visited     bool // see SheetsFrom
 	trades      bool // there are traders
 	otherLevels bool // see LevelsFrom
+	recovers    bool // see RecoveriesFrom
 	twoBadDisks bool // at a time, and not one
 	blind       bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
 

@@ -17,10 +17,12 @@ import (
 )
 
 // RecoveriesFrom is the first of the seeds in which groups lose their majority, are recovered amid faults, and then meet their old voters.
+// In a tenth of them, all folders but one are put back instead.
 const RecoveriesFrom = 9 * TwoDisksFrom
 
 func (p plan) withRecoveries(rng *rand.Rand) plan {
 	p.city, p.policy, p.wrongClocks = smallCity(pick(rng, city.Near, city.Far), 1, pick(rng, 3, 4), 4+rng.IntN(3), 1), placement.Static, false
+	p.recovers = true
 	p.faults = []string{pick(rng, "restart", "crash"), pick(rng, "pause", "isolate", "stall, then crash"), "hold messages"}
 	return p
 }
@@ -103,6 +105,10 @@ func mostKept(g *counted, machines []*machine) (count uint64) {
 func (w *world) playRecoveries() {
 	w.demand("deploy", w.deployment("kv", 0))
 	edges := slices.DeleteFunc(w.drawVoters(), func(m *machine) bool { return m.Kind != member.Edge })
+	if w.chance(0.1) {
+		w.acceptLossWithout(edges[0])
+		return
+	}
 	dead := edges[:pick(w.rand, 2, 2, 3)]
 	living := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return slices.Contains(dead, m) })
 	groups := w.writeAndMove(dead, living)

@@ -11,13 +11,16 @@ import (
 	"tagalong/internal/tools/history"
 )
 
-// SlipsFrom is the first of the seeds in which an operator's slips would retire sound disks.
+// SlipsFrom is the first of the seeds in which an operator's slips would retire sound disks. In half of them, replicas also lose their checksums.
 const SlipsFrom = 8 * TwoDisksFrom
 
-var slips = map[string]fault{"unmount": (*nemesis).unmount, "remove several": (*nemesis).removeSeveral}
+var slips = map[string]fault{"unmount": (*nemesis).unmount, "remove several": (*nemesis).removeSeveral, "lose checksums": (*nemesis).cutPowerAndChecksums}
 
 func (p plan) withSlips() plan {
 	p.faults = append(slices.DeleteFunc(p.faults, func(name string) bool { return name == "upgrade" || name == "drain" }), "unmount", "unmount", "remove several")
+	if p.players%2 == 0 { // damage on top of that could leave two replicas that differ, and no third
+		p.faults = append(slices.DeleteFunc(p.faults, func(name string) bool { return name == "damage" }), "lose checksums")
+	}
 	return p
 }
 

@@ -77,7 +77,7 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 		if w.found(); seed >= ClocksFrom {
 			w.upsetClocks()
 			return
-		} else if seed >= RecoveriesFrom {
+		} else if w.recovers {
 			w.playRecoveries()
 			return
 		}

@@ -18,6 +18,6 @@ All the survivors see the same in both. In run 1 they lack an acknowledged write
 
 Today that message is the old voters' answer to the new owner's opening write. Another round, such as committing the end among the old voters too, would pass our test. But the same two runs begin at that round's last answer, and moves would be slower.
 
-**What it costs.** The group depends on its next voters from one answer before they know it. The same two disks, lost just after, are plainly its majority. `status` names the group as lost, and `remove --dead` doesn't cause this without `--lose-groups`.
+**What it costs.** The group depends on its next voters from one answer before they know it. The same two disks, lost just after, are plainly its majority. `status` names the group as lost, and `remove --dead` doesn't cause this without `--lose-groups`. The operator can then [recover](../../decisions/old-disks/recovery.md) it from an old voter, at the risk of run 1.
 
 **Tests.** `TestAGroupOutlivesItsNextVotersOnceOneHasTakenItOver` is run 2, and is expected to fail. The story "a next voter takes a move over, and ends it with just one other" is run 1. In the protocol's model, old voters that go on without that owner lose a committed write: that is the mutant "a move is taken back without its owner".

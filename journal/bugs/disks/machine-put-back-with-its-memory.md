@@ -20,6 +20,11 @@ A step of the date doesn't tell them apart: a paused machine has one too. A coun
 
 The same runs, with a killed process in place of a paused one, cover a machine that was saved while its node was stopped. A far site that is put back can also [end its stream short](../causal/crashed-site-waits-for-absent-buddy.md) of a write that it had called saved.
 
+## Where the hypervisor helps
+
+Linux's vmclock device has such a counter. A node maps its page, and compares the count at the end of each turn, before frames and answers leave: 2.7 ns (`BenchmarkReadingTheGeneration`). On a change it starts again as after a power cut. The watermark names the count too, which covers a node that was stopped.
+A boot ID won't do, since it goes back with the memory, and VMGenID's event comes after the node has run. `TestANodeWhoseMachineIsRestoredAwaitsItsPeersWord` uses a file in the device's place. It has not been run under a hypervisor, and the unit's settings have only passed `systemd-analyze verify`.
+
 ## A partial fix, rejected on paper
 
 A node could take a leap of its date, or of its peers' time, for an unclean start. But a restored machine votes before its date is set, so the loss remains. And each pause by a hypervisor would stop the node's groups beside an absent voter, of which a city always has some.

@@ -22,9 +22,9 @@ type configured struct {
 	config state.Config
 }
 
-// StrandedWithout counts the groups that would never have a quorum again if a node's disk were retired too, and names a few.
-// It looks at this lane's voters, and at the entries in its shards, whose groups may have no voter in reach.
-func (rp *Repairer) StrandedWithout(node member.ID, done func(count int, some []state.Group)) {
+// StrandedWithout names the first groups that would never have a quorum again if a node's disk were retired too, and counts the rest.
+// It looks at this lane's voters, and at the entries in its shards, whose groups may have no voter in reach. So a node may count a group twice.
+func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Group, more int)) {
 	live := rp.unretired()
 	needs := func(config *state.Config) bool {
 		return !config.Quorum(func(voter state.VoterID) bool { return voter.Node != node && live(voter) }) && config.Quorum(live)
@@ -43,7 +43,7 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(count int, some []
 			})
 		}, func() {
 			rp.confirm(suspects, needs, func(names []state.Group) {
-				done(count-len(suspects)+len(names), names[:min(len(names), strandedNamed)])
+				done(names, count-len(suspects))
 			})
 		})
 	})

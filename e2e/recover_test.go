@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"tagalong/internal/tools/localtest"
+)
+
+func TestGroupsThatLoseTheirMajorityAreHeldBackAndThenRecovered(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, "near-6", "--placement", "static")
+	first := c.Names()[slices.IndexFunc(c.Names(), func(name string) bool { return c.Node(name).Kind == "edge" })]
+	const group, regional = "kv/a b", "n-r1"
+	before := c.MustCall(first, group, "add", addOne)
+	c.Move(group, first)
+	voters := c.Inspect(regional, group).Replicas
+	most := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return c.Node(name).Kind != "edge" })[:len(voters)/2+1]
+	awaitHealth(c)
+	if out := c.Must("recover", group); !strings.Contains(out, "is not lost") {
+		t.Errorf("a sound group: %s", out)
+	}
+
+	c.Fault("kill", most...)
+	wantFailure(t, c.Run("recover", group), "1 of 1 groups are not recovered")
+	last := most[len(most)-1]
+	for _, node := range most[:len(most)-1] {
+		c.Must("remove", "--dead", node)
+	}
+	wantRefusal(t, c.Do(regional, http.MethodPut, "/v1/members/"+last+"/standing", `{"standing":"removed","drained":true}`), http.StatusConflict, "conflict")
+
+	c.Fault("wipe", last)
+	c.Fault("start", last)
+	localtest.Eventually(t, func() error {
+		if out := c.Run("status").Stdout; !strings.Contains(out, "waiting with an empty store") || !strings.Contains(out, group) {
+			return fmt.Errorf("status says %s", out)
+		}
+		return nil
+	})
+	c.Must("remove", "--dead", "--lose-groups", last)
+	c.Must("drain", "--undo", last)
+	c.AwaitReady(last)
+
+	if out := c.Must("recover", "--all", "--dry-run"); !strings.Contains(out, "would be recovered: it goes on from version 1") {
+		t.Errorf("a dry run: %s", out)
+	}
+	wantUnavailable(t, c.Call(regional, group, "count", countIt, within(500)...))
+	c.Must("recover", "--all")
+	after := c.MustCall(last, group, "add", addOne)
+	wantJSON(t, after, `{"count":2}`)
+	for _, header := range []string{"Tagalong-Epoch", "Tagalong-Version"} {
+		was, _ := strconv.ParseUint(before.Header.Get(header), 10, 64)
+		if is, _ := strconv.ParseUint(after.Header.Get(header), 10, 64); is <= was {
+			t.Errorf("%s goes from %d to %d", header, was, is)
+		}
+	}
+	if out := c.Must("recover", "--all"); out != "No group is lost.\n" {
+		t.Errorf("a second run: %s", out)
+	}
+	localtest.Eventually(t, func() error {
+		if out := c.Run("status").Stdout; strings.Contains(out, "will never answer") {
+			return fmt.Errorf("status says %s", out)
+		}
+		return nil
+	})
+}

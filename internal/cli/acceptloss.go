@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"tagalong/internal/server"
+)
+
+func init() { register(acceptLossCommand) }
+
+func acceptLossCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "accept-loss STAMP DATA...",
+		GroupID: groupOperate,
+		Short:   "Go on from nodes' folders that were put back to an earlier state",
+		Long: `Go on from nodes' folders that were put back to an earlier state, and lose the writes since.
+
+Stop every node, and run this on each folder that was put back. STAMP is a word of your choice that you have never used before,
+such as the date and time. Give all folders the same one: only nodes with the same stamp connect.
+A node that was not put back must not be stamped. Start it with an empty folder and a join token.`,
+		Example: "  tagalong accept-loss 2030-01-31T09:00 /var/lib/tagalong",
+		Args:    operands(2, -1),
+		RunE: func(cmd *cobra.Command, args []string) (failures error) {
+			for _, dir := range args[1:] {
+				err := server.AcceptLoss(args[0], dir)
+				if failures = errors.Join(failures, err); err == nil {
+					printf(cmd, "%s is stamped.\n", printable(dir))
+				}
+			}
+			return failures
+		},
+	}
+}

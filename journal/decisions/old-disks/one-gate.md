@@ -1,0 +1,33 @@
+# One gate retires a disk
+
+## The problem
+
+There were four ways to retire a disk, and [only one was checked](../../bugs/disks/unchecked-retirements-lose-groups.md). A check at each would leave the fifth open. But a wiped node must still come back unaided and soon, while some edges are out.
+
+## The choice
+
+The root has one function that ends a disk, and it needs a regional's judgement. A node with an empty store asks the root's owner, again and again, and that regional both counts and writes.
+
+| option | why not |
+| --- | --- |
+| The joiner counts for itself | An edge would need a connection to every node, and a stolen one could have all regionals read their directories at will |
+| The root counts within its write | It knows only the shards, and not the groups |
+| Refuse while any fellow voter is out | One always is, so no disk could be replaced. The count goes by retired disks, and takes an absent one for sound |
+| Take a retired disk back if it returns | Its peers have stopped waiting for its word, so it may have missed being a witness |
+| Hold a node that has only been refused as an ordinary member | It answers probes, so its groups that could be repaired never are. It now plays dead |
+
+So of two edges that start without their volumes, the first is retired and the second held. The groups keep a majority, though not the first edge's replica.
+
+## What it costs
+
+Each judgement has every node read its voters, and every regional its part of the directory, beside their turns.
+
+A judgement used to lapse at any change of a member, which a rolling upgrade makes all the time. It now lapses only when another disk is retired. Joins queue at one regional, or each of a domain's would overtake the others.
+A first version took over 10 s for eleven joins beside two absent edges, in the simulator. It asked each absent node twice, and waited for every node to hear of each join. A node that is known to be down is now asked once, and a join waits for nobody.
+To judge all waiting joins in one count would be faster still. It was not built, since the fifth release can't count for a set of disks.
+
+A node that answers but can't get the news held a removal up for good, which a story of minted names showed once drained nodes passed the gate too. After 2 s it now counts as out.
+
+## What it can't see
+
+A group whose directory entry and replicas are all out of reach. And an entry that is behind its group can hold a node for nothing, until the group has published its move.
