@@ -1,6 +1,6 @@
-# Calls that overlap as a cut begins leave a session that no entry serves
+# Calls that overlapped as a cut began left a session that no entry serves
 
-**Open. Found by** a developer (a model), as hundreds of `session_behind` in [a crowd's run](../../decisions/overload/crowd-in-an-outage.md).
+**Found by** a developer (a model), as hundreds of `session_behind` in [a crowd's run](../../decisions/overload/crowd-in-an-outage.md).
 
 **How it shows.** We played `flaky`, seed 42001, on four cores. At 3,000 calls a second no call was refused. At 13,000, far past what those cores take, 384 of 397,446 got `session_behind`, and 507 with the fourth release. Nearly all came in the 15 s after one edge began to answer `local`.
 
@@ -9,6 +9,7 @@ One token then names a commit that the cut-off site lacks, and the other names t
 
 **Wrong guess.** That the client stayed tied to the site. It tries every entry.
 
-**Not built.** A client could drop the second of two such answers, and repeat that call on the first one's side. For a write, that makes one request run on both sides of a cut, which is what [sends readers back](../causal/reader-goes-back-beside-a-retried-put.md). We prefer the refusal. For reads it would be safe, in three clients, but would mend only a part.
+**Fix.** A client drops the second of two such answers, and repeats that call on the first one's side. We had refused that while sites kept logs, since one request that ran on both sides of a cut [sent readers back](../causal/reader-goes-back-beside-a-retried-put.md). Both runs now have one stamp.
+A write that only the owner runs may be the second answer. Its repeat is then refused at the site, and it ends with its outcome unknown, though the session goes on being served.
 
-**Test.** `TestCallsThatOverlapAsACutBeginsLeaveASessionThatSomeEntryServes` is expected to fail.
+**Test.** `TestCallsThatOverlapAsACutBeginsLeaveASessionThatSomeEntryServes`, and the conformance story "answers from both sides of a cut leave a session that one side serves".

@@ -19,6 +19,8 @@ A regional's word puts the node in doubt. An edge's makes every caller's time co
 | the nearest node, as now | 22.7 | 98.9 | 99.57 | 22.2 |
 | the nearest of another domain | 28.9 | 70.0 | 94.53 | 24.3 |
 
+**Third fix.** A new client took its time from its first entry, so it lagged by exactly that entry's freeze. It now [sends none until two nodes have told it](../../decisions/clients/clients-in-a-cut.md#a-new-clients-time).
+
 **What else was tried or weighed.**
 
 | way | outcome |
