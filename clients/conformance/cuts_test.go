@@ -109,6 +109,20 @@ func staleIDs(c *city) {
 	}
 }
 
+// The first client's clock was ahead, and the second has no session. Only its IDs can put its write last.
+func successorsWriteStands(c *city) {
+	g, phones := cutOff(c, 1)
+	id := lastIDOf(time.Now().Add(9 * time.Second))
+	equal(c, "saved", phones[0].startWith(g, "put", puttingLocal("old"), timeout, id).reply().saved, "local")
+	next := c.attach(nil, "e4")
+	next.startWith(g, "put", "refused", timeout, id).fails("function_error")
+	next.call(g, "put", puttingLocal("new"))
+	c.Fault("heal")
+	phones[0].do("flush")
+	phones[0].call(g, "add", one) // which sees all that the owner has
+	equal(c, "the key", phones[0].call(g, "get", localKey).text, value("new"))
+}
+
 func closeWithUnsaved(c *city) {
 	g, phones := cutOff(c, 1)
 	putLocally(phones[0], g, "unsaved")
