@@ -1,4 +1,4 @@
-// The test kit for Tagalong functions. It runs them in the real sandbox, with no cluster, from Vitest or any other runner.
+// The test kit for Tagalong functions. It runs them in the real sandbox, with no cluster.
 //
 // A World keeps the platform's rules for access, atomic calls, limits, expiry, messages, requests, timers and migrations.
 // It has one replica of each group, and its clock moves only when told to. Its randomness is the same in every run.

@@ -65,6 +65,18 @@ export const cases: Record<string, () => unknown> = {
     new TextDecoder("latin1").decode(bytes(0xe9)),
     attempt(() => new TextDecoder("nonsense")),
   ],
+  // UTF-8 takes a short way where it can.
+  oddBytes() {
+    const odd = [0, 0x25, 0x41, 0x80, 0xa0, 0xbb, 0xbf, 0xc0, 0xc3, 0xe2, 0xed, 0xef, 0xf0, 0xf4];
+    const decoder = new TextDecoder();
+    return odd.flatMap((a) =>
+      odd.flatMap((b) =>
+        [0x41, 0x80, 0xbf].map((c) => decoder.decode(bytes(9, a, b, c, 0x80).subarray(1, 4 + (a >> 4 === 15 ? 1 : 0)))),
+      ),
+    );
+  },
+  encodeAnything: () =>
+    [undefined, null, 7, "", "%u0041%41+", "\udc00\ud800"].map((text) => [...new TextEncoder().encode(text as string)]),
   stream() {
     const decoder = new TextDecoder();
     return [decoder.decode(bytes(0xe2, 0x82), { stream: true }), decoder.decode(bytes(0xac))];
