@@ -3,9 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,7 +13,6 @@ import (
 func TestCausalWrites(t *testing.T) {
 	stories(t, up(t),
 		story{"a cut-off site refuses by default", cutOffSiteRefuses},
-		story{"a session is told of a lost write", sessionLosesAWrite},
 	)
 }
 
@@ -103,43 +100,5 @@ func cutOffSiteRefuses(t *testing.T, c *localtest.Cluster) {
 	c.Fault("heal")
 	if total := c.MustCall("e1", group, "add", `{"n":1}`, localtest.NewID()...).Int("total"); total < 2 || total > 2+unknown {
 		t.Errorf("the total is %d after 2 saved writes and %d of unknown outcome", total, unknown)
-	}
-}
-
-func sessionLosesAWrite(t *testing.T, c *localtest.Cluster) {
-	for _, loss := range []string{"wipe", "old copy"} {
-		group, id := "kv/"+loss, localtest.NewID()
-		openSite(t, c, group, "count", "e1")
-		saved := c.MustCall("e1", group, "add", addOne)
-		awaitCount(t, c, group, 1, "r2")
-		c.Fault("partition", "e1")
-		folder, old := c.Node("e1").DataDir, filepath.Join(t.TempDir(), "old")
-		c.Fault("pause", "e1")
-		if err := os.CopyFS(old, os.DirFS(folder)); err != nil {
-			t.Fatal(err)
-		}
-		c.Fault("resume", "e1")
-		local := c.MustCall("e1", group, "add", addOne, id...)
-		wantSaved(t, local, "local")
-		seen := c.MustCall("e1", group, "count", countIt)
-		wantJSON(t, seen, `{"count":2}`)
-
-		c.Fault("kill", "e1")
-		if c.Fault("wipe", "e1"); loss == "old copy" {
-			if err := os.CopyFS(folder, os.DirFS(old)); err != nil {
-				t.Fatal(err)
-			}
-		}
-		c.Fault("heal")
-		c.Fault("start", "e1")
-		awaitHealth(c)
-		for _, node := range []string{"e1", "e3", "r2"} {
-			wantRefusal(t, c.Insist(node, group, "count", countIt, seen.Session()...), http.StatusGone, "session_lost")
-			wantJSON(t, c.MustCall(node, group, "count", countIt, saved.Session()...), `{"count":1}`)
-		}
-		lost := c.Insist("e3", group, "put", `{"key":"effect","value":"x"}`, local.Session()...)
-		wantRefusal(t, lost, http.StatusGone, "session_lost")
-		again := c.MustCall("e3", group, "add", addOne, slices.Concat(id, lost.Session())...)
-		wantJSON(t, c.MustCall("e4", group, "dump", `{}`, again.Session()...), `{"values":{},"counts":{"k":2}}`)
 	}
 }

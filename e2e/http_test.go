@@ -236,17 +236,15 @@ func causalMerges(t *testing.T, c *localtest.Cluster) {
 	c.Fault("partition", "e1", "e2")
 	var cutOff localtest.Response
 	for _, site := range sites {
-		c.MustCall(site, group, "add", addOne)
-		cutOff = c.MustCall(site, group, "put", `{"key":"winner","value":"`+site+`"}`)
+		cutOff = c.MustCall(site, group, "put", `{"key":"local/winner","value":"`+site+`"}`, localtest.NewID()...)
 	}
 	if saved := cutOff.Header.Get("Tagalong-Saved"); saved != "local" {
 		t.Errorf("a cut-off site's write is saved %q", saved)
 	}
 	wantUnavailable(t, c.Call("e3", group, "dump", `{}`, append(cutOff.Session(), within(500)...)...))
 	c.Fault("heal")
-	awaitCount(t, c, group, 3, c.Names()...)
 	localtest.Eventually(t, func() error {
-		want := c.MustCall("e1", group, "dump", `{}`).Body
+		const want = `{"values":{"local/winner":"e1"},"counts":{}}`
 		for _, node := range c.Names() {
 			if err := sameJSON(c.MustCall(node, group, "dump", `{}`).Body, want); err != nil {
 				return err

@@ -153,6 +153,7 @@ type Effect struct {
 	At     int64 // Unix milliseconds
 	To     call.Group
 	Method string
+	Stamp  [24]byte // of a put or a delete of a local key. The node fills it in, after the run
 }
 
 // Counter reads the bytes of a counter: eight bytes, little-endian. Anything else counts as zero.

@@ -65,7 +65,7 @@ func (r *replica) readAlone(q *Request, job *invoke.Job) {
 		if a.Result, a.Shareable = outcome.Result, outcome.Shareable; outcome.Err != nil {
 			a.Err = r.Header.Requests.Excuse(r, q.Call.ID, outcome.Err)
 		}
-		r.afterSheet(func() { q.Done(a) })
+		r.answerOnceSynced(q)
 	}
 	if outcome, finished := k.invoker.Try(job, view); finished {
 		k.invoker.Release(job)

@@ -2,7 +2,6 @@ package copies
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -48,7 +47,7 @@ func (r *replica) writeLocally(q *Request, job *invoke.Job) {
 		} else if q.forOwner = !r.answerLocally(q, job, &run); q.forOwner {
 			r.refuse(q)
 		} else {
-			r.afterSheet(func() { q.Done(&q.answer) })
+			r.answerOnceSynced(q)
 		}
 	}
 	if run, finished := k.invoker.Try(job, r); finished {
@@ -77,9 +76,9 @@ func (r *replica) answerLocally(q *Request, job *invoke.Job, run *function.Outco
 		settled = c.Order.GivenUp && err != nil && err.Code != call.OutOfTurn || c.Order.CallOff && err == nil
 	}
 	if record == nil && err == nil && !settled {
-		var winning []function.Effect
-		winning, err = request.Admit(keys, run.Effects[0], k.invoker.LatestID())
-		if err != nil && err.Code != call.StaleID || !c.ID.OfThisEra(keys) || err == nil && !r.addToSheet(c.ID, request.Digest, job, run.Result, winning) {
+		var wins bool
+		wins, err = request.Admit(keys, &run.Effects[0], k.invoker.LatestID())
+		if err != nil && err.Code != call.StaleID || !c.ID.OfThisEra(keys) || err == nil && !r.addToSheet(c.ID, request.Digest, job, run, wins) {
 			return false
 		}
 	}
@@ -103,10 +102,10 @@ func (r *replica) takesWritesOf(functionVersion uint64) bool {
 }
 
 // addToSheet reports false if there is no room. A given-up write that has won nothing still counts, so that its ID is handed in.
-func (r *replica) addToSheet(id state.RequestID, digest uint64, job *invoke.Job, result []byte, winning []function.Effect) bool {
+func (r *replica) addToSheet(id state.RequestID, digest uint64, job *invoke.Job, run *function.Outcome, wins bool) bool {
 	var w *state.SheetWrite
-	if len(winning) > 0 {
-		w = &state.SheetWrite{ID: id, Digest: digest, Cause: state.Cause{Method: job.Method, Caller: job.Caller}, Result: slices.Clone(result), Effect: winning[0]}
+	if wins {
+		w = &state.SheetWrite{ID: id, Digest: digest, Cause: state.Cause{Method: job.Method, Caller: job.Caller}, Result: run.Result, Effect: run.Effects[0]}
 		if !r.hasRoomFor(w) {
 			return false
 		}

@@ -159,13 +159,36 @@ func (r *replica) shownMarks() session.SheetMarks {
 	return nil
 }
 
-// afterSheet does something once all that the site shows is on its disk.
-func (r *replica) afterSheet(then func()) {
-	if s := r.keeper.sheets[r.group]; s != nil && s.synced > r.keeper.Synced() && !mutant.On("a site shows an unsynced sheet") {
-		r.keeper.Await(s.synced, then)
-	} else {
-		then()
+// unsynced is an answer that waits for its sheet's sync.
+type unsynced struct{ request *Request }
+
+func (u *unsynced) end(a *route.Answer) {
+	if q := u.request; q != nil {
+		u.request = nil
+		q.Done(a)
 	}
+}
+
+// answerOnceSynced sends a request's answer once all that the site shows is on its disk.
+func (r *replica) answerOnceSynced(q *Request) {
+	k := r.keeper
+	s := k.sheets[r.group]
+	if s == nil || s.synced <= k.Synced() || mutant.On("a site shows an unsynced sheet") {
+		q.Done(&q.answer)
+		return
+	}
+	u := &unsynced{q}
+	k.unsynced = append(k.unsynced, u)
+	k.Await(s.synced, func() { u.end(&q.answer) })
+}
+
+func (k *Keeper) tickUnsynced(u *unsynced) (more bool) {
+	if q := u.request; q != nil && (k.Now() >= q.arrived+q.Timeout || q.Eviction.Due()) {
+		a := route.Refusal(call.Timeout, "the disk of %s has yet to sync the writes that it has taken in a cut", k.Links.Name(k.Self))
+		a.Err.MaybeApplied = q.Writes
+		u.end(a)
+	}
+	return u.request != nil
 }
 
 // review follows a change of the copy.

@@ -23,6 +23,7 @@ func (s *Server) handIn(g *group, c *route.Call, sheet *state.Sheet) {
 		s.replyAfterRead(g, c, core.Committed, s.answer(g))
 	case g.Header.Level != call.Causal || s.Invoker.LocalKeys(g.Group, sheet.FunctionVersion) == "" || !sheet.Fits(&g.Header, g.Keys()):
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "the sheet no longer fits %q", g.Group))
+	case s.answerIfFeedIsFull(g, c):
 	default:
 		d := g.Draft()
 		s.feeder.Leap(g.Replica, d)

@@ -11,8 +11,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// stamp puts the stamps of a causal write into its draft, and leaves in the run the effects that are to be applied.
-// If the write may not be, it answers the call, and reports false.
+// stamp gives a causal write's effects their stamps. If the write may not be, it answers the call, and reports false.
 func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft, run *function.Outcome) bool {
 	if c.Op == route.Migrate { // which begins an era
 		return true
@@ -28,11 +27,10 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	now, doubt := s.Health.Time().UnixMilli(), s.Health.TimeDoubt()
 	if doubt != "" {
 		now = 0 // a raised stamp needs no date, and a wrong one would lock its key
-	} else if jumps := s.Health.Generation(); jumps > 0 && !mutant.On("a stamp stays ahead after a jump") {
-		d.ForgiveJumps(jumps, now, s.Invoker.LatestID())
+	} else if s.Health.Generation() > 0 && !mutant.On("a stamp stays ahead after a jump") {
+		d.ForgiveJump(&request, run.Effects, s.Invoker.LatestID())
 	}
-	var err *call.Error
-	switch run.Effects, err = d.Stamp(&request, run, now, s.Invoker.LatestID()); {
+	switch err := request.Stamp(d, run, now, s.Invoker.LatestID()); {
 	case err == nil:
 		return true
 	case err.Code == call.BadRequest && doubt != "":

@@ -25,7 +25,7 @@ func (l *Lane) flush(req *call.Request, token session.Token, began time.Duration
 		return true
 	}
 	if l.Links.Version() < version.Fourth { // which has no sheets
-		done(call.Reply{Result: []byte("{}"), Session: req.Session})
+		done(call.Reply{Result: []byte("{}"), Session: req.Session, Node: l.Links.Name(l.Self)})
 		return true
 	}
 	place, full := l.takePlace(req.Group, req.Caller.Player())

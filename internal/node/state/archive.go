@@ -146,7 +146,7 @@ func (a *Archive) Part(keys Keys, from string) *Archive {
 		switch {
 		case bytes.HasPrefix(key, []byte(dueKeys)), undoneRecord(lastImport, key, value):
 		case room.take(len(key) + len(value)):
-			part.Keys = append(part.Keys, Change{Key: string(key), Value: bytes.Clone(value)})
+			part.Keys = append(part.Keys, Change{Key: string(key), Value: unstamped(key, value)})
 		default:
 			part.Next = string(key)
 		}

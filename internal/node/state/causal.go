@@ -26,7 +26,7 @@ func wellFormedCausal(key string, value []byte) bool {
 	case stallKeys:
 		var s Stall
 		return wire.Decode(value, &s) == nil && key == stallKey(s.Stream) && s.Attempts > 0
-	case barriersKey, stampKeys, mergedKeys, recentKeys:
+	case barriersKey, tombstoneKeys, mergedKeys, recentKeys:
 		return wellFormedStamped(key, value)
 	case lineageKey:
 		return wire.Decode(value, new(restored)) == nil

@@ -140,9 +140,9 @@ func (d *Draft) Expire(now int64) (timers []string) {
 			d.retryIfDue(Group(to), now)
 			continue
 		}
-		if strings.HasPrefix(key, stampKeys) {
+		if strings.HasPrefix(key, tombstoneKeys) {
 			d.delete(entry)
-			d.forgetStamp(key, now)
+			d.forgetTombstone(key)
 			continue
 		}
 		if key == importKey {

@@ -142,7 +142,7 @@ func (d *Draft) clear(from string, exact bool) (next string) {
 			d.unrecord(RequestID(key))
 		case strings.Contains(mailKinds, kind) && !exact: // or other groups would take its new messages for repeats
 		case strings.Contains(keptKinds, kind) && !exact: // only an operator gives those up
-		case kind == dueKeys && strings.HasPrefix(key[len(dueKeys)+8:], stampKeys): // stamps stay
+		case kind == dueKeys && strings.HasPrefix(key[len(dueKeys)+8:], tombstoneKeys): // stamps stay
 		case strings.Contains(dueKeys+countKinds+keptKinds, kind):
 			d.delete(key)
 		default:

@@ -18,10 +18,10 @@ import (
 // and a group need remember no more of it than that number.
 
 const (
-	barriersKey = streamKeys + "s"
-	stampKeys   = streamKeys + "t" // a function's key
-	mergedKeys  = streamKeys + "h" // a sheet's name: its Count, when it was last merged
-	recentKeys  = streamKeys + "i" // a place in a ring: one of the mergedKeys
+	barriersKey   = streamKeys + "s"
+	tombstoneKeys = streamKeys + "t" // a function's key that is gone: its stamp
+	mergedKeys    = streamKeys + "h" // a sheet's name: its Count, when it was last merged
+	recentKeys    = streamKeys + "i" // a place in a ring: one of the mergedKeys
 
 	sheetsRemembered = 1024
 )
@@ -39,7 +39,6 @@ type barriers struct {
 	floor    stamp
 	handedIn int64  // the latest date of an ID that a merged sheet has answered
 	earlier  int64  // the latest of an ID that may have run in an earlier era
-	jumps    uint64 // of the time, that the stamps allow for
 	sheets   uint64 // that have been merged
 }
 
@@ -52,7 +51,6 @@ func (b *barriers) Code(c *wire.Coder) {
 	copy(b.floor[:], floor)
 	wire.Int(c, &b.handedIn)
 	wire.Int(c, &b.earlier)
-	wire.Uint(c, &b.jumps)
 	wire.Uint(c, &b.sheets)
 }
 
@@ -93,10 +91,10 @@ func (r *Requests) LetsGivenUpRun(keys Keys, id RequestID) bool {
 
 // wellFormedStamped is wellFormed for the keys above.
 func wellFormedStamped(key string, value []byte) bool {
-	switch key[:len(stampKeys)] {
+	switch key[:len(tombstoneKeys)] {
 	case barriersKey:
 		return key == barriersKey && wire.Decode(value, new(barriers)) == nil
-	case stampKeys:
+	case tombstoneKeys:
 		return len(value) == len(stamp{})
 	case recentKeys:
 		return len(value) == len(mergedKey(SheetName{})) && string(value[:len(mergedKeys)]) == mergedKeys
@@ -234,10 +232,11 @@ func (d *Draft) MergeSheet(s *Sheet) {
 func (d *Draft) MergeWrite(s *Sheet, w *SheetWrite) {
 	own, h := stampOf(w.ID, w.Digest), &d.Header
 	if last, _ := stampOfKey(d, w.Effect.Key); own.above(last) || mutant.On("the last merge wins") {
-		d.setStamp(&w.Effect, own, 0)
-		d.Apply([]function.Effect{w.Effect}, 0)
+		effects := []function.Effect{w.Effect}
+		effects[0].Stamp = own
+		d.Apply(effects, 0)
 		h.Version, h.FunctionVersion = h.Version+1, s.FunctionVersion
-		d.endStep(w.Cause, s.FunctionVersion, []function.Effect{w.Effect})
+		d.endStep(w.Cause, s.FunctionVersion, effects)
 	}
 	if !h.Requests.expired(w.ID) && !h.Requests.Taken(d, w.ID) && !mutant.On("a sheet leaves no records") {
 		d.Record(w.ID, Record{

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"tagalong/internal/call"
@@ -15,7 +16,7 @@ import (
 //
 //   - A portable write is stamped by its request alone, so every node that runs it does exactly the same. Only those may go on a sheet.
 //   - Any other runs only at the owner, and is stamped above what it replaces.
-//   - A key's stamp never falls. Once the key is gone, the stamp stays until it is StampLasts old, and is then folded into the group's floor.
+//   - A key's stamp never falls. It is stored with the value. Once that is gone, it stays as a tombstone until it is StampLasts old, and is then folded into the group's floor.
 //     An absent key with no stamp counts as deleted at the floor. A present one was written before there were stamps, and any stamp beats it.
 //
 // See journal/decisions/bounded-and-causal/writes-in-a-cut.md.
@@ -65,10 +66,14 @@ func (s stamp) raisedAbove(other stamp) stamp {
 
 // stampOfKey gives the stamp that a write of a function's key must beat, and whether that is only the floor.
 func stampOfKey(keys Keys, key string) (_ stamp, floored bool) {
-	if stored, ok := keys.Get(stampKeys + key); ok {
-		return stamp(stored), false
+	stored, present := keys.Get(valueKeys + key)
+	if it, _ := decodeItem(stored); it.stamp != (stamp{}) {
+		return it.stamp, false
 	}
-	if _, present := keys.Get(valueKeys + key); present {
+	if tombstone, ok := keys.Get(tombstoneKeys + key); ok {
+		return stamp(tombstone), false
+	}
+	if present {
 		return stamp{}, false
 	}
 	if mutant.On("an absent key has no floor") {
@@ -137,22 +142,22 @@ func endFrom(put *function.Effect, date int64) int64 {
 	return date + min(put.N, endOfTime)
 }
 
-// Admit holds a portable run's effect against a state's stamps, and gives it with its final end. Latest is the highest date that an ID may have now.
+// Admit holds a portable run's effect against a state's stamps, and gives it its stamp and its final end. Latest is the highest date that an ID may have now.
 // A write that was given up is never stale: it may be on a sheet, so it does now what a merge of that would do later, which may be nothing.
-func (r *Request) Admit(keys Keys, effect function.Effect, latest int64) (winning []function.Effect, _ *call.Error) {
+func (r *Request) Admit(keys Keys, effect *function.Effect, latest int64) (wins bool, _ *call.Error) {
 	own := stampOf(r.ID, r.Digest)
 	if own.date() > latest && !mutant.On("an ID may be far ahead") {
-		return nil, call.Errorf(call.BadRequest, "the request ID would stamp a key, and is over %d s ahead of the cluster's clock", MaxStampLead/1000)
+		return false, call.Errorf(call.BadRequest, "the request ID would stamp a key, and is over %d s ahead of the cluster's clock", MaxStampLead/1000)
 	}
 	// An equal stamp is left of a request that an import has undone.
 	if last, _ := stampOfKey(keys, effect.Key); last.above(own) && !mutant.On("a stale write wins") {
 		if r.GivenUp || mutant.On("a stale write just loses") {
-			return nil, nil
+			return false, nil
 		}
-		return nil, staleID(effect.Key, last)
+		return false, staleID(effect.Key, last)
 	}
-	effect.At = endFrom(&effect, own.date())
-	return []function.Effect{effect}, nil
+	effect.At, effect.Stamp = endFrom(effect, own.date()), own
+	return true, nil
 }
 
 func staleID(key string, last stamp) *call.Error {
@@ -161,21 +166,21 @@ func staleID(key string, last stamp) *call.Error {
 	return err
 }
 
-// Stamp stores the stamps of a run at the owner, and gives the effects that are then to be applied. After an error the draft must be dropped.
-func (d *Draft) Stamp(r *Request, run *function.Outcome, now, latest int64) ([]function.Effect, *call.Error) {
+// Stamp gives their stamps to the effects of a run at the owner. It drops that of a given-up write which has lost.
+func (r *Request) Stamp(keys Keys, run *function.Outcome, now, latest int64) *call.Error {
 	if !r.Portable(run) {
-		return run.Effects, d.stampRaised(r, run.Effects, now, latest)
+		return r.stampRaised(keys, run.Effects, now, latest)
 	}
-	effects, err := r.Admit(d, run.Effects[0], latest)
-	for i := range effects {
-		d.setStamp(&effects[i], stampOf(r.ID, r.Digest), latest)
+	wins, err := r.Admit(keys, &run.Effects[0], latest)
+	if !wins {
+		run.Effects = nil
 	}
-	return effects, err
+	return err
 }
 
 // stampRaised gives all keys one stamp, so that a sheet's write comes wholly before or wholly after. The exception is a player's own key:
 // it goes by the player's IDs alone, so that the player's next write in a cut is sure to beat it.
-func (d *Draft) stampRaised(r *Request, effects []function.Effect, now, latest int64) *call.Error {
+func (r *Request) stampRaised(keys Keys, effects []function.Effect, now, latest int64) *call.Error {
 	date, dated := r.date()
 	own, raised := stamp{}, stampAt(now)
 	if dated = dated && date <= latest; dated {
@@ -193,7 +198,7 @@ func (d *Draft) stampRaised(r *Request, effects []function.Effect, now, latest i
 		if !r.covers(e) {
 			continue
 		}
-		last, _ := stampOfKey(d, e.Key)
+		last, _ := stampOfKey(keys, e.Key)
 		if keepsOwn(e.Key) && last.above(own) {
 			return staleID(e.Key, last)
 		}
@@ -203,9 +208,9 @@ func (d *Draft) stampRaised(r *Request, effects []function.Effect, now, latest i
 	}
 	for i := range effects {
 		if e := &effects[i]; r.covers(e) && keepsOwn(e.Key) {
-			d.setStamp(e, own, latest)
+			e.Stamp = own
 		} else if r.covers(e) {
-			d.setStamp(e, raised, latest)
+			e.Stamp = raised
 		}
 	}
 	return nil
@@ -215,47 +220,57 @@ func (d *Draft) stampRaised(r *Request, effects []function.Effect, now, latest i
 func (d *Draft) StampChanges(prefix string, now int64) {
 	var effects []function.Effect
 	for _, ch := range d.Changes() {
-		if key, isValue := ch.ValueKey(); isValue && ch.Deleted {
+		key, isValue := ch.ValueKey()
+		switch e := EntryOf(ch.Value, !ch.Deleted); {
+		case !isValue || !strings.HasPrefix(key, prefix):
+		case ch.Deleted:
 			effects = append(effects, function.Effect{Op: function.Delete, Key: key})
-		} else if isValue {
-			effects = append(effects, function.Effect{Op: function.Put, Key: key})
+		default:
+			effects = append(effects, function.Effect{Op: function.Put, Key: key, Kind: e.Kind, Value: e.Bytes, At: e.Expires})
 		}
 	}
-	_ = d.stampRaised(&Request{Prefix: prefix}, effects, now, now) // which refuses only a player, or an add
-}
-
-// setStamp comes before its effect is applied. The index of due keys has the stamps whose keys may be gone: an ended put leaves nothing either.
-func (d *Draft) setStamp(e *function.Effect, s stamp, by int64) {
-	key := stampKeys + e.Key
-	old, existed := d.Get(key)
-	var last stamp
-	copy(last[:], old)
-	if d.change(Change{Key: key, Value: s[:]}, old, existed); existed {
-		d.unschedule(last.lastsUntil(), key)
-	}
-	if e.Op == function.Delete || entryOf(e).Ended(by) {
-		d.schedule(s.lastsUntil(), key)
+	_ = (&Request{Prefix: prefix}).stampRaised(d, effects, now, now) // which refuses only a player, or an add
+	for i := range effects {
+		d.overwrite(d.open(valueKeys+effects[i].Key), &effects[i], 0)
 	}
 }
 
-// orphanStamp follows the removal of a causal group's value, whatever its cause.
-func (d *Draft) orphanStamp(valueKey string) {
-	key := stampKeys + valueKey[len(valueKeys):]
-	if stored, ok := d.Get(key); ok {
-		d.schedule(stamp(stored).lastsUntil(), key)
+// unstamped copies a key's stored value for an archive.
+func unstamped(key, stored []byte) []byte {
+	if it, _ := decodeItem(stored); bytes.HasPrefix(key, []byte(valueKeys)) && it.stamp != (stamp{}) {
+		it.stamp = stamp{}
+		return it.encode()
+	}
+	return bytes.Clone(stored)
+}
+
+func tombstoneOf(valueKey string) string { return tombstoneKeys + valueKey[len(valueKeys):] }
+
+// setTombstone keeps the stamp of a value that is gone, if it had one.
+func (d *Draft) setTombstone(valueKey string, s stamp) {
+	if s != (stamp{}) {
+		d.dropTombstone(valueKey)
+		d.change(Change{Key: tombstoneOf(valueKey), Value: slices.Clone(s[:])}, nil, false)
+		d.schedule(s.lastsUntil(), tombstoneOf(valueKey))
 	}
 }
 
-// forgetStamp takes a key of the index whose time has come.
-func (d *Draft) forgetStamp(key string, now int64) {
+func (d *Draft) dropTombstone(valueKey string) {
+	key := tombstoneOf(valueKey)
+	if old, ok := d.Get(key); ok {
+		until := stamp(old).lastsUntil()
+		d.change(Change{Key: key, Deleted: true}, old, true)
+		d.unschedule(until, key)
+	}
+}
+
+// forgetTombstone takes a key of the index whose time has come.
+func (d *Draft) forgetTombstone(key string) {
 	stored, ok := d.Get(key)
 	if !ok {
 		return
 	}
 	forgotten := stamp(stored)
-	if _, present := d.Get(valueKeys + key[len(stampKeys):]); present || forgotten.lastsUntil() > now {
-		return
-	}
 	if b := barriersOf(d); forgotten.above(b.floor) {
 		b.floor = forgotten
 		d.setBarriers(&b)
@@ -263,29 +278,26 @@ func (d *Draft) forgetStamp(key string, now int64) {
 	d.delete(key)
 }
 
-// ForgiveJumps lowers the stamps that a wrong time has left in the future, once an operator has put the time back.
-// It begins an era, since a sheet relies on stamps that never fall.
-func (d *Draft) ForgiveJumps(jumps uint64, now, latestID int64) {
-	b := barriersOf(d)
-	if jumps <= b.jumps {
-		return
-	}
-	var ahead []function.Effect
-	d.Scan(stampKeys, after(stampKeys), func(key, stored []byte) bool {
-		if stamp(stored).date() > latestID {
-			ahead = append(ahead, function.Effect{Op: function.Delete, Key: string(key[len(stampKeys):])})
+// ForgiveJump takes from a run's keys the stamps that a wrong time has left far in the future, where no ID could beat them.
+// That begins an era, since a sheet relies on stamps that never fall.
+func (d *Draft) ForgiveJump(r *Request, effects []function.Effect, latest int64) {
+	const farAhead = 60_000
+	for i := range effects {
+		if !r.covers(&effects[i]) {
+			continue
 		}
-		return true
-	})
-	lowered := stampAt(now - MaxStampLead)
-	for i := range ahead {
-		d.setStamp(&ahead[i], lowered, now)
-	}
-	lowers := len(ahead) > 0
-	if b.jumps = jumps; b.floor.date() > now-StampLasts {
-		b.floor, lowers = stampAt(now-StampLasts), true
-	}
-	if d.setBarriers(&b); lowers {
-		d.BeginEra(latestID)
+		if last, _ := stampOfKey(d, effects[i].Key); last.date() <= latest+farAhead {
+			continue
+		}
+		old := d.open(valueKeys + effects[i].Key)
+		if old.stamp = (stamp{}); old.existed {
+			d.save(old, old.item)
+		}
+		d.dropTombstone(old.key)
+		if b := barriersOf(d); b.floor.date() > latest {
+			b.floor = stampAt(latest - MaxStampLead - StampLasts)
+			d.setBarriers(&b)
+		}
+		d.BeginEra(latest)
 	}
 }

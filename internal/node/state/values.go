@@ -20,16 +20,22 @@ type Values struct {
 
 // item is an entry as it is stored: its kind, negated, unless it is plain; its expiry; its bytes; and any tally.
 // The first two are varints, and an expiry is never negative. A renewed counter begins with renewedMark and its firstEnd.
+// Before all that, a local key has stampMark and its stamp.
 type item struct {
 	entry.Entry
+	stamp    stamp
 	tally    []byte
 	firstEnd int64 // is only passed on, like the tally
 }
 
-const renewedMark = -8
+const renewedMark, stampMark = -8, -9
 
 func decodeItem(stored []byte) (it item, ok bool) {
 	first, n := binary.Varint(stored)
+	if n > 0 && first == stampMark && len(stored) > n+len(it.stamp) {
+		it.stamp, stored = stamp(stored[n:]), stored[n+len(it.stamp):]
+		first, n = binary.Varint(stored)
+	}
 	if n > 0 && first == renewedMark {
 		stored = stored[n:]
 		if it.firstEnd, n = binary.Varint(stored); n <= 0 || it.firstEnd <= 0 {
@@ -55,7 +61,12 @@ func decodeItem(stored []byte) (it item, ok bool) {
 }
 
 func (it item) encode() []byte {
-	stored := make([]byte, 0, 8+len(it.Bytes)+len(it.tally))
+	var stored []byte
+	if size := 8 + len(it.Bytes) + len(it.tally); it.stamp == (stamp{}) {
+		stored = make([]byte, 0, size)
+	} else {
+		stored = append(binary.AppendVarint(make([]byte, 0, 1+len(it.stamp)+size), stampMark), it.stamp[:]...)
+	}
 	if it.firstEnd != 0 {
 		stored = binary.AppendVarint(binary.AppendVarint(stored, renewedMark), it.firstEnd)
 	}
@@ -174,8 +185,15 @@ func (d *Draft) open(key string) held {
 	return held{it, key, stored, existed}
 }
 
+// save keeps the key's stamp, unless the item has one.
 func (d *Draft) save(old held, it item) {
-	d.replace(old.key, old.stored, old.existed, it.encode())
+	stamped := it.stamp != stamp{}
+	if !stamped {
+		it.stamp = old.stamp
+	}
+	if d.replace(old.key, old.stored, old.existed, it.encode()); stamped && old.stamp == (stamp{}) {
+		d.dropTombstone(old.key)
+	}
 	d.reindex(old, it.Expires)
 }
 
@@ -196,11 +214,12 @@ func (d *Draft) reindex(old held, expires int64) {
 func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	d.endCounter(&old)
 	if next := entryOf(e); e.Op == function.Put && !next.Ended(now) {
-		d.save(old, item{Entry: next})
+		d.save(old, item{Entry: next, stamp: e.Stamp})
 		return
 	}
 	d.remove(old.key)
 	d.reindex(old, 0)
+	d.setTombstone(old.key, e.Stamp)
 }
 
 // add applies an add. Its At is the end of the counter that its call added to, which may have passed since.
@@ -251,7 +270,8 @@ func (d *Draft) remove(key string) {
 	if old, ok := d.Get(key); ok {
 		d.Header.Bytes -= int64(len(key) + len(old))
 		if d.change(Change{Key: key, Deleted: true}, old, true); d.Header.Level == call.Causal && strings.HasPrefix(key, valueKeys) {
-			d.orphanStamp(key)
+			it, _ := decodeItem(old)
+			d.setTombstone(key, it.stamp)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func wellFormed(key string, value []byte) bool {
 		return ok && RequestID(key).valid()
 	case dueKeys:
 		due := key[min(len(dueKeys)+8, len(key)):]
-		return due == ledgerKey || due == importKey || strings.HasPrefix(due, stampKeys) || due != "" && strings.Contains(valueKeys+timerKeys+sentKeys, due[:1])
+		return due == ledgerKey || due == importKey || strings.HasPrefix(due, tombstoneKeys) || due != "" && strings.Contains(valueKeys+timerKeys+sentKeys, due[:1])
 	case timerKeys:
 		var t Timer
 		return wire.Decode(value, &t) == nil && key == timerKeys+t.Name

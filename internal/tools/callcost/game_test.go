@@ -55,6 +55,7 @@ func newGame(tb testing.TB, players int) *game {
 	cells := slices.DeleteFunc(slices.Clone(g.machines), func(m *machine) bool { return m.Kind != member.Edge })
 	for _, name := range slices.Sorted(maps.Keys(levels)) {
 		manifest := function.Manifest{Level: levels[name], Methods: map[string]function.Method{"write": {Write: true}, "read": {}}}
+		manifest.LocalKeys = "0" // as each player's key begins. It counts only for presence
 		g.machines[0].node.Deploy(name, function.Code{Module: "game", Export: name}, manifest, func(_ function.Deployment, err *call.Error) {
 			if err != nil {
 				tb.Fatal(err)
@@ -94,13 +95,13 @@ func (g *game) call(s *membership, method string) {
 	g.pass(time.Duration(g.rand.ExpFloat64() * float64(time.Second) / callsPerSecond))
 }
 
-// newID makes a UUIDv7.
+// newID makes a UUIDv7 that is above the last, as a client's is.
 func (g *game) newID(now time.Time) string {
 	var id uuid.UUID
 	for i, millis, random := 0, now.UnixMilli(), g.rand.Uint64(); i < 6; i++ {
 		id[i], id[10+i] = byte(millis>>(40-8*i)), byte(random>>(8*i))
 	}
-	id[6], id[8] = 0x70, 0x80
+	id[6], id[7], id[8], id[9] = 0x70|byte(g.sent>>20&15), byte(g.sent>>12), 0x80|byte(g.sent>>8&15), byte(g.sent)
 	return id.String()
 }
 
@@ -165,7 +166,7 @@ func BenchmarkCall(b *testing.B) {
 func TestACallKeepsToItsBudget(t *testing.T) {
 	g := newGame(t, 100*edges)
 	costs := g.cost(t, actions, callsPerSecond)
-	for unit, limit := range map[string]float64{"allocs": 30, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 860, "reads": 5.5, "writes": 16.5} {
+	for unit, limit := range map[string]float64{"allocs": 30, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 880, "reads": 5.5, "writes": 16.5} {
 		if costs[unit] > limit {
 			t.Errorf("a call takes %.1f %s, and its budget is %v", costs[unit], unit, limit)
 		}

@@ -28,8 +28,9 @@ func (*runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	switch presence := inv.Group.Function == "presence"; {
 	case inv.Write && presence:
 		outcome.Blind = true
-		ends := inv.Now.Add(10 * time.Minute).UnixMilli()
-		outcome.Effects = []function.Effect{{Op: function.Put, Key: string(inv.Argument[:8]), Value: bytes.Clone(inv.Argument), At: ends}}
+		const lifetime = 10 * time.Minute
+		ends := inv.Now.Add(lifetime).UnixMilli()
+		outcome.Effects = []function.Effect{{Op: function.Put, Key: string(inv.Argument[:8]), Value: bytes.Clone(inv.Argument), At: ends, N: lifetime.Milliseconds()}}
 	case inv.Write:
 		inv.State.Entry("total")
 		outcome.Effects = []function.Effect{{Op: function.Add, Key: "total", N: 1}}

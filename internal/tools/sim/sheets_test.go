@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"strconv"
 	"testing"
@@ -110,6 +111,14 @@ func (q square) arrive(m *move, entry *machine) call.Reply { return q.callAt(ent
 
 func (q square) look(v *visitor) call.Reply {
 	return outcome(q.world, func(then func(call.Reply)) { v.read(false, then) })
+}
+
+// watch gives the place of a reply to come.
+func (q square) watch(v *visitor) *call.Reply {
+	shown := new(call.Reply)
+	req := call.Request{Group: q.plaza.Group, Method: "all", Argument: []byte("{}"), Watch: true, After: v.version, Timeout: 20 * time.Second}
+	v.call(req, func(reply call.Reply) { *shown, v.version = reply, reply.Version })
+	return shown
 }
 
 func (q square) mustSee(v *visitor, want map[string]*move) {
@@ -322,7 +331,7 @@ var _ = sheetsStories.tell(
 		if again := q.arrive(want["ann"], q.owner); again.Saved != yes || again.Node != q.c.Name {
 			q.failf("a repeat gets %+v", again)
 		}
-	}, "a write that ran in a cut counts as saved", "a sheet goes in by parts", "a sheet leaves no records"),
+	}, "a write that ran in a cut counts as saved", "a sheet goes in by parts", "a sheet leaves no records", "index overlooks pending writes"),
 
 	onSquare("the first write of a cut is taken back from the owner", func(q square) {
 		ann := q.at(q.c, "ann")
@@ -381,24 +390,49 @@ var _ = sheetsStories.tell(
 		q.mustEndWith(map[string]*move{"ann": first}, ann)
 	}, "a token's sheets are ignored", "a token omits the sheet", "a local write ignores its token", "a sheet that is out counts as lost"),
 
-	onSquare("a watch shows a sheet's writes, and goes on after the cut", func(q square) {
-		heal := q.cut(q.c)
+	onSquare("a watch shows a sheet's writes and their ends, and goes on after the cut", func(q square) {
 		ann, watcher := q.at(q.c, "ann"), q.at(q.c, "bob")
 		q.look(watcher)
-		watch := func(cause func()) {
-			var shown *call.Reply
-			req := call.Request{Group: q.plaza.Group, Method: "all", Argument: []byte("{}"), Watch: true, After: watcher.version, Timeout: 20 * time.Second}
-			watcher.call(req, func(reply call.Reply) { shown, watcher.version = &reply, reply.Version })
-			if cause(); !q.within(5*time.Second, func() bool { return shown != nil }) || shown.Err != nil || valuesOf(shown.Result)["ann"] != len(q.plaza.moves) {
-				q.failf("the watch shows %+v", shown)
+		mustShow := func(cause func() *move) {
+			shown := q.watch(watcher)
+			q.pass(100 * ms)
+			want := cmp.Or(cause(), new(move)).number
+			if !q.within(5*time.Second, func() bool { return shown.Result != nil }) || valuesOf(shown.Result)["ann"] != want {
+				q.failf("the watch shows %s, %v", shown.Result, shown.Err)
 			}
 		}
+		var heal func()
+		mustShow(func() *move { heal = q.isolate(q.c); return q.set(ann, local) })
+		mustShow(func() *move { return q.mustWrite(ann, "set", argument{Key: "ann", Lat: 2000}, local) })
+		mustShow(func() *move { return nil })
+		var last *move
 		for range 5 {
-			watch(func() { q.set(ann, local) })
+			q.look(watcher)
+			q.pass(5 * time.Second) // an end is news for a while
+			mustShow(func() *move { last = q.set(ann, local); return last })
 		}
-		watch(heal)
-		watch(func() { q.set(ann, yes) })
+		quiet := q.watch(watcher)
+		if q.pass(call.WatchWindow + time.Second); valuesOf(quiet.Result)["ann"] != last.number {
+			q.failf("a window with no write ends with %s, %v", quiet.Result, quiet.Err)
+		}
+		mustShow(func() *move { heal(); return last })
+		mustShow(func() *move { return q.set(ann, yes) })
 	}, "a watch that has seen a sheet is held"),
+
+	onSquare("one of a crowd of watchers has written at a site that is out", func(q square) {
+		heal := q.cut(q.c)
+		ann, other := q.at(q.c, "ann"), q.at(q.owner, "")
+		own := q.set(ann, local)
+		ann.entry, other.token = q.owner, session.WithoutSheets(ann.token)
+		q.watch(other)
+		q.watch(other)
+		shown := q.watch(ann)
+		q.pass(200 * ms)
+		heal()
+		if q.pass(5 * time.Second); valuesOf(shown.Result)["ann"] != own.number {
+			q.failf("a watcher misses its own write: %s, %v", shown.Result, shown.Err)
+		}
+	}, "watchers share whatever their sessions"),
 
 	onSquare("a site answers only what is on its disk", func(q square) {
 		q.cut(q.c)
@@ -409,6 +443,9 @@ var _ = sheetsStories.tell(
 		q.at(q.c, "bob").read(false, func(call.Reply) { answers++ })
 		if q.pass(300 * ms); answers > 0 {
 			q.failf("a write is shown before it is synced")
+		}
+		if q.pass(4 * time.Second); answers < 2 || ann.unsettled == nil {
+			q.failf("calls outlast their timeouts, or the write is said not to be applied")
 		}
 		free()
 		q.mustEndWith(map[string]*move{"ann": q.plaza.moves[len(q.plaza.moves)-1]})

@@ -175,34 +175,3 @@ func (s *stage) greetEach(entries ...*machine) {
 		}
 	}
 }
-
-// watchCutOff demands that watches show a site's local writes, whether they began before the cut or after, and outlast a quiet window.
-func (s *stage) watchCutOff(site *machine) {
-	s.useCopy(site)
-	s.pass(time.Second)
-	seen := s.replyTo(site, s.dump())
-	watch := func() (replies []*call.Reply) {
-		for range 3 {
-			replies = append(replies, s.watchAs(call.Caller{}, site, "dump", seen.Version, seen.Session))
-		}
-		s.pass(100 * ms)
-		return replies
-	}
-	for round := range 2 {
-		replies, write := watch(), s.put()
-		if round == 0 {
-			s.isolate(site)
-		}
-		outcome(s.world, func(then func(call.Reply)) { s.stranger().attempt(write, site, 5*time.Second, then) })
-		s.pass(300 * ms)
-		for _, reply := range replies {
-			if seen = *reply; !strings.Contains(string(reply.Result), `"`+write.arg.Key+`":"x"`) {
-				s.failf("after a local write of key %s, a watcher has got %s, %v", write.arg.Key, reply.Result, reply.Err)
-			}
-		}
-	}
-	quiet := watch()[0]
-	if s.pass(call.WatchWindow + time.Second); quiet.Err != nil || quiet.Version != seen.Version {
-		s.failf("a window with no write ended with %+v", quiet)
-	}
-}

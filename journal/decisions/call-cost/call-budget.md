@@ -150,3 +150,4 @@ It went on to 6.9 when followers began to check each update against its checksum
 The fixes since the second release took a call from 28.3 allocations to just over 34, which was the limit. That is now 38. The rise wasn't split among them.
 The budget of frames went from 3.1 to 3.4 when a causal write among five voters began to need two buddies ([why](../../bugs/causal/two-of-five-disks-lose-saved-causal-write.md)). A call takes 3.15, where it took 2.88.
 With causal writes [at the owner](../bounded-and-causal/causal-writes-at-the-owner.md) a call takes 28.7 allocations, 3.05 frames, 4.7 reads and 0.71 syncs. Their budgets are now 32, 3.3, 5.5 and 0.76.
+The budget of bytes sent went from 860 to 880 when presence's keys got [stamps](../bounded-and-causal/writes-in-a-cut.md). A call takes 868.
