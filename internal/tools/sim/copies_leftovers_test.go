@@ -184,7 +184,28 @@ var _ = copiesStories.tell(
 			l.failf("the site counts %d streams with writes", streams)
 		}
 		l.mustMergeWhatFits()
-	}), []string{"a start forgets leftover writes", "a leftover write is dropped unanswered", "merge counts a repeat twice"}},
+	}), []string{"a start forgets leftover writes", "a leftover write is dropped unanswered", "merge counts a repeat twice", "owner ignores the token"}},
+
+	story{"the writer of a leftover write watches beside others", causal, withLeftovers(func(l leftovers) {
+		g := l.group("plain")
+		g.mustHave(`{"n":101}`, `{"gone":"x"}`)
+		seen := g.callWith("", l.d, "dump", `{}`, "")
+		watch := func(session string) *call.Reply {
+			req, reply := invoking(g.Group, "dump", `{}`, ""), new(call.Reply)
+			req.Watch, req.After, req.Session, req.Timeout = true, seen.Version-1, session, 10*time.Second
+			l.send(l.d, req, func(got call.Reply) { *reply = got })
+			return reply
+		}
+		for range 3 {
+			watch(seen.Session)
+		}
+		own := watch(l.stored.Sessions["plain"] + "," + seen.Session)
+		l.pass(200 * ms)
+		l.heal()
+		if l.pass(5 * time.Second); own.Err == nil && !strings.Contains(string(own.Result), "late") {
+			l.failf("it is shown %s", own.Result)
+		}
+	}), []string{"watchers share whatever their sessions"}},
 
 	story{"leftover writes arrive amid crashes and takeovers", causal, withLeftovers(func(l leftovers) {
 		l.pass(5 * time.Second)

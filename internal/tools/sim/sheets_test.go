@@ -477,6 +477,27 @@ var _ = sheetsStories.tell(
 		q.mustEndWith(map[string]*move{"ann": saved}, ann)
 	}, "a copy outlasts an unclean start"),
 
+	onSquare("a site's volume moves, and an old copy is started on the first machine", func(q square) {
+		q.remember()
+		q.c.crash()
+		first := q.c.watermark
+		q.c.watermark = env.Watermark{}
+		q.c.start()
+		q.await(repairWithin, q.weakness)
+		q.openSites()
+		q.cut(q.c)
+		q.set(q.at(q.c, "ann"), local)
+		old := q.c.disk.afterCrash(0)
+		q.set(q.at(q.c, "bob"), local)
+		q.c.crashKeeping(0)
+		q.c.disk, q.c.watermark = old, first
+		q.c.start()
+		q.pass(5 * time.Second)
+		if reply := q.look(q.at(q.c, "")); reply.Err == nil {
+			q.failf("it shows %s", reply.Result)
+		}
+	}, "watermark speaks for a run elsewhere"),
+
 	onSquare("a sheet comes back shorter, and is cut off again", func(q square) {
 		heal := q.cut(q.c)
 		ann, bob := q.at(q.c, "ann"), q.at(q.c, "bob")
