@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -152,6 +153,28 @@ func waitsForItsOperator(t *testing.T, binary string, setClocks func(time.Durati
 	awaitTime(t, run, jump, jump)
 	wantPresent(false)
 
+	setClocks(0)
+	succeed("time", "accept", "--back")
+	awaitTime(t, run, 0, 0)
+
+	// Every machine boots into clocks that are minutes ahead.
+	succeed("call", "presence/square", "update", `{"player":"alice","lat":52,"lon":13}`)
+	const ahead = 9 * time.Minute
+	for i := range nodes {
+		running[i].Stop(syscall.SIGKILL)
+		if err := os.Remove(filepath.Join(data, fmt.Sprint("r", i), "boot")); err != nil && runtime.GOOS == "linux" { // by which its uptime would measure the stop
+			t.Fatal(err)
+		}
+	}
+	setClocks(ahead)
+	for i := range nodes {
+		start(i)
+	}
+	succeed("call", "presence/square", "update", `{"player":"bob","lat":52,"lon":13}`)
+	awaitTime(t, run, 0, ahead)
+	if r := succeed("status"); !strings.Contains(r.Stdout, "it catches up within") {
+		t.Errorf("status doesn't name the lag: %v", r)
+	}
 	setClocks(0)
 	succeed("time", "accept", "--back")
 	awaitTime(t, run, 0, 0)

@@ -258,7 +258,7 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 	}
 	if !l.bootIsDated && l.node.SureOfTime() {
 		l.bootIsDated = true
-		l.dateBoot(l.node.Time())
+		l.dateBoot(l.node.Time().Add(l.node.Lag()))
 	}
 	if l.node.SureOfTime() {
 		l.uptime.follow(l.node.TimeByClocks)

@@ -67,8 +67,8 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   expect(await owners(odd)).toEqual({ [ann]: 1 });
   await expect.poll(() => owners("sword")).toEqual({ gus: 1 });
 
-  const behind = async () => (await cluster.admin("GET", "functions/inventory/feed")).readers[0].behind_bytes;
-  await expect.poll(behind).toBe(0);
+  const feed = () => cluster.admin("GET", "functions/inventory/feed");
+  await expect.poll(feed).toMatchObject({ readers: [{ name: "warehouse", behind_bytes: 0 }] });
 
   await kill();
   // As if the feed had dropped Gus's sword before it was read.

@@ -1,6 +1,7 @@
 package invoke
 
 import (
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/version"
@@ -24,7 +25,7 @@ func (iv *Invoker) RequestOf(c *route.Call, job *Job) state.Request {
 	return state.Request{Prefix: prefix, ID: c.ID, Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Raise: c.Raise, GivenUp: c.Order.GivenUp}
 }
 
-// LatestID is the latest date that an ID may have now, if it is to stamp a key. Its caller may go by the clocks, which the cluster's time can lag.
+// LatestID is the latest date that an ID may have now, if it is to stamp a key. While the time lags, a caller may go by the clocks.
 func (iv *Invoker) LatestID() int64 {
-	return iv.Health.Time().Add(iv.Health.Lag()).UnixMilli() + state.MaxStampLead
+	return iv.Health.Time().Add(mutant.Zero("a right clock's ID is too far ahead of a time that lags", iv.Health.Lag())).UnixMilli() + state.MaxStampLead
 }

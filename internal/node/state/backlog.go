@@ -17,7 +17,7 @@ type Backlog struct {
 	First, Next uint32 // places. An empty queue starts again, so a quiet group overwrites one key
 	Bytes       uint32
 	Whole       bool // the feed and the queue have all that is needed to work out the group's values, but for the rest of a copy
-	Overflowed  bool // is why it isn't Whole (version 8)
+	Lost        bool // it was Whole until a write went unreported (version 8)
 	Copying     bool
 	Refers      bool // the queue has one change, which leaves its large values where the group has them. No value may change until that is dropped or filled in
 }
@@ -27,7 +27,7 @@ func (b *Backlog) Code(c *wire.Coder) {
 	wire.Uint(c, &b.First)
 	wire.Uint(c, &b.Next)
 	wire.Uint(c, &b.Bytes)
-	wire.Flags(c, &b.Whole, &b.Copying, &b.Refers, &b.Overflowed)
+	wire.Flags(c, &b.Whole, &b.Copying, &b.Refers, &b.Lost)
 }
 
 // Empty reports whether the queue has no change.

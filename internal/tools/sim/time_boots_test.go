@@ -83,6 +83,14 @@ var _ = timeStories.tell(
 		s.awaitClocks(s.machines, service.CatchUpAfter+lag*service.CatchUpPace+time.Minute)
 	}, []string{"the time never catches up"}},
 
+	onSquare("a caller that goes by its own clock writes a local key while the time lags", func(q square) {
+		q.keepsMemory = false
+		q.cutPower(q.machines, time.Minute)
+		q.pass(10 * time.Second)
+		q.demandLag(q.machines)
+		q.set(q.at(q.owner, "ann"), yes)
+	}, "a right clock's ID is too far ahead of a time that lags"),
+
 	story{"the power is cut again while the time lags", strict, func(s *stage) {
 		s.keepsMemory = false
 		s.cutPower(s.machines, 2*time.Minute)

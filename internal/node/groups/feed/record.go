@@ -49,7 +49,7 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	case feeds && d.Header.Deleted:
 		f.leap(d)
 		d.Header.Version++
-		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Lost: b.Overflowed, Reset: true}, nil, true)
+		w.add(head{Version: d.Header.Version, FunctionVersion: d.Header.FunctionVersion, Cause: d.Cause, Gap: missed(&r.Header), Lost: b.Lost, Reset: true}, nil, true)
 	case feeds && (hasRoom(b) || f.isComplete(r) && !mutant.On("a complete feed's backlog overflows")):
 		if d.Leapt == 0 { // the platform's own writes don't ask
 			if f.leap(d); d.Leapt != 0 && raised {
@@ -58,8 +58,8 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 		}
 		w.report(r)
 	case raised || d.Cause.Method == state.ImportMethod:
+		b.Lost = b.Lost || b.Whole && f.Links.Version() >= version.Fourth && !mutant.On("an overflow stops no reader")
 		if feeds && b.Whole {
-			b.Overflowed = f.Links.Version() >= version.Fourth && !mutant.On("an overflow stops no reader")
 			f.Counters.FeedGaps++
 			f.Log.Warn("a group's changes can't reach their feed, which will have a gap", "group", string(r.Group))
 		}
@@ -131,14 +131,14 @@ func (w recording) report(r *core.Replica) {
 	own := head{Version: h.Version, FunctionVersion: h.FunctionVersion, Cause: w.Cause}
 	if w.Cause.Method == state.ImportMethod {
 		if h.Backlog.Whole = !missed(was) || !h.Importing; !h.Importing {
-			own.Gap, own.Lost, own.Reset = missed(was), was.Backlog.Overflowed, !mutant.On("an import only adds to the feed")
-			h.Backlog.Overflowed = false
+			own.Gap, own.Lost, own.Reset = missed(was), was.Backlog.Lost, !mutant.On("an import only adds to the feed")
+			h.Backlog.Lost = false
 			w.copyValues(own, w.Draft, "")
 		}
 		return
 	}
-	if h.Backlog.Whole, h.Backlog.Overflowed = true, false; missed(was) || w.Leapt != 0 {
-		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: missed(was), Lost: was.Backlog.Overflowed, Reset: true},
+	if h.Backlog.Whole, h.Backlog.Lost = true, false; missed(was) || w.Leapt != 0 {
+		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: missed(was), Lost: was.Backlog.Lost, Reset: true},
 			r.Keys(), "")
 	}
 	for _, step := range w.Steps {

@@ -26,11 +26,12 @@ type world struct {
 	*guesttest.World
 	serving int // the request's ID
 	log     []string
-	fuel    uint64 // that its functions have burnt
+	drains  map[string]func() // by function
+	fuel    uint64            // that its functions have burnt
 }
 
 func newWorld(ctx context.Context, modules *modules, send func(reply)) *world {
-	w := &world{ctx: ctx, modules: modules, send: send, responses: make(chan request)}
+	w := &world{ctx: ctx, modules: modules, send: send, responses: make(chan request), drains: map[string]func(){}}
 	w.World = guesttest.NewForCompiled(ctx, func(format string, args ...any) { w.log = append(w.log, fmt.Sprintf(format, args...)) })
 	return w
 }
@@ -77,6 +78,12 @@ func (w *world) do(r request) (any, error) {
 		return w.Failed(), nil
 	case "changes":
 		return w.Changes(r.Name), nil
+	case "fillFeed":
+		w.drains[r.Name] = w.FillFeed(r.Name)
+	case "drainFeed":
+		if drain := w.drains[r.Name]; drain != nil {
+			drain()
+		}
 	case "endpoint":
 		w.Endpoint(r.Name, w.endpoint(r.Name))
 	default:
@@ -149,6 +156,8 @@ func failureOf(err error) *failure {
 		return &failure{cause.Code, err.Error()}
 	case errors.Is(err, guesttest.ErrForbidden):
 		return &failure{call.Forbidden, "the method is closed to this player"}
+	case errors.Is(err, guesttest.ErrFeedFull):
+		return &failure{call.Overloaded, err.Error()}
 	case errors.Is(err, guesttest.ErrNotFound):
 		return &failure{call.NotFound, err.Error()}
 	}

@@ -132,6 +132,12 @@ export class World {
     return this.#ask({ op: "failed" });
   }
 
+  /** Acts as if a function's feed were full, until the result is called. If the feed is complete, its groups meanwhile refuse writes. */
+  async fillFeed(functionName: string): Promise<() => Promise<void>> {
+    await this.#ask({ op: "fillFeed", name: functionName });
+    return () => this.#ask({ op: "drainFeed", name: functionName });
+  }
+
   /** Lists the writes that a function has made while it declared a feed, oldest first. */
   async changes(functionName: string): Promise<Change[]> {
     const changes = await this.#ask<any[] | null>({ op: "changes", name: functionName });

@@ -117,6 +117,14 @@ test("a migration can be tested without the earlier code", async () => {
   await expect(of("ann").seed({})).rejects.toThrow("only a new one");
 });
 
+test("a complete feed that is full refuses writes", async () => {
+  const drain = await world.fillFeed("wallet");
+  await expect(walletOf("ann").call("grant", { n: 1 })).rejects.toMatchObject({ code: "overloaded" });
+  await drain();
+  await walletOf("ann").call("grant", { n: 1 });
+  expect(await world.changes("wallet")).toHaveLength(2);
+});
+
 test("values, logs and the feed are exact", async () => {
   const value = { id: 2n ** 63n, far: 1e21, text: "é\n\u2028😀" };
   expect([await probeOf().call("echo", value), await probeOf().dump()]).toEqual([value, { last: value }]);

@@ -14,7 +14,7 @@ let calls = 0;
 
 export const wallet = define("wallet", {
   consistency: "strict",
-  feed: true,
+  feed: { complete: ["warehouse"] },
   methods: {
     grant: write("none", z.object({ n: z.int() }), (call, { n }) => pay(call, n)),
     give: write("own", Gift, (call, { to, n }) => {
