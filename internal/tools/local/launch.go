@@ -45,7 +45,7 @@ func (l Launch) config() server.Config {
 	return server.Config{
 		Self: l.Self, Seeds: l.Seeds, DataDir: l.DataDir, PeerListen: l.PeerListen, ClientListen: l.ClientListen,
 		Placement: l.Placement, DeploySamples: l.DeploySamples, CacheDir: l.CacheDir, SyncTime: l.SyncTime, AcceptsJumps: !l.Spread,
-		ClientCertFile: l.HTTPSFile, ClientKeyFile: l.HTTPSFile, PlainHTTP: l.Spread,
+		ClientCertFile: l.HTTPSFile, ClientKeyFile: l.HTTPSFile, PlainHTTP: true, // --machines may name just one that is no loopback
 		Conditions: transport.Conditions{
 			RoundTrip: func(peer string) time.Duration { return l.RoundTrips[peer] },
 			Jitter:    l.Jitter, LinkMbit: l.LinkMbit, Switchboard: l.Switchboard,

@@ -43,7 +43,7 @@ func (n *node) launch() Launch {
 		ClientListen: s.listen.address(self.offset), PeerListen: s.listen.address(self.offset + 1),
 		RoundTrips: map[string]time.Duration{}, Jitter: c.Jitter(), LinkMbit: c.LinkMbit, Switchboard: s.switchboardPath(), SyncTime: c.SyncTime(),
 	}
-	l.Spread = s.opts.Share != nil
+	l.Spread = len(s.opts.Share.Machines) > 1
 	if s.opts.TLS {
 		l.HTTPSFile = s.dir.path(privateDir, httpsFile)
 	}
