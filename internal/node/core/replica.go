@@ -108,6 +108,9 @@ func (r *replicaKeys) Scan(from, to string, visit func(key, value []byte) bool) 
 // Owns reports whether this node may run the group's calls.
 func (r *Replica) Owns() bool { return r.lead != nil && !r.lead.handed }
 
+// MayWrite is Owns, and is also true while a call is being drafted into this voter's bid.
+func (r *Replica) MayWrite() bool { return r.Owns() || r.draftedBid() != nil }
+
 // Changing reports whether a takeover or handoff is under way here. Listener.RoleChanged follows.
 func (r *Replica) Changing() bool { return r.campaign != nil || r.Parting() }
 

@@ -47,7 +47,7 @@ func (s *Server) names(nodes []member.ID) []string {
 
 // delete marks the group as ended. Its voters delete themselves once the directory knows.
 func (s *Server) delete(g *group, c *route.Call) {
-	if !s.mayWrite(g, c) {
+	if v := s.admit(g, c, changeKeys); v == stop {
 		return
 	}
 	if state.HasMessages(g.Keys()) {
@@ -66,17 +66,17 @@ func (s *Server) delete(g *group, c *route.Call) {
 }
 
 func (s *Server) markDeleted(g *group) {
-	d := g.Draft()
+	d := g.admitted(changeKeys)
 	d.Header.Deleted, d.Header.Wake, d.Cause.Method = true, 0, state.DeleteMethod
 	s.write(g, d, nil)
 	s.Moves.TellSites(g.Replica, parts.RouteOf(g.Replica))
 }
 
 func (s *Server) holdMessages(g *group, c *route.Call, hold *route.Holding) {
-	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) {
+	if v := s.admitOnce(g, c); v == stop {
 		return
 	}
-	d := g.Draft()
+	d := g.admitted(changeKeys)
 	if hold.Millis == 0 {
 		d.HoldMessages(0, c.Restores)
 	} else if until := s.Health.Time().UnixMilli() + hold.Millis; !hold.AtLeast || !state.MessagesHeld(d, until) {
@@ -87,7 +87,7 @@ func (s *Server) holdMessages(g *group, c *route.Call, hold *route.Holding) {
 		d.SetLife(life)
 	}
 	if c.Restores {
-		s.raiseBarrier(d, state.Barrier{Version: c.Began})
+		s.raiseBarrier(d.Draft, state.Barrier{Version: c.Began})
 	}
 	// Recorded, or a late copy of this call could undo the release that followed it.
 	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})

@@ -3,20 +3,58 @@ package groups
 import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"time"
 )
 
-// meetsPast reports whether the owner holds all that a causal call's client has seen. If not, the call waits for it, or is told that it is gone.
-func (s *Server) meetsPast(g *group, c *route.Call) bool {
+// causalTrigger is a client's call to a causal group. Its client may have seen, and made, writes that only a site holds so far.
+type causalTrigger struct{ requestTrigger }
+
+func (s causalTrigger) screen(g *group, c *route.Call, now time.Time) verdict {
+	if v := s.requestTrigger.screen(g, c, now); v == stop || mutant.On("owner ignores the token") {
+		return v
+	}
+	if v := s.awaitPast(g, c); v == stop {
+		return stop
+	}
+	return s.awaitStream(g, c)
+}
+
+func (s causalTrigger) checkSpent(g *group, c *route.Call, job *invoke.Job) verdict {
+	if !s.settlesByRunning(g, c, job) {
+		return s.requestTrigger.checkSpent(g, c, job)
+	}
+	if !g.Header.Requests.LetsGivenUpRun(g.Keys(), c.ID) {
+		if v := s.checkRepeat(g, c, job.Method, job.Argument); v == stop {
+			return stop
+		}
+	}
+	return s.checkOrder(g, c, job)
+}
+
+func (s causalTrigger) checkRun(g *group, c *route.Call) verdict {
+	if v := s.checkExpiry(g, c); v == stop {
+		return stop
+	}
+	return s.requestTrigger.checkRun(g, c)
+}
+
+// awaitPast lets a call go on if the owner holds all that its client has seen. If not, the call waits for that, or is told that it is gone.
+func (s *Server) awaitPast(g *group, c *route.Call) verdict {
 	standing := g.Header.Judge(&c.Past, g.Group, g.Keys())
 	if standing == state.Met && len(c.Past.Sheets) > 0 {
 		standing = s.judgeSheets(g, c)
 	}
 	switch standing {
 	case state.Met:
-		return c.Past.EndsSeen().Milli == 0 || s.meetsEnds(g, c)
+		// Keys that the session has seen end at a cut-off site must first be removed here, so that the answer's token names that.
+		if c.Past.EndsSeen().Milli == 0 || !g.Header.LacksEnds(&c.Past, g.Keys(), s.Date()) {
+			return goOn
+		}
+		s.wait(g, c, forEnds)
 	case state.Lost:
 		a := s.answer(g)
 		a.Token.Past = g.Header.Surviving(&c.Past, g.Keys())
@@ -32,16 +70,7 @@ func (s *Server) meetsPast(g *group, c *route.Call) bool {
 		}
 		s.wait(g, c, forSession)
 	}
-	return false
-}
-
-// meetsEnds is meetsPast for the keys that a session has seen end at a cut-off site. Once they are removed, the answer's token names that.
-func (s *Server) meetsEnds(g *group, c *route.Call) bool {
-	lacks := g.Header.LacksEnds(&c.Past, g.Keys(), s.Date())
-	if lacks {
-		s.wait(g, c, forEnds)
-	}
-	return !lacks
+	return stop
 }
 
 // ridesBid reports whether a causal call can be served at once.

@@ -164,16 +164,20 @@ func (s *Server) runDue(g *group) {
 	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Health.TimeKnown() || s.feeder.Refusal(g.Replica) != nil {
 		return
 	}
-	if g.dueInDoubt = s.doubtOf(g) != ""; g.dueInDoubt {
+	g.dueInDoubt = s.doubtOf(g) != ""
+	if g.dueInDoubt {
 		s.attend(g)
 		return
 	}
-	if g.overdue = g.running; g.overdue {
+	d, why := g.begin(changeKeys)
+	g.overdue = why == forSlowWrite
+	if why != nil {
 		return
 	}
-	now, d := s.Health.Time().UnixMilli(), g.Draft()
+	now := s.Health.Time().UnixMilli()
 	timers := d.Expire(now)
-	if d.Cause.Method = state.ExpireMethod; d.Header.Bytes != g.Header.Bytes {
+	d.Cause.Method = state.ExpireMethod
+	if d.Header.Bytes != g.Header.Bytes {
 		d.Header.Version++
 	}
 	s.write(g, d, promptly)

@@ -10,7 +10,8 @@ import (
 // so this is where all that follows from a change begins: its feed hears of it, its messages leave, and its commit wakes watchers and waiting calls.
 //
 // Done is told whether the write has committed. With none, the write is lazy unless watchers wait for it.
-func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
+func (s *Server) write(g *group, admitted draft, done func(ok bool)) {
+	d := admitted.Draft
 	if d.Header.Level == call.Causal {
 		s.noteEra(g, d)
 	}
@@ -24,7 +25,8 @@ func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
 	if done != nil || large > 0 || g.watched() && d.Header.Version != g.Header.Version {
 		s.largeWrites.Add(large)
 		ended = func(ok bool) {
-			if s.largeWrites.Add(-large); done != nil {
+			s.largeWrites.Add(-large)
+			if done != nil {
 				done(ok)
 			}
 			if ok && g.Owns() {
@@ -33,7 +35,8 @@ func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
 		}
 	}
 	g.carryOverhead(d)
-	if g.Write(d.Header, changes, ended); d.Retrying != nil {
+	g.Write(d.Header, changes, ended)
+	if d.Retrying != nil {
 		s.goOnRetrying(g, d.Retrying)
 	}
 	s.Table.ReleaseDraft(d)
@@ -46,10 +49,11 @@ func (s *Server) write(g *group, d *state.Draft, done func(ok bool)) {
 func promptly(bool) {}
 
 // commit is write for a call, which it answers once the draft has committed. Finish, if not nil, completes the answer.
-func (s *Server) commit(g *group, c *route.Call, d *state.Draft, finish func(*route.Answer)) {
+func (s *Server) commit(g *group, c *route.Call, d draft, finish func(*route.Answer)) {
 	a := new(route.Answer)
 	s.write(g, d, func(ok bool) { s.settleWrite(g, c, ok, a) })
-	if *a = s.answerNow(g); finish != nil {
+	*a = s.answerNow(g)
+	if finish != nil {
 		finish(a)
 	}
 	s.shortcut(g, c, a)
@@ -63,36 +67,6 @@ func (s *Server) committed(g *group) {
 		s.resume(g)
 	}
 }
-
-// mayWrite answers or keeps a call if the owner can't write now, and reports whether it can.
-func (s *Server) mayWrite(g *group, c *route.Call) bool {
-	if g.running {
-		s.wait(g, c, forSlowWrite)
-		return false
-	}
-	if len(g.released) > 0 && c != s.resumed && c.Op == route.Invoke {
-		s.wait(g, c, forEarlierCalls)
-		return false
-	}
-	return s.mayCommit(g, c)
-}
-
-// mayCommit is mayWrite for a change that a slow write can't miss, since it touches no key.
-func (s *Server) mayCommit(g *group, c *route.Call) bool {
-	switch {
-	case !g.QuorumInReach():
-		g.Yield()
-		s.Router.Answer(c, s.noQuorum(g))
-	case g.Congested():
-		s.wait(g, c, forReplicas)
-	default:
-		return true
-	}
-	return false
-}
-
-// freeToWrite is mayWrite for work that no call waits for, and that will be tried again.
-func (g *group) freeToWrite() bool { return !g.running && g.QuorumInReach() }
 
 // largeBytes is the size of a write if it is worth counting, and otherwise zero.
 func largeBytes(size int) int {

@@ -28,7 +28,7 @@ func (s *Server) review(g *group, c *route.Call) {
 		s.listFailed(g, c, review.Cursor)
 		return
 	}
-	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) {
+	if v := s.admitOnce(g, c); v == stop {
 		return
 	}
 	if review.Action == service.RetryFailed && len(review.IDs) == 1 {
@@ -38,7 +38,7 @@ func (s *Server) review(g *group, c *route.Call) {
 		}
 	}
 	named := func(f state.Failed) bool { return len(review.IDs) == 0 || slices.Contains(review.IDs, f.ID) }
-	d, now := g.Draft(), s.Health.Time().UnixMilli()
+	d, now := g.admitted(changeKeys), s.Health.Time().UnixMilli()
 	if !s.Invoker.Outdated(g.Group, &g.Header) {
 		d.OweHooks(nil) // an earlier release may have listed a failed migration that is no longer owed
 	}
@@ -78,12 +78,12 @@ func (s *Server) goOnRetrying(g *group, rest *state.Retrying) {
 	g.Pins++
 	g.Read(core.Committed, func(ok bool) {
 		s.betweenRuns(g, func() {
-			switch g.Pins--; {
-			case !g.Owns() || !g.QuorumInReach() || g.Header.Deleted || g.Header.Importing:
+			g.Pins--
+			switch d, why := g.begin(changeKeys); {
+			case why != nil || !g.QuorumInReach():
 			case !ok:
 				s.goOnRetrying(g, rest)
 			default:
-				d := g.Draft()
 				d.RetrySlice(rest, s.Health.Time().UnixMilli())
 				s.write(g, d, promptly)
 			}

@@ -11,14 +11,25 @@ import (
 // These are what the packages below this one ask of it, and what it passes on to them.
 
 // Change implements outbox.Owner.
-func (s *Server) Change(r *core.Replica, d *state.Draft, done func(ok bool)) {
-	g := s.group(r)
-	s.write(g, d, done)
-	s.endIfDue(g) // its last message may have gone, and each wake may send another
+func (s *Server) Change(r *core.Replica, change func(*state.Draft)) {
+	s.change(s.group(r), changeKeys, change, nil)
+}
+
+// ChangeCounts implements outbox.Owner.
+func (s *Server) ChangeCounts(r *core.Replica, change func(*state.Draft), done func(ok bool)) {
+	s.change(s.group(r), tidyCounts, change, done)
+}
+
+func (s *Server) change(g *group, p purpose, change func(*state.Draft), done func(ok bool)) {
+	if d, why := g.begin(p); why == nil {
+		change(d.Draft)
+		s.write(g, d, done)
+		s.endIfDue(g) // its last message may have gone, and each wake may send another
+	}
 }
 
 // Busy implements outbox.Owner.
-func (s *Server) Busy(r *core.Replica) bool { return s.group(r).running }
+func (s *Server) Busy(r *core.Replica) bool { return s.group(r).obstacle(tidyCounts) != nil }
 
 // WhenIdle implements outbox.Owner.
 func (s *Server) WhenIdle(r *core.Replica, work func()) { s.betweenRuns(s.group(r), work) }

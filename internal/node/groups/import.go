@@ -28,15 +28,18 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	case s.Links.CatalogVersion() < c.Began && (part.Postponed || len(part.Owed) > 0), s.VersionOf(g.Group) < c.FunctionVersion:
 		s.wait(g, c, forCatalog)
 		return
-	case !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil):
+	}
+	if v := s.admitOnce(g, c); v == stop {
 		return
+	}
+	switch {
 	case part.Overtaken(g.Keys()):
 		s.replyAfterRead(g, c, core.Committed, route.Refusal(call.Conflict, "%q has had another import since version %d", g.Group, part.Seen))
 		return
 	case c.SameMail && s.answerIfMailHasMoved(g, c, part):
 		return
 	}
-	d := g.Draft()
+	d := g.admitted(changeKeys)
 	if part.Next == "" {
 		d.NoteImport()
 	}
@@ -46,7 +49,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		return
 	}
 	if c.Restores {
-		s.raiseBarrier(d, state.Barrier{Version: c.Began, Imported: part.Next == ""})
+		s.raiseBarrier(d.Draft, state.Barrier{Version: c.Began, Imported: part.Next == ""})
 	}
 	if part.Next == "" {
 		d.TakeMigrations(part, s.Catalog.Versions(g.Group.Public().Function), c.Restores)
@@ -80,7 +83,7 @@ func (s *Server) answerIfMailHasMoved(g *group, c *route.Call, part *state.Archi
 
 // awaitImport keeps a call until the group's import is installed, which this node may have inherited.
 func (s *Server) awaitImport(g *group, c *route.Call) {
-	if s.mayWrite(g, c) {
+	if v := s.admit(g, c, installImport); v == goOn {
 		s.install(g)
 		s.wait(g, c, forImport)
 	}
@@ -91,7 +94,10 @@ func (s *Server) install(g *group) {
 	if !g.Header.Importing || g.Congested() {
 		return
 	}
-	d := g.Draft()
+	d, why := g.begin(installImport)
+	if why != nil {
+		return
+	}
 	d.Install(s.Health.Time().UnixMilli())
 	s.write(g, d, func(ok bool) {
 		if ok && g.Owns() {

@@ -1,6 +1,8 @@
 package groups
 
 import (
+	"time"
+
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/groups/feed"
@@ -10,85 +12,174 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// invoke runs a client's call, a message, a timer or a migration on the owner's newest state.
+// A client's call, a message, a timer and a migration all pass the same five stages, on the owner's newest state:
 //
-// What a request has already done doesn't depend on the present code. So a write is first held against the group's records
-// and its client's order, and only then against the function's methods and its migration.
+//	screen  may the call be looked at now?
+//	bind    which code runs, and does the call still need to?
+//	run     the method gives a result and effects, and changes nothing
+//	stage   the effects become a draft, which is held against the group's limits
+//	commit  the draft becomes the group's next state, and the call is answered
+//
+// A call changes nothing before the last. So one that has waited, or whose run has come to nothing, simply starts again at the first.
+// What differs between the kinds of call is in their triggers.
+
+// A verdict says whether a call goes on to its next step.
+type verdict bool
+
+const (
+	goOn verdict = true
+	stop verdict = false // it has been answered or dropped, or waits to start again
+)
+
 func (s *Server) invoke(g *group, c *route.Call) {
+	by, now := s.triggerOf(g, c), s.timeOf(g)
+	if v := s.screen(g, c, by, now); v == stop {
+		return
+	}
+	job, v := s.bind(g, c, by)
+	if v == stop {
+		return
+	}
+	job.Now, job.SkippedTicks = now, c.SkippedTicks
+	s.run(g, c, job)
+}
+
+func (s *Server) screen(g *group, c *route.Call, by trigger, now time.Time) verdict {
 	if c.Credential.Name != "" && s.TokenEnded != nil && s.TokenEnded(c.Credential) {
 		s.Router.Answer(c, route.Refusal(call.Unauthenticated, "the token is refused: it has been rotated or removed"))
-		return
+		return stop
 	}
-	by, now := s.triggerOf(c), s.timeOf(g)
-	if !by.ready(g, c, now) || s.awaitsWitnesses(g, c) {
-		return
+	if v := by.screen(g, c, now); v == stop {
+		return stop
 	}
+	return s.awaitWitnesses(g, c)
+}
+
+// bind gives the job that is to run. What a request has already done doesn't depend on the present code. So a write is first held against
+// the group's records and its client's order, and only then against the function's methods and its migrations.
+func (s *Server) bind(g *group, c *route.Call, by trigger) (*invoke.Job, verdict) {
 	job, refusal := s.Invoker.Prepare(c, &g.Header)
 	if refusal != nil && refusal.Outcome != route.Final {
 		s.Router.Answer(c, refusal)
 		s.Moves.LeaveIfUnloadable(&g.moves)
-		return
+		return nil, stop
 	}
 	if refusal != nil {
 		job = &invoke.Job{Version: s.VersionOf(g.Group), Deployed: s.VersionOf(g.Group)}
 		job.Method, job.Argument, job.Write = c.Method, c.Argument, c.MayWrite && !c.Order.Read
 	}
-	reads := !job.Write && !s.wantsFence(c) && c.Op == route.Invoke && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Writes(c.Group, c.Method)
+	reads := s.onlyReads(g, c, job)
+	if !reads {
+		if v := s.admit(g, c, changeKeys); v == stop {
+			return nil, stop
+		}
+		if v := by.checkSpent(g, c, job); v == stop {
+			return nil, stop
+		}
+	}
 	switch {
-	case !reads && (!s.mayWrite(g, c) || by.answerIfSpent(g, c, job)):
 	case refusal != nil:
 		s.refuse(g, c, job, function.Outcome{Err: refusal.Err})
+		return nil, stop
 	case job.Outdated && c.Op != route.Migrate && !mutant.On("no migration"):
 		s.migrate(g, c, job)
-	case reads && c.Watch > 0 && s.Now()-c.Arrived < c.Watch && !watchedSheet(c):
-		s.serveWatch(g, c, job)
-	case reads && s.joinRead(g, c):
-		s.Invoker.Release(job)
-	case job.Write && s.answerIfExpired(g, c):
-	case job.Write && c.Op != route.Migrate && s.answerIfFeedIsFull(g, c):
-	default:
-		job.Now, job.SkippedTicks = now, c.SkippedTicks
-		s.run(g, c, job)
+		return nil, stop
+	case reads:
+		return job, s.shareRead(g, c, job)
+	case job.Write:
+		return job, by.checkRun(g, c)
 	}
+	return job, goOn
+}
+
+// onlyReads reports whether a call can be served with no regard to the group's writes.
+func (s *Server) onlyReads(g *group, c *route.Call, job *invoke.Job) bool {
+	return !job.Write && c.Op == route.Invoke && !s.wantsFence(c) && !g.Header.Requests.Taken(g.Keys(), c.ID) && !feed.Writes(c.Group, c.Method)
+}
+
+// shareRead stops a read that needs no run of its own: a watch, or another attempt at one that is running.
+func (s *Server) shareRead(g *group, c *route.Call, job *invoke.Job) verdict {
+	if c.Watch > 0 && s.Now()-c.Arrived < c.Watch && !watchedSheet(c) {
+		s.serveWatch(g, c, job)
+		return stop
+	}
+	if running := g.runningRead(c); running != nil {
+		s.joinRead(running, c)
+		s.Invoker.Release(job)
+		return stop
+	}
+	return goOn
 }
 
 func (s *Server) run(g *group, c *route.Call, job *invoke.Job) {
-	if outcome, finished := s.try(g, job); finished {
-		s.conclude(g, c, job, outcome)
-		s.Invoker.Release(job)
-	} else {
+	outcome, finished := s.try(g, job)
+	if !finished {
 		s.runSlowly(g, c, job)
+		return
+	}
+	s.conclude(g, c, job, outcome)
+	s.Invoker.Release(job)
+}
+
+// conclude follows a run, within the turn or after a slow one. It stages and commits the effects, or answers without.
+func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
+	switch {
+	case job.Dropped != nil:
+		s.dropRun(g, c, job)
+	case job.Then != nil:
+		job.Then(outcome)
+	case outcome.Overran && c.Op != route.Invoke:
+		// No caller waits who could give up, so work that takes too long would start again for ever unless that counted as its failure.
+		outcome.Err = &call.Error{Code: call.FunctionError, Detail: outcome.Err.Detail}
+		s.refuse(g, c, job, outcome)
+	case outcome.Err != nil:
+		s.refuse(g, c, job, outcome)
+	case c.Op == route.Invoke && len(outcome.Effects) == 0 && !job.Write:
+		s.concludeRead(g, c, job, outcome, s.answer(g))
+	default:
+		if d, v := s.stage(g, c, job, outcome); v == goOn {
+			s.triggerOf(g, c).finish(g, c, d, job, outcome.Result)
+		}
 	}
 }
 
-// refuse is the way out for every call that fails, whether its method has run or can't. A write must have passed the checks of invoke.
+// dropRun sees to a call whose run has used a time that may be wrong.
+func (s *Server) dropRun(g *group, c *route.Call, job *invoke.Job) {
+	c.Dated = job.Unwitnessed
+	if v := s.awaitWitnesses(g, c); v == goOn {
+		s.Router.Answer(c, job.Dropped)
+	}
+}
+
+// stage turns a run's effects into a draft, and commits nothing.
+func (s *Server) stage(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) (draft, verdict) {
+	d, now := g.admitted(changeKeys), s.Health.Time().UnixMilli()
+	s.feeder.Leap(g.Replica, d.Draft)
+	s.triggerOf(g, c).spend(d, c, job)
+	if outcome.Observed != 0 {
+		d.Reach(outcome.Observed, now)
+	}
+	if g.Header.Level == call.Causal {
+		if v := s.stamp(g, c, job, d.Draft, &outcome); v == stop {
+			return d, stop
+		}
+	}
+	d.ApplyAsOf(outcome.Effects, job.Now.UnixMilli(), now)
+	if v := s.checkLimits(g, c, job, d.Draft, outcome); v == stop {
+		return d, stop
+	}
+	d.Header.Version++
+	d.Header.FunctionVersion, d.Header.Unmigrated, d.Cause = job.Version, job.Unmigrated, state.Cause{Method: job.Method, Caller: c.Caller}
+	return d, goOn
+}
+
+// refuse is the way out for every call that fails, whether its method has run or can't. A write must have been admitted.
 func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	if outcome.Err.Code == call.Overloaded && c.Op != route.Migrate { // which is the node's own trouble, and says nothing of the group
 		s.Router.Answer(c, &route.Answer{Err: outcome.Err})
 	} else {
-		s.triggerOf(c).fail(g, c, job, outcome)
+		s.triggerOf(g, c).fail(g, c, job, outcome)
 	}
-}
-
-// answerRepeat answers a request that has run before or is too old to run, and reports whether it did.
-func (s *Server) answerRepeat(g *group, c *route.Call, method string, argument []byte) bool {
-	if c.ID == "" || mutant.On("request IDs are ignored") {
-		return false
-	}
-	record, err := g.Header.Requests.Admit(g.Keys(), c.ID, state.Digest(method, argument), c.Player())
-	if record == nil && err == nil {
-		return false
-	}
-	if record != nil {
-		s.storeStops(g, c)
-	}
-	a := s.answer(g)
-	if record != nil {
-		invoke.Repeat(a, record)
-	}
-	a.Err = err
-	s.replyFromRecords(g, c, a)
-	return true
 }
 
 func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
@@ -96,7 +187,7 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 		s.Router.Answer(c, new(*job.Dropped))
 		return
 	}
-	if !s.keepTime(g, c, job, outcome.Observed) {
+	if v := s.keepTime(g, c, job, outcome.Observed); v == stop {
 		return
 	}
 	if job.MeetsEnds { // its session must name the state that has that time
@@ -110,67 +201,4 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 	if outcome.Err == nil {
 		s.Moves.NoteCall(&g.moves, c)
 	}
-}
-
-// conclude commits a run's effects, or answers without.
-func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
-	if job.Dropped != nil {
-		if c.Dated = job.Unwitnessed; !s.awaitsWitnesses(g, c) {
-			s.Router.Answer(c, job.Dropped)
-		}
-		return
-	}
-	if job.Then != nil {
-		job.Then(outcome)
-		return
-	}
-	// No caller waits who could give up, so work that takes too long would start again for ever unless that counted as its failure.
-	if outcome.Overran && c.Op != route.Invoke {
-		outcome.Err = &call.Error{Code: call.FunctionError, Detail: outcome.Err.Detail}
-	}
-	if outcome.Err != nil {
-		s.refuse(g, c, job, outcome)
-		return
-	}
-	if c.Op == route.Invoke && len(outcome.Effects) == 0 && !job.Write {
-		s.concludeRead(g, c, job, outcome, s.answer(g))
-		return
-	}
-	now := s.Health.Time().UnixMilli()
-	d := g.Draft()
-	s.feeder.Leap(g.Replica, d)
-	if s.triggerOf(c).spend(d, c, job); outcome.Observed != 0 {
-		d.Reach(outcome.Observed, now)
-	}
-	if g.Header.Level == call.Causal && !s.stamp(g, c, job, d, &outcome) {
-		return
-	}
-	d.ApplyAsOf(outcome.Effects, job.Now.UnixMilli(), now)
-	if s.answerUnlessFits(g, c, job, d, outcome.Effects) {
-		return
-	}
-	if err := s.checkRoom(state.Size(d.Changes()) + len(outcome.Result)); err != nil && c.Op == route.Invoke {
-		s.refuse(g, c, job, function.Outcome{Err: err})
-		return
-	}
-	d.Header.Version++
-	d.Header.FunctionVersion, d.Header.Unmigrated, d.Cause = job.Version, job.Unmigrated, state.Cause{Method: job.Method, Caller: c.Caller}
-	if c.Op == route.Migrate {
-		g.migrating, d.Cause.Method = migrating{}, function.MigrateMethod
-	}
-	if c.Op == route.Deliver {
-		s.commitMessage(g, c, d)
-		return
-	}
-	if c.ID != "" {
-		d.Forget(now)
-		d.Record(c.ID, state.Record{
-			Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Result: outcome.Result,
-			Node: s.Self, Epoch: d.Header.Epoch, Version: d.Header.Version, FunctionVersion: job.Version,
-		})
-	}
-	s.commit(g, c, d, func(a *route.Answer) {
-		a.Result, a.Saved, a.FunctionVersion = outcome.Result, call.SavedYes, job.Version
-	})
-	s.Moves.NoteCall(&g.moves, c)
 }

@@ -23,13 +23,13 @@ func (s *Server) logKept(g *group, w *state.Write, failure *state.Failure) {
 	}
 }
 
-func (g *group) draftRetry(w *state.Write) *state.Draft {
-	d := g.Draft()
+func (g *group) draftRetry(w *state.Write) draft {
+	d := g.admitted(changeKeys)
 	d.DropUndone(w)
 	return d
 }
 
-// retryKept runs a kept write's call afresh, under the present code and its own request ID. The owner must be free to write.
+// retryKept runs a kept write's call afresh, under the present code and its own request ID. The call must have been admitted.
 func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 	w := &k.Write
 	switch d := g.draftRetry(w); {
@@ -45,9 +45,9 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 	case refusal != nil && refusal.Outcome != route.Final:
 		s.Router.Answer(c, refusal)
 	case refusal != nil:
-		s.endRetry(g, c, k, nil, refusal.Err)
+		s.endRetry(g, c, k, draft{}, refusal.Err)
 	case !job.Write:
-		s.endRetry(g, c, k, nil, call.Errorf(call.BadRequest, "%q is no longer a write", job.Method))
+		s.endRetry(g, c, k, draft{}, call.Errorf(call.BadRequest, "%q is no longer a write", job.Method))
 	case job.Outdated:
 		s.migrate(g, c, job)
 	default:
@@ -72,7 +72,7 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 // retryEffects is retryKept for a write of the first three releases, which stored no call.
 func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
 	if s.Invoker.MigratedSince(g.Group, &g.Header, &k.Write) {
-		s.endRetry(g, c, k, nil, call.Errorf(call.Conflict, "it ran under the code from before a migration: make its changes by hand, and discard it"))
+		s.endRetry(g, c, k, draft{}, call.Errorf(call.Conflict, "it ran under the code from before a migration: make its changes by hand, and discard it"))
 		return
 	}
 	d := g.draftRetry(&k.Write)
@@ -81,9 +81,9 @@ func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
 }
 
 // endRetry commits a draft that holds a kept write, or else the write's new failure.
-func (s *Server) endRetry(g *group, c *route.Call, k *state.Kept, d *state.Draft, err *call.Error) {
+func (s *Server) endRetry(g *group, c *route.Call, k *state.Kept, d draft, err *call.Error) {
 	if err != nil {
-		d = g.Draft()
+		d = g.admitted(changeKeys)
 		s.logKept(g, &k.Write, d.KeepAgain(k, failures.Cause(err), s.VersionOf(g.Group), s.Health.Time().UnixMilli()))
 	} else {
 		d.Unkeep(k)

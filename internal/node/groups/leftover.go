@@ -23,13 +23,13 @@ const (
 
 // push merges or keeps some of a stream's writes.
 func (s *Server) push(g *group, c *route.Call, p *leftover.Push) {
-	if !s.mayWrite(g, c) {
+	if v := s.admit(g, c, changeKeys); v == stop {
 		return
 	}
-	d, now := g.Draft(), g.Header.Now(s.Health.Time().UnixMilli())
+	d, now := g.admitted(changeKeys), g.Header.Now(s.Health.Time().UnixMilli())
 	stream, open := state.StreamByID(d, p.Stream)
 	if open = open && stream.Nonce == p.Nonce; open {
-		open = s.merge(g, d, &stream, p, now)
+		open = s.merge(g, d.Draft, &stream, p, now)
 	}
 	result := leftover.Pushed{Position: stream.Position}
 	if !open {
@@ -90,39 +90,40 @@ func (s *Server) flush(g *group, stream *state.Stream) {
 			s.Links.Send(holder.Node, leftover.NewFlush(g.Group, stream, i))
 		}
 	}
-	if !open && g.freeToWrite() {
-		d := g.Draft()
+	if open || !g.QuorumInReach() {
+		return
+	}
+	if d, why := g.begin(changeKeys); why == nil {
 		d.CutShort(stream, "")
 		s.write(g, d, nil)
 	}
 }
 
-// followsSite reports whether the owner holds the writes that a site of the fifth release had answered before it forwarded a call.
-// If not, the call waits for them.
-func (s *Server) followsSite(g *group, c *route.Call) bool {
+// awaitStream lets a call go on if the owner holds the writes that a site of the fifth release had answered before it forwarded the call.
+func (s *Server) awaitStream(g *group, c *route.Call) verdict {
 	if c.Follows.At == 0 {
-		return true
+		return goOn
 	}
 	stream, open := state.StreamByID(g.Keys(), c.Follows.Stream)
 	if !open || stream.Position >= c.Follows.At {
-		return true
+		return goOn
 	}
 	s.flushStreams(g, true)
 	s.wait(g, c, forSession)
-	return false
+	return stop
 }
 
-// answerIfExpired turns away a write that such a site may have taken back and run itself, and reports whether it did.
-func (s *Server) answerIfExpired(g *group, c *route.Call) bool {
+// checkExpiry turns away a write that such a site may have taken back and run itself.
+func (s *Server) checkExpiry(g *group, c *route.Call) verdict {
 	if !c.Expiry.Passed(g.Header.Epoch, g.Age()) {
-		return false
+		return goOn
 	}
 	// A bid runs on the last owner's state, and that may hold nothing from after the expiry.
 	if !g.Owns() && !c.Expiry.Passed(g.Header.Epoch-1, g.Header.Requests.Age) {
-		return false
+		return goOn
 	}
 	a := s.answer(g)
 	a.Outcome = route.Expired
 	s.replyAfterRead(g, c, core.Committed, a)
-	return true
+	return stop
 }

@@ -182,13 +182,14 @@ func (s *Server) endIfDue(g *group) {
 }
 
 func (s *Server) end(g *group, c *route.Call) {
-	switch {
-	case !s.mayWrite(g, c):
-	case !s.mayEnd(g):
-		s.Router.Answer(c, s.answer(g))
-	default:
-		s.markDeleted(g)
-		s.publish(g, nil)
-		s.replyAfterRead(g, c, core.Committed, route.Ended(c.Group))
+	if v := s.admit(g, c, changeKeys); v == stop {
+		return
 	}
+	if !s.mayEnd(g) {
+		s.Router.Answer(c, s.answer(g))
+		return
+	}
+	s.markDeleted(g)
+	s.publish(g, nil)
+	s.replyAfterRead(g, c, core.Committed, route.Ended(c.Group))
 }

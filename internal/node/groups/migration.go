@@ -31,11 +31,14 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) {
 		s.Router.Answer(c, refusal)
 		return
 	}
-	if !s.mayWrite(g, c) || !s.hasTime(g, c) {
+	if v := s.admit(g, c, changeKeys); v == stop {
+		return
+	}
+	if v := s.awaitTime(g, c); v == stop {
 		return
 	}
 	if g.Header.MayOweHooks() && s.Invoker.NextHook(g.Group, &g.Header, g.Keys()) == 0 {
-		d := g.Draft()
+		d := g.admitted(changeKeys)
 		d.OweHooks(nil)
 		s.write(g, d, nil)
 	} else {
@@ -46,8 +49,10 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) {
 
 // noteSkippedHook lets the copies of a group answer, though it has missed a hook that an earlier release let a deploy drop.
 func (s *Server) noteSkippedHook(g *group) {
-	if s.Invoker.SkipsHook(g.Group, &g.Header) && g.freeToWrite() {
-		d := g.Draft()
+	if !s.Invoker.SkipsHook(g.Group, &g.Header) || !g.QuorumInReach() {
+		return
+	}
+	if d, why := g.begin(changeKeys); why == nil {
 		d.Header.SkippedTo = uint32(s.VersionOf(g.Group))
 		d.OweHooks(nil)
 		s.write(g, d, nil)

@@ -17,8 +17,37 @@ func (s *Server) wasWrite(c *route.Call) bool {
 	return s.Invoker.WasWrite(c.Group.Public(), c.Method, c.Caller)
 }
 
-// answerUnlessInTurn answers a write that its client's order forbids to run, and reports whether it did.
-func (s *Server) answerUnlessInTurn(g *group, c *route.Call, job *invoke.Job) bool {
+// checkRepeat answers a request that has run before, or is too old to run.
+func (s *Server) checkRepeat(g *group, c *route.Call, method string, argument []byte) verdict {
+	if c.ID == "" || mutant.On("request IDs are ignored") {
+		return goOn
+	}
+	record, err := g.Header.Requests.Admit(g.Keys(), c.ID, state.Digest(method, argument), c.Player())
+	if record == nil && err == nil {
+		return goOn
+	}
+	if record != nil {
+		s.storeStops(g, c)
+	}
+	a := s.answer(g)
+	if record != nil {
+		invoke.Repeat(a, record)
+	}
+	a.Err = err
+	s.replyFromRecords(g, c, a)
+	return stop
+}
+
+// admitOnce is admit for an operator's write, whose record names no method.
+func (s *Server) admitOnce(g *group, c *route.Call) verdict {
+	if v := s.admit(g, c, changeKeys); v == stop {
+		return stop
+	}
+	return s.checkRepeat(g, c, "", nil)
+}
+
+// checkOrder answers a write that its client's order forbids to run. One that was given up is left to the caller.
+func (s *Server) checkOrder(g *group, c *route.Call, job *invoke.Job) verdict {
 	outdated := g.Header.CheckWideFence(g.Keys(), c.ID, c.Player(), &c.Order, &c.Past)
 	if len(c.Order.Stops) == call.MaxStops {
 		outdated = call.Errorf(call.OutOfTurn, "its client may have more IDs to stop: send it again with those")
@@ -37,19 +66,17 @@ func (s *Server) answerUnlessInTurn(g *group, c *route.Call, job *invoke.Job) bo
 		s.replyFromRecords(g, c, a)
 	case c.Order.GivenUp && !job.Write && !s.wasWrite(c): // a mere reader may store nothing
 		s.Router.Answer(c, route.Refusal(call.NoQuorum, "no version that the owner knows lets this caller write with %q", c.Method))
-	case c.Order.GivenUp && !s.settlesByRunning(g, c, job):
-		s.fence(g, c, givenUp(), 0)
 	default:
-		return false
+		return goOn
 	}
-	return true
+	return stop
 }
 
 func givenUp() *call.Error { return call.Errorf(call.Timeout, "the write was given up before it ran") }
 
 // fence refuses a call for good, so that the next of its client can run. Observed is as in a function.Outcome.
 func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64) {
-	d, now := g.Draft(), s.Health.Time().UnixMilli()
+	d, now := g.admitted(changeKeys), s.Health.Time().UnixMilli()
 	if observed != 0 {
 		d.Reach(observed, now)
 	}
@@ -58,8 +85,8 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64)
 	s.commit(g, c, d, func(a *route.Answer) { a.Err = refusalOf(c, err) })
 }
 
-// stop puts a write's Stops into a draft.
-func (s *Server) stop(d *state.Draft, c *route.Call) {
+// addStops puts a write's Stops into a draft.
+func (s *Server) addStops(d draft, c *route.Call) {
 	if len(c.Order.Stops) > 0 && !mutant.On("a write stops nothing") {
 		d.Stop(c.Order.Stops, c.Player(), s.Health.Time().UnixMilli())
 		c.Path |= call.Stopped
@@ -69,8 +96,8 @@ func (s *Server) stop(d *state.Draft, c *route.Call) {
 // storeStops is for a write that doesn't run now.
 func (s *Server) storeStops(g *group, c *route.Call) {
 	if len(c.Order.Stops) > 0 {
-		d := g.Draft()
-		s.stop(d, c)
+		d := g.admitted(changeKeys)
+		s.addStops(d, c)
 		s.write(g, d, nil)
 	}
 }

@@ -17,7 +17,10 @@ import (
 
 // patch is an operator's write. Unlike an import, it turns back no message, request record or session.
 func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
-	if !s.mayWrite(g, c) || s.answerRepeat(g, c, "", nil) || s.answerIfFeedIsFull(g, c) {
+	if v := s.admitOnce(g, c); v == stop {
+		return
+	}
+	if v := s.checkFeed(g, c); v == stop {
 		return
 	}
 	if s.VersionOf(g.Group) < g.Header.Form() {
@@ -29,8 +32,8 @@ func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
 		s.replyAfterRead(g, c, core.Linearizable, &route.Answer{Err: err})
 		return
 	}
-	d := g.Draft()
-	s.feeder.Leap(g.Replica, d)
+	d := g.admitted(changeKeys)
+	s.feeder.Leap(g.Replica, d.Draft)
 	patched := service.Patched{Version: d.Header.Version + 1}
 	patched.Set, patched.Deleted = d.Patch(p, s.Health.Time().UnixMilli())
 	if prefix := s.Invoker.LocalKeys(g.Group, s.writerAfter(g, p)); prefix != "" && g.Header.Level == call.Causal && !mutant.On("a patch stamps nothing") {

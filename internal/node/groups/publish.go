@@ -59,7 +59,7 @@ func (s *Server) shedsCounts(g *group) bool {
 	if !g.Header.Deleted || state.RemainsFit(g.Keys()) {
 		return false
 	}
-	if g.Owns() && g.freeToWrite() {
+	if g.obstacle(tidyCounts) == nil && g.QuorumInReach() {
 		s.beginShedding(g)
 		s.outbox.Tidy(&g.outbox)
 	}
@@ -68,7 +68,11 @@ func (s *Server) shedsCounts(g *group) bool {
 
 // beginShedding is for a group whose counts stand in the way of its end.
 func (s *Server) beginShedding(g *group) {
-	if d := g.Draft(); g.freeToWrite() && d.ShedCounts(s.Health.Time().UnixMilli()) {
+	d, why := g.begin(tidyCounts)
+	if why != nil || !g.QuorumInReach() {
+		return
+	}
+	if planned := d.ShedCounts(s.Health.Time().UnixMilli()); planned {
 		s.write(g, d, nil)
 	}
 }
@@ -107,7 +111,7 @@ func (s *Server) published(g *group, header *state.Header, entry *directory.Entr
 			s.Router.Births++ // no entry could tell
 		}
 		s.Repairs.Published(g.Replica)
-		d := g.Draft()
+		d := g.admitted(changeHeader)
 		d.Header.Published, d.Header.Former = now.Config.Number, nil
 		s.write(g, d, nil)
 	}

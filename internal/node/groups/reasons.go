@@ -23,6 +23,7 @@ var (
 	forSlowWrite    = &reason{call.Timeout, "a slow call", true}
 	forEarlierCalls = &reason{call.Overloaded, "earlier calls", true}
 	forReplicas     = &reason{call.Overloaded, "its replicas to catch up", true}
+	forDeletion     = &reason{call.Timeout, "its deletion to end", false}
 	forImport       = &reason{call.Timeout, "its import to end", true}
 	forVoters       = &reason{call.Timeout, "its voters to change", true}
 	forOtherExports = &reason{call.Overloaded, "other exports", true}

@@ -12,9 +12,9 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// answerUnlessPaid charges a player for the groups that its run's messages may create. If it can't, it answers or keeps the call, and reports that.
+// chargeForReceivers charges a player for the groups that its run's messages may create.
 // A player that would be left with little is charged only for those that the directory doesn't show to exist.
-func (s *Server) answerUnlessPaid(g *group, c *route.Call, effects []function.Effect) bool {
+func (s *Server) chargeForReceivers(g *group, c *route.Call, effects []function.Effect) verdict {
 	var found []state.Group
 	asked := c.Found != nil
 	if asked {
@@ -23,16 +23,16 @@ func (s *Server) answerUnlessPaid(g *group, c *route.Call, effects []function.Ef
 	unknown := g.outbox.Unpaid(s.Invoker.NewReceivers(c, g.Keys(), effects), found)
 	switch {
 	case len(unknown) == 0:
-		return false
+		return goOn
 	case !asked && !s.outbox.MayAdvance(c.Player(), len(unknown)):
 		s.awaitReceivers(c, unknown)
 	case s.outbox.MayCreate(c.Player()):
 		s.outbox.Charge(&g.outbox, c.Player(), unknown)
-		return false
+		return goOn
 	default:
 		s.Router.Answer(c, route.Refusal(call.Overloaded, "the call sends to a group that may not exist, and this caller may create no more groups just now"))
 	}
-	return true
+	return stop
 }
 
 // awaitReceivers serves a call again once the directory has been asked for its receivers.

@@ -59,12 +59,14 @@ func (g *group) sizesFor(c *route.Call, d *state.Draft) (before, after int64) {
 	return before - was.Causes - was.Mail, after - is.Causes - is.Mail
 }
 
-// answerUnlessFits refuses or puts off a run that its group has no room for, or its player no allowance, and reports whether it did.
-func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *state.Draft, effects []function.Effect) bool {
+// checkLimits refuses or puts off a run that its group or its node has no room for, or its player no allowance.
+func (s *Server) checkLimits(g *group, c *route.Call, job *invoke.Job, d *state.Draft, run function.Outcome) verdict {
+	effects := run.Effects
 	before, after := g.sizesFor(c, d)
 	tooLarge := invoke.CheckGrowth(g.Group, before, after)
-	if tooLarge != nil && s.awaitsExpiry(g, c, job, d, after-call.MaxGroupBytes) {
-		return true
+	if tooLarge != nil && s.mayFitAfterExpiry(d, after-call.MaxGroupBytes) {
+		s.putOffForExpiry(g, c, job)
+		return stop
 	}
 	relays := c.Op == route.Deliver && slices.ContainsFunc(effects, func(e function.Effect) bool { return e.Op == function.Send })
 	if tooLarge == nil && relays && (s.awaitsRoomForMail(g, c) || g.outrunsItsMail(c, d)) {
@@ -72,26 +74,31 @@ func (s *Server) answerUnlessFits(g *group, c *route.Call, job *invoke.Job, d *s
 		a := s.answer(g)
 		a.Err = call.Errorf(call.Overloaded, "the message waits for room in %q", g.Group)
 		s.Router.Answer(c, a)
-		return true
+		return stop
 	}
 	if relays {
 		tooLarge = cmp.Or(g.checkMail(c, d, effects), tooLarge)
 	}
 	err := cmp.Or(tooLarge, s.checkSends(g, c, effects))
+	if err == nil && c.Op == route.Invoke {
+		err = s.checkRoom(state.Size(d.Changes()) + len(run.Result))
+	}
 	if err != nil {
 		s.refuse(g, c, job, function.Outcome{Err: err})
+		return stop
 	}
-	return err != nil || s.answerUnlessPaid(g, c, effects)
+	return s.chargeForReceivers(g, c, effects)
 }
 
-// answerIfFeedIsFull refuses a write that a complete feed might have to drop, and reports whether it did. A message is sent again, and a timer stays due.
-func (s *Server) answerIfFeedIsFull(g *group, c *route.Call) bool {
+// checkFeed refuses a write that a complete feed might have to drop. A message is sent again, and a timer stays due.
+func (s *Server) checkFeed(g *group, c *route.Call) verdict {
 	err := s.feeder.Refusal(g.Replica)
-	if err != nil {
-		s.Counters.FeedRefusals++
-		s.Router.Answer(c, &route.Answer{Err: err})
+	if err == nil {
+		return goOn
 	}
-	return err != nil
+	s.Counters.FeedRefusals++
+	s.Router.Answer(c, &route.Answer{Err: err})
+	return stop
 }
 
 // awaitsRoomForMail lets a group that is full of mail take more only from one that is as full. So the fullest of a ring can always send,

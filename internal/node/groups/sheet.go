@@ -15,18 +15,22 @@ import (
 
 // handIn takes a site's whole sheet in one commit, or none of it.
 func (s *Server) handIn(g *group, c *route.Call, sheet *state.Sheet) {
-	switch {
-	case sheet.FunctionVersion > s.VersionOf(g.Group):
+	if sheet.FunctionVersion > s.VersionOf(g.Group) {
 		s.wait(g, c, forCatalog)
-	case !s.mayWrite(g, c):
+		return
+	}
+	if v := s.admit(g, c, changeKeys); v == stop {
+		return
+	}
+	switch {
 	case sheet.Born == g.Header.Born && state.MergedCount(g.Keys(), sheet.SheetName) >= sheet.Count:
 		s.replyAfterRead(g, c, core.Committed, s.answer(g))
 	case g.Header.Level != call.Causal || s.Invoker.LocalKeys(g.Group, sheet.FunctionVersion) == "" || !sheet.Fits(&g.Header, g.Keys()):
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "the sheet no longer fits %q", g.Group))
 	case s.answerIfFeedIsFull(g, c):
 	default:
-		d := g.Draft()
-		s.feeder.Leap(g.Replica, d)
+		d := g.admitted(changeKeys)
+		s.feeder.Leap(g.Replica, d.Draft)
 		d.KeepsSteps = true
 		d.MergeSheet(sheet)
 		s.commit(g, c, d, nil)
@@ -35,11 +39,14 @@ func (s *Server) handIn(g *group, c *route.Call, sheet *state.Sheet) {
 
 // flushSession answers once all that a session names has been saved.
 func (s *Server) flushSession(g *group, c *route.Call) {
-	if g.Header.Level != call.Causal || s.meetsPast(g, c) {
-		a := s.answer(g)
-		a.Result = []byte("{}")
-		s.replyAfterRead(g, c, core.Committed, a)
+	if g.Header.Level == call.Causal {
+		if v := s.awaitPast(g, c); v == stop {
+			return
+		}
 	}
+	a := s.answer(g)
+	a.Result = []byte("{}")
+	s.replyAfterRead(g, c, core.Committed, a)
 }
 
 // watchedSheet reports whether a watch has last been answered from a sheet. Its version is then the site's own, and says nothing here.

@@ -116,16 +116,19 @@ func (s *Server) answerAsOfStart(g *group, r *slowRead, job *invoke.Job, outcome
 	}
 }
 
-// joinRead has a call wait for the run of an earlier attempt at it, and reports whether there is one.
-func (s *Server) joinRead(g *group, c *route.Call) bool {
+// runningRead gives the run of an earlier attempt at a call, if that can answer this one too.
+func (g *group) runningRead(c *route.Call) *slowRead {
 	for _, read := range g.slowReads {
 		if read.answers(g, c) {
-			read.attempts = append(read.attempts, c)
-			s.hold(c, min(c.Timeout, call.DefaultTimeout))
-			return true
+			return read
 		}
 	}
-	return false
+	return nil
+}
+
+func (s *Server) joinRead(read *slowRead, c *route.Call) {
+	read.attempts = append(read.attempts, c)
+	s.hold(c, min(c.Timeout, call.DefaultTimeout))
 }
 
 func (r *slowRead) answers(g *group, c *route.Call) bool {

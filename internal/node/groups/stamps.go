@@ -11,18 +11,18 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// stamp gives a causal write's effects their stamps. If the write may not be, it answers the call, and reports false.
-func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft, run *function.Outcome) bool {
+// stamp gives a causal write's effects their stamps. If the write may not be, it answers the call.
+func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft, run *function.Outcome) verdict {
 	if c.Op == route.Migrate { // which begins an era
-		return true
+		return goOn
 	}
 	request := s.Invoker.RequestOf(c, job)
 	if c.Order.GivenUp && !request.Portable(run) {
 		s.fence(g, c, givenUp(), 0)
-		return false
+		return stop
 	}
 	if request.Prefix == "" {
-		return true
+		return goOn
 	}
 	now, doubt := s.Health.Time().UnixMilli(), s.Health.TimeDoubt()
 	if doubt != "" {
@@ -32,7 +32,7 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	}
 	switch err := request.Stamp(d, run, now, s.Invoker.LatestID()); {
 	case err == nil:
-		return true
+		return goOn
 	case err.Code == call.BadRequest && doubt != "":
 		s.Router.Answer(c, s.Invoker.Untimely(doubt))
 	case err.Code == call.StaleID && !mutant.On("a stale write is fenced off"): // its client calls again, ahead of those that wait behind it
@@ -42,17 +42,13 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	default:
 		s.refuse(g, c, job, function.Outcome{Err: err})
 	}
-	return false
+	return stop
 }
 
 // settlesByRunning reports whether a write that was given up may be on a sheet. No fence would reach it there, so if it proves to be portable it runs.
 func (s *Server) settlesByRunning(g *group, c *route.Call, job *invoke.Job) bool {
-	return c.Order.GivenUp && !c.Order.CallOff && job.Write && g.Header.Level == call.Causal && c.ID.Dated() &&
+	return c.Order.GivenUp && !c.Order.CallOff && job.Write && c.ID.Dated() &&
 		s.Invoker.LocalKeys(g.Group, job.Version) != "" && !mutant.On("a given-up portable write is fenced off")
-}
-
-func (s *Server) runsThoughExpired(g *group, c *route.Call, job *invoke.Job) bool {
-	return s.settlesByRunning(g, c, job) && g.Header.Requests.LetsGivenUpRun(g.Keys(), c.ID)
 }
 
 // noteEra begins an era with a causal group's write that replaces its keys, or is the first by other code.

@@ -12,7 +12,7 @@ import (
 
 // subscribe feeds a copy, and proves to it how fresh the group's state is.
 func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
-	if !s.meetsPast(g, c) {
+	if v := s.awaitPast(g, c); v == stop {
 		return
 	}
 	if g.Header.Level == call.Causal {

@@ -89,23 +89,25 @@ func (s *Server) stampTime(g *group, d *state.Draft) {
 	}
 }
 
-// hasTime is the invoker's gate for a call that stores a date with no run. It answers or keeps the call if it must, and reports whether it may go on.
-func (s *Server) hasTime(g *group, c *route.Call) bool {
+// awaitTime is the invoker's check of the time, for a call that stores a date with no run.
+func (s *Server) awaitTime(g *group, c *route.Call) verdict {
 	if doubt := cmp.Or(s.Health.TimeDoubt(), s.doubtOf(g)); doubt != "" {
 		s.Router.Answer(c, s.Invoker.Untimely(doubt))
-		return false
+		return stop
 	}
 	if !s.Health.BorneOut(c.Entry, c.Sent, c.Arrived) {
 		s.wait(g, c, forClock)
-		return false
+		return stop
 	}
-	return true
+	return goOn
 }
 
 // dated is for the operations that store dates.
 func dated(serve operation) operation {
 	return func(s *Server, g *group, c *route.Call) {
-		if mutant.On("an operator's write needs no time") || s.hasTime(g, c) {
+		if mutant.On("an operator's write needs no time") {
+			serve(s, g, c)
+		} else if v := s.awaitTime(g, c); v == goOn {
 			serve(s, g, c)
 		}
 	}
@@ -116,7 +118,9 @@ func besideEnds(serve operation) operation {
 	return func(s *Server, g *group, c *route.Call) {
 		if g.Header.Ahead(s.Health.Time().UnixMilli()) && !s.nobodyKeeps(g) {
 			s.wait(g, c, forClock)
-		} else if s.Health.TimeKnown() || !s.Health.MayHavePassed(g.Header.Wake) || s.hasTime(g, c) {
+		} else if s.Health.TimeKnown() || !s.Health.MayHavePassed(g.Header.Wake) {
+			serve(s, g, c)
+		} else if v := s.awaitTime(g, c); v == goOn {
 			serve(s, g, c)
 		}
 	}
@@ -141,22 +145,21 @@ func (s *Server) try(g *group, job *invoke.Job) (function.Outcome, bool) {
 }
 
 // keepTime stores the time that a run without effects has observed, so that its answer holds at any later owner.
-// If it can't, it answers or keeps the call, and reports false.
-func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int64) bool {
+func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int64) verdict {
 	clock := s.Health.Time().UnixMilli()
 	linearizable := g.Header.Level == call.Strict || g.Header.Level == call.Bounded && job.Write
 	// The sites that this session goes on to must find the same keys ended.
 	showsEnds := g.Header.Level == call.Causal && job.MeetsEnds && g.QuorumInReach() && !mutant.On("a causal owner ends a key by its clock alone")
 	if observed == 0 || !linearizable && !showsEnds || observed <= g.Header.Time && !g.Header.Ahead(clock) || mutant.On("a read keeps its time to itself") {
-		return true
+		return goOn
 	}
-	if !s.mayCommit(g, c) {
-		return false
+	if v := s.admit(g, c, changeHeader); v == stop {
+		return stop
 	}
-	d := g.Draft()
+	d := g.admitted(changeHeader)
 	d.Reach(observed, clock)
 	s.write(g, d, nil)
-	return true
+	return goOn
 }
 
 // rewinder finds the groups that sleep because this node's clock was ahead, in this run or an earlier one.

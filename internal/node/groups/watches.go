@@ -225,14 +225,15 @@ func (s *Server) awaitDeploy(g *group, now time.Duration) {
 }
 
 func (g *group) mayFollowDeploy() bool {
-	return g.Owns() && g.freeToWrite() && !g.Header.Importing && !g.Header.Deleted && !g.Congested()
+	return g.obstacle(changeKeys) == nil && g.QuorumInReach() && !g.Congested()
 }
 
 // followDeploy raises the group's version, since the new code may give another result.
 func (s *Server) followDeploy(g *group) {
-	if g.following = false; g.mayFollowDeploy() {
+	g.following = false
+	if g.mayFollowDeploy() {
 		g.shownBy, g.followed, g.deployAt = s.VersionOf(g.Group), s.VersionOf(g.Group), 0
-		d := g.Draft()
+		d := g.admitted(changeKeys)
 		d.Header.Version++
 		s.write(g, d, nil)
 	}

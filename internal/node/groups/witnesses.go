@@ -7,19 +7,20 @@ import (
 	"tagalong/internal/node/route"
 )
 
-// awaitsWitnesses keeps a write until peers have borne out its time, and its client's next ones behind it. It reports whether it did.
-func (s *Server) awaitsWitnesses(g *group, c *route.Call) bool {
+// awaitWitnesses keeps a write until peers have borne out its time, and its client's next ones behind it.
+func (s *Server) awaitWitnesses(g *group, c *route.Call) verdict {
 	if !s.Invoker.AwaitsWitnesses(c) && !g.followsUnwitnessed(c) {
-		return false
+		return goOn
 	}
-	if s.wait(g, c, forWitnesses); !g.unwitnessed {
+	s.wait(g, c, forWitnesses)
+	if !g.unwitnessed {
 		g.unwitnessed = true
 		s.Invoker.AfterWitness(func() {
 			g.unwitnessed = false
 			s.resume(g)
 		})
 	}
-	return true
+	return stop
 }
 
 func (g *group) followsUnwitnessed(c *route.Call) bool {

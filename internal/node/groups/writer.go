@@ -19,8 +19,8 @@ func (s *Server) nameWriter(g *group, c *route.Call, job *invoke.Job) {
 		g.migration = call.Errorf(call.FunctionError, "the first release restored %q, and didn't record whether it had been migrated: "+
 			"export it and import it, or back up and restore the cluster, with --hooks current or --hooks none", g.Group)
 		s.refuse(g, c, job, function.Outcome{Err: g.migration})
-	} else if s.mayWrite(g, c) {
-		d := g.Draft()
+	} else if v := s.admit(g, c, changeKeys); v == goOn {
+		d := g.admitted(changeKeys)
 		d.Header.FunctionVersion = max(min(recorded, uint64(len(early))), 1)
 		s.write(g, d, nil)
 		s.serveNext(c)

@@ -38,8 +38,8 @@ type Feeder struct {
 
 // Owner is the way to change a group.
 type Owner interface {
-	// Change makes a draft the group's next state, by way of Record. Done may be nil.
-	Change(r *core.Replica, d *state.Draft, done func(ok bool))
+	// Change writes the group's next state, by way of Record, unless the group can't be written now.
+	Change(r *core.Replica, change func(*state.Draft))
 	// WhenIdle does work as soon as no slow write is running.
 	WhenIdle(r *core.Replica, work func())
 }

@@ -210,10 +210,10 @@ func (f *Feeder) goOn(name state.Group) {
 		case !r.QuorumInReach() || !f.Health.TimeKnown():
 			f.group(r).wait()
 		default:
-			d := r.Draft()
-			d.Cause = copying
-			f.leap(d)
-			f.owner.Change(r, d, nil)
+			f.owner.Change(r, func(d *state.Draft) {
+				d.Cause = copying
+				f.leap(d)
+			})
 		}
 	})
 }

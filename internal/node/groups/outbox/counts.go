@@ -24,13 +24,11 @@ func (o *Outbox) Tidy(g *Group) {
 	if g.tidying || !state.TidyIsDue(g.Keys(), now) || !o.rootIsFresh() {
 		return
 	}
-	d := g.Draft()
-	if o.Catalog.KeepsCounts() && !mutant.On("counts are forgotten during a backup") || state.MessagesHeld(d, now) {
-		d.PutOffTidy(now)
-		o.owner.Change(g.Replica, d, nil)
+	if o.Catalog.KeepsCounts() && !mutant.On("counts are forgotten during a backup") || state.MessagesHeld(g.Keys(), now) {
+		o.owner.ChangeCounts(g.Replica, func(d *state.Draft) { d.PutOffTidy(now) }, nil)
 		return
 	}
-	step, epoch, deleted := d.NextTidying(o.Throttled(recallsAtOnce)), g.Header.Epoch, g.Header.Deleted
+	step, epoch, deleted := g.Draft().NextTidying(o.Throttled(recallsAtOnce)), g.Header.Epoch, g.Header.Deleted
 	g.tidying = true
 	g.Pins++
 	awaited := len(step.Senders) + 1
@@ -62,10 +60,9 @@ func recalling(sender, receiver state.Group, through uint64) *route.Call {
 }
 
 func (o *Outbox) concludeTidying(g *Group, step *state.Tidying) {
-	d, deleted := g.Draft(), g.Header.Deleted
-	d.Tidy(step, o.Health.Time().UnixMilli())
-	o.owner.Change(g.Replica, d, func(ok bool) {
-		if ok && g.Owns() && !o.owner.Busy(g.Replica) && !g.Header.Importing && g.Header.Deleted == deleted {
+	deleted := g.Header.Deleted
+	o.owner.ChangeCounts(g.Replica, func(d *state.Draft) { d.Tidy(step, o.Health.Time().UnixMilli()) }, func(ok bool) {
+		if ok && !o.owner.Busy(g.Replica) && g.Header.Deleted == deleted {
 			o.Tidy(g)
 		}
 	})

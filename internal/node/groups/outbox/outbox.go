@@ -29,11 +29,13 @@ type Outbox struct {
 
 // Owner is the way to change a group.
 type Owner interface {
-	// Change makes a draft the group's next state. If that lets a message leave, it calls Deliver. Done may be nil.
-	Change(r *core.Replica, d *state.Draft, done func(ok bool))
-	// Busy reports whether a slow write is running, which a change would make start again.
+	// Change writes the group's next state, unless the group can't be written now. If that lets a message leave, it calls Deliver.
+	Change(r *core.Replica, change func(*state.Draft))
+	// ChangeCounts is Change for the counts of messages, which a deleted group still has. Done may be nil.
+	ChangeCounts(r *core.Replica, change func(*state.Draft), done func(ok bool))
+	// Busy reports whether not even those can be changed now.
 	Busy(r *core.Replica) bool
-	// WhenIdle does work as soon as none is.
+	// WhenIdle does work as soon as no slow write is running.
 	WhenIdle(r *core.Replica, work func())
 }
 

@@ -129,9 +129,7 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 			case state.BarrierOf(g.Keys()) != p.barrier && !mutant.On("sender drops a message under a restore's hold"):
 				o.Deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the message
 			case p.cleared:
-				d := g.Draft()
-				d.MarkPosted(batch)
-				o.owner.Change(g.Replica, d, nil)
+				o.owner.Change(g.Replica, func(d *state.Draft) { d.MarkPosted(batch) })
 			default:
 				o.conclude(g, p, *progress)
 			}
@@ -250,7 +248,13 @@ func (o *Outbox) askRemains(p *posting, bounce state.Bounce) {
 }
 
 func (o *Outbox) conclude(g *Group, p *posting, progress state.Progress) {
-	d, now, last := g.Draft(), o.Health.Time().UnixMilli(), p.batch[progress.Last].OutboxMessage
+	o.owner.Change(g.Replica, func(d *state.Draft) { o.noteOutcomes(g, d, p, progress) })
+	o.uncount(g)
+	o.Deliver(g)
+}
+
+func (o *Outbox) noteOutcomes(g *Group, d *state.Draft, p *posting, progress state.Progress) {
+	now, last := o.Health.Time().UnixMilli(), p.batch[progress.Last].OutboxMessage
 	if failure := d.ConcludeBatch(p.batch, progress, now); failure != nil {
 		o.failures.ReportMessage(g.Group, last, failure)
 		if failure.Version < o.VersionOf(last.To) { // a deploy has overtaken the answer
@@ -261,7 +265,4 @@ func (o *Outbox) conclude(g *Group, p *posting, progress state.Progress) {
 		d.Send(reply, now)
 	}
 	d.Gather(last.To)
-	o.owner.Change(g.Replica, d, nil)
-	o.uncount(g)
-	o.Deliver(g)
 }
