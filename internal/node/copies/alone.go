@@ -17,12 +17,12 @@ func (r *replica) serveAlone(q *Request) {
 		r.refuse(q)
 		return
 	}
-	if !q.Writes && !r.holds(&q.Call.Past) && !mutant.On("site ignores the token") {
+	if !q.Writes && !r.holds(&q.Call.Causal.Past) && !mutant.On("site ignores the token") {
 		r.forward(q, call.SessionBehind)
 		return
 	}
 	header, keys := r.shown()
-	if now := k.Date(); now.Milli < q.Call.Past.EndsSeen().Milli && header.LacksEnds(&q.Call.Past, keys, now) {
+	if now := k.Date(); now.Milli < q.Call.Causal.Past.EndsSeen().Milli && header.LacksEnds(&q.Call.Causal.Past, keys, now) {
 		r.await(q)
 		return
 	}

@@ -21,7 +21,7 @@ type answered struct{ born, seq uint64 }
 // should that reach the owner too, both runs have one stamp.
 func (r *replica) forward(q *Request, why call.Code) {
 	if !mutant.On("an answer's update follows the last one sent") {
-		q.Call.Copied = r.Header.Base.Seq
+		q.Call.Causal.Copied = r.Header.Base.Seq
 	}
 	q.forwarded, q.Recallable = r.keeper.Now(), !r.ownerOutOfReach() && !mutant.On("a forwarded call never comes back")
 	if q.Writes && q.Recallable {

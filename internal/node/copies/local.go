@@ -27,14 +27,14 @@ const (
 func (r *replica) mayBeLocal(q *Request) bool {
 	c := q.Call
 	borrowsMethod := c.Order.CallOff && len(c.Argument) == 0 // so a run says nothing of the write that it calls off
-	return q.Writes && !q.forOwner && c.ID.Dated() && !c.Raise && len(c.Order.Stops) == 0 && !borrowsMethod &&
+	return q.Writes && !q.forOwner && c.ID.Dated() && !c.Causal.Raise && len(c.Order.Stops) == 0 && !borrowsMethod &&
 		r.keeper.invoker.LocalKeys(r.group, cmp.Or(r.Header.FunctionVersion, c.FunctionVersion)) != ""
 }
 
 // writeLocally runs such a write.
 func (r *replica) writeLocally(q *Request, job *invoke.Job) {
 	k := r.keeper
-	if len(q.Call.Past.Sheets) == 0 && k.Now()-q.arrived < leftToClient && k.Health.IsolatedFor() < aloneAfter && !k.outwaited(q) {
+	if len(q.Call.Causal.Past.Sheets) == 0 && k.Now()-q.arrived < leftToClient && k.Health.IsolatedFor() < aloneAfter && !k.outwaited(q) {
 		r.enqueue(q)
 		return
 	}
@@ -42,7 +42,7 @@ func (r *replica) writeLocally(q *Request, job *invoke.Job) {
 	finish := func(run function.Outcome) {
 		if r.dropped {
 			q.Forward("")
-		} else if !r.holds(&q.Call.Past) && !mutant.On("a local write ignores its token") {
+		} else if !r.holds(&q.Call.Causal.Past) && !mutant.On("a local write ignores its token") {
 			r.forward(q, call.SessionBehind)
 		} else if q.forOwner = !r.answerLocally(q, job, &run); q.forOwner {
 			r.refuse(q)
@@ -72,7 +72,7 @@ func (r *replica) answerLocally(q *Request, job *invoke.Job, run *function.Outco
 	}
 	var settled bool
 	if record == nil && err == nil {
-		err = cmp.Or(header.Requests.CheckOrder(keys, c.ID, request.Player, &c.Order), header.CheckWideFence(keys, c.ID, request.Player, &c.Order, &c.Past))
+		err = cmp.Or(header.Requests.CheckOrder(keys, c.ID, request.Player, &c.Order), header.CheckWideFence(keys, c.ID, request.Player, &c.Order, &c.Causal.Past))
 		settled = c.Order.GivenUp && err != nil && err.Code != call.OutOfTurn || c.Order.CallOff && err == nil
 	}
 	if record == nil && err == nil && !settled {

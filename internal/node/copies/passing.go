@@ -45,11 +45,11 @@ func (p *passersBy) add(who passerBy, now time.Duration, most int) {
 
 // InPassing reports whether a call that an owner has answered is too little cause for a site. A caller's second never is.
 func (k *Keeper) InPassing(c *route.Call, a *route.Answer) bool {
-	lostTouch := c.Past.NextVersion > 0 && a.Version >= c.Past.NextVersion+leastMissed
+	lostTouch := c.Causal.Past.NextVersion > 0 && a.Version >= c.Causal.Past.NextVersion+leastMissed
 	if a.Level != call.Causal || a.Saved == 0 || !lostTouch || k.Has(c.Group) || k.places.Far(c.Group, a.Token.Route) {
 		return false
 	}
-	known := k.passersBy.has(passerByWith(c, &c.Past))
+	known := k.passersBy.has(passerByWith(c, &c.Causal.Past))
 	k.passersBy.add(passerByWith(c, &a.Token.Past), k.Now(), k.limits.Copies)
 	return !known
 }

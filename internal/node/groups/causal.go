@@ -44,20 +44,20 @@ func (s causalTrigger) checkRun(g *group, c *route.Call) verdict {
 
 // awaitPast lets a call go on if the owner holds all that its client has seen. If not, the call waits for that, or is told that it is gone.
 func (s *Server) awaitPast(g *group, c *route.Call) verdict {
-	standing := g.Header.Judge(&c.Past, g.Group, g.Keys())
-	if standing == state.Met && len(c.Past.Sheets) > 0 {
+	standing := g.Header.Judge(&c.Causal.Past, g.Group, g.Keys())
+	if standing == state.Met && len(c.Causal.Past.Sheets) > 0 {
 		standing = s.judgeSheets(g, c)
 	}
 	switch standing {
 	case state.Met:
 		// Keys that the session has seen end at a cut-off site must first be removed here, so that the answer's token names that.
-		if c.Past.EndsSeen().Milli == 0 || !g.Header.LacksEnds(&c.Past, g.Keys(), s.Date()) {
+		if c.Causal.Past.EndsSeen().Milli == 0 || !g.Header.LacksEnds(&c.Causal.Past, g.Keys(), s.Date()) {
 			return goOn
 		}
 		s.wait(g, c, forEnds)
 	case state.Lost:
 		a := s.answer(g)
-		a.Token.Past = g.Header.Surviving(&c.Past, g.Keys())
+		a.Token.Past = g.Header.Surviving(&c.Causal.Past, g.Keys())
 		a.Err = call.Errorf(call.SessionLost, "this session has made or seen a write to %q that was lost with a disk, or dropped by a deploy, a restore or a long cut; "+
 			"go on with the token of this reply", g.Group)
 		s.replyAfterRead(g, c, core.Linearizable, a)
@@ -78,6 +78,6 @@ func (s *Server) ridesBid(g *group, c *route.Call) bool {
 	if !g.Sound() && !mutant.On("damaged keys are read for a bid") {
 		return false
 	}
-	met := g.Header.Judge(&c.Past, g.Group, g.Keys()) == state.Met && len(c.Past.Sheets) == 0
-	return met && c.Follows.At == 0 && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
+	met := g.Header.Judge(&c.Causal.Past, g.Group, g.Keys()) == state.Met && len(c.Causal.Past.Sheets) == 0
+	return met && c.Causal.Follows.At == 0 && !c.Order.GivenUp && !mutant.On("no causal call rides a bid")
 }

@@ -101,11 +101,11 @@ func (s *Server) flush(g *group, stream *state.Stream) {
 
 // awaitStream lets a call go on if the owner holds the writes that a site of the fifth release had answered before it forwarded the call.
 func (s *Server) awaitStream(g *group, c *route.Call) verdict {
-	if c.Follows.At == 0 {
+	if c.Causal.Follows.At == 0 {
 		return goOn
 	}
-	stream, open := state.StreamByID(g.Keys(), c.Follows.Stream)
-	if !open || stream.Position >= c.Follows.At {
+	stream, open := state.StreamByID(g.Keys(), c.Causal.Follows.Stream)
+	if !open || stream.Position >= c.Causal.Follows.At {
 		return goOn
 	}
 	s.flushStreams(g, true)
@@ -115,11 +115,11 @@ func (s *Server) awaitStream(g *group, c *route.Call) verdict {
 
 // checkExpiry turns away a write that such a site may have taken back and run itself.
 func (s *Server) checkExpiry(g *group, c *route.Call) verdict {
-	if !c.Expiry.Passed(g.Header.Epoch, g.Age()) {
+	if !c.Causal.Expiry.Passed(g.Header.Epoch, g.Age()) {
 		return goOn
 	}
 	// A bid runs on the last owner's state, and that may hold nothing from after the expiry.
-	if !g.Owns() && !c.Expiry.Passed(g.Header.Epoch-1, g.Header.Requests.Age) {
+	if !g.Owns() && !c.Causal.Expiry.Passed(g.Header.Epoch-1, g.Header.Requests.Age) {
 		return goOn
 	}
 	a := s.answer(g)

@@ -48,7 +48,7 @@ func (s *Server) admitOnce(g *group, c *route.Call) verdict {
 
 // checkOrder answers a write that its client's order forbids to run. One that was given up is left to the caller.
 func (s *Server) checkOrder(g *group, c *route.Call, job *invoke.Job) verdict {
-	outdated := g.Header.CheckWideFence(g.Keys(), c.ID, c.Player(), &c.Order, &c.Past)
+	outdated := g.Header.CheckWideFence(g.Keys(), c.ID, c.Player(), &c.Order, &c.Causal.Past)
 	if len(c.Order.Stops) == call.MaxStops {
 		outdated = call.Errorf(call.OutOfTurn, "its client may have more IDs to stop: send it again with those")
 	}

@@ -61,7 +61,7 @@ func serving(t *testing.T, nodes ...string) *lanetest.Node {
 }
 
 func writeFromB(id string) *route.Call {
-	return &route.Call{Group: scripted, Method: "add", ID: state.ParseRequestID(id), MayWrite: true, Entry: member.IDOf("b"), Timeout: time.Second}
+	return &route.Call{Group: scripted, Method: "add", ID: state.ParseRequestID(id), MayWrite: true, Envelope: route.Envelope{Entry: member.IDOf("b"), Timeout: time.Second}}
 }
 
 func TestAWriteIsAnsweredOnceStoredAndRunsOnce(t *testing.T) {

@@ -27,8 +27,10 @@ func (s *Server) handIn(g *group, c *route.Call, sheet *state.Sheet) {
 		s.replyAfterRead(g, c, core.Committed, s.answer(g))
 	case g.Header.Level != call.Causal || s.Invoker.LocalKeys(g.Group, sheet.FunctionVersion) == "" || !sheet.Fits(&g.Header, g.Keys()):
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "the sheet no longer fits %q", g.Group))
-	case s.answerIfFeedIsFull(g, c):
 	default:
+		if v := s.checkFeed(g, c); v == stop {
+			return
+		}
 		d := g.admitted(changeKeys)
 		s.feeder.Leap(g.Replica, d.Draft)
 		d.KeepsSteps = true
@@ -51,7 +53,7 @@ func (s *Server) flushSession(g *group, c *route.Call) {
 
 // watchedSheet reports whether a watch has last been answered from a sheet. Its version is then the site's own, and says nothing here.
 func watchedSheet(c *route.Call) bool {
-	return len(c.Past.Sheets) > 0 && !mutant.On("a watch that has seen a sheet is held")
+	return len(c.Causal.Past.Sheets) > 0 && !mutant.On("a watch that has seen a sheet is held")
 }
 
 // inquiries are the sheets that waiting calls name. An owner stores nothing of those, since a token may be false.
@@ -74,7 +76,7 @@ const (
 
 // judgeSheets says how the sheets that a call names stand to the group.
 func (s *Server) judgeSheets(g *group, c *route.Call) state.Standing {
-	standing, missing := g.Header.JudgeSheets(c.Past.Sheets, g.Group, g.Keys(), nil)
+	standing, missing := g.Header.JudgeSheets(c.Causal.Past.Sheets, g.Group, g.Keys(), nil)
 	if standing == state.Behind && s.neverComes(g, c, missing) {
 		return state.Lost
 	}

@@ -135,7 +135,7 @@ func (r *slowRead) answers(g *group, c *route.Call) bool {
 	const maxAttempts = 16
 	first := r.attempts[0]
 	if c.ID != first.ID || c.Caller != first.Caller || c.Method != first.Method || !bytes.Equal(c.Argument, first.Argument) ||
-		c.FunctionVersion > first.FunctionVersion || c.Watch+first.Watch > 0 || len(r.attempts) == maxAttempts {
+		c.FunctionVersion > first.FunctionVersion || c.Watch.For+first.Watch.For > 0 || len(r.attempts) == maxAttempts {
 		return false
 	}
 	// A caller may use its own ID for many reads, and each must run at a time after it was sent.

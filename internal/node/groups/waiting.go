@@ -21,7 +21,7 @@ const (
 // roomOf gives the pool in which a call waits. Held reads last, so they have their own.
 func (s *Server) roomOf(c *route.Call) (*intake.Pool, intake.Claim) {
 	claim := intake.ClaimOf(c.Group.Public(), c.Player(), 512+c.Bytes())
-	if c.Watch > 0 {
+	if c.Watch.For > 0 {
 		return &s.watchRoom, claim
 	}
 	return &s.waitRoom, claim

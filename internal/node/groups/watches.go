@@ -90,7 +90,7 @@ func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 }
 
 func (g *group) unchangedFor(c *route.Call) bool {
-	return g.Header.Version <= c.After || g.Header.Position == c.SameAt
+	return g.Header.Version <= c.Watch.After || g.Header.Position == c.SameAt
 }
 
 func rerunIsDue(c *route.Call, now time.Duration) bool { return c.RerunAt != 0 && now >= c.RerunAt }
@@ -111,8 +111,8 @@ func (s *Server) watch(g *group, c *route.Call) {
 			s.giveRoom(old)
 		}
 	}
-	s.hold(c, c.Watch+turn.Tick)
-	if c.RerunAt == 0 && c.Shown != "" && !mutant.On("only a write changes a watched result") {
+	s.hold(c, c.Watch.For+turn.Tick)
+	if c.RerunAt == 0 && c.Watch.Shown != "" && !mutant.On("only a write changes a watched result") {
 		c.RerunAt = s.nextRerun() // nothing says whether its last run asked for the time
 	}
 	if !g.watched() && (g.shownBy == 0 || s.Now() > g.heldUntil) {
@@ -122,7 +122,7 @@ func (s *Server) watch(g *group, c *route.Call) {
 	if c.FunctionVersion < g.shownBy && g.shownBy != g.followed && !mutant.On("a new owner overlooks a deploy") {
 		g.shownBy = c.FunctionVersion
 	}
-	g.watching, g.heldUntil = append(g.watching, c), s.Now()+c.Watch+time.Second
+	g.watching, g.heldUntil = append(g.watching, c), s.Now()+c.Watch.For+time.Second
 	s.attend(g)
 }
 
@@ -207,7 +207,7 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 			g.ReadLazily(ownerTrust, func(bool) {})
 		}
 	}
-	if expired := func(c *route.Call) bool { return now-c.Arrived >= c.Watch }; slices.ContainsFunc(g.watching, expired) {
+	if expired := func(c *route.Call) bool { return now-c.Arrived >= c.Watch.For }; slices.ContainsFunc(g.watching, expired) {
 		s.endWatches(g, expired, s.serveAgain)
 	}
 }
@@ -310,7 +310,7 @@ func (g *group) givesSame(c *route.Call, job *invoke.Job, run *sharedRun) bool {
 	// The read may stand for many callers, whose access only its entry can judge by new code.
 	forAll := run.shareable() && job.Version == c.FunctionVersion || mutant.On("one watcher's result stands for all")
 	switch unchanged := g.unchangedFor(c); {
-	case c.Shown == "" || run.outcome.Err != nil:
+	case c.Watch.Shown == "" || run.outcome.Err != nil:
 		return false
 	case unchanged && run.outcome.Observed == 0 && g.Header.Level != call.Causal: // where a site may have shown another run at that version
 		return true
@@ -320,7 +320,7 @@ func (g *group) givesSame(c *route.Call, job *invoke.Job, run *sharedRun) bool {
 	if run.digest == "" {
 		run.digest = call.DigestOf(run.outcome.Result)
 	}
-	return run.digest == c.Shown
+	return run.digest == c.Watch.Shown
 }
 
 func (r *sharedRun) shareable() bool {
@@ -345,7 +345,7 @@ func (s *Server) shareSlowly(g *group, c *route.Call, job *invoke.Job, run *shar
 			case i == 0 || run.shareable():
 				s.concludeRead(g, c, job, outcome, new(a))
 			default:
-				c.Watch = 0 // it has waited for its news
+				c.Watch.For = 0 // it has waited for its news
 				again = append(again, c)
 			}
 		}

@@ -161,7 +161,7 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 	}
 	job.Write, job.StateBytes = method.Write, header.Bytes
 	job.seedHashing(c, header)
-	job.MayStepAside = c.Op == route.Invoke && c.Watch == 0 && c.Path&call.Failover == 0 // a bid needs its outcome within the turn
+	job.MayStepAside = c.Op == route.Invoke && c.Watch.For == 0 && c.Path&call.Failover == 0 // a bid needs its outcome within the turn
 	return job, nil
 }
 

@@ -22,7 +22,7 @@ func (iv *Invoker) RequestOf(c *route.Call, job *Job) state.Request {
 	if prefix == "" {
 		return state.Request{}
 	}
-	return state.Request{Prefix: prefix, ID: c.ID, Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Raise: c.Raise, GivenUp: c.Order.GivenUp}
+	return state.Request{Prefix: prefix, ID: c.ID, Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Raise: c.Causal.Raise, GivenUp: c.Order.GivenUp}
 }
 
 // LatestID is the latest date that an ID may have now, if it is to stamp a key. While the time lags, a caller may go by the clocks.

@@ -61,10 +61,10 @@ func (r *request) topic() uint64 {
 
 // watch takes a watching read to its owner, along with others if it can.
 func (l *Lane) watch(p *passage, c *route.Call, req *call.Request, level call.Level) {
-	w := &watcher{*p, *c, l.Now() + c.Watch}
-	r := request{c.Group, c.Method, string(c.Argument), "", string(wire.Encode(&w.options.Route)), c.After, c.Shown, c.FunctionVersion, c.Watch, req.Timeout}
-	if level == call.Causal || c.Past.NextVersion != 0 {
-		past := mutant.Zero("watchers share whatever their sessions", c.Past)
+	w := &watcher{*p, *c, l.Now() + c.Watch.For}
+	r := request{c.Group, c.Method, string(c.Argument), "", string(wire.Encode(&w.options.Route)), c.Watch.After, c.Watch.Shown, c.FunctionVersion, c.Watch.For, req.Timeout}
+	if level == call.Causal || c.Causal.Past.NextVersion != 0 {
+		past := mutant.Zero("watchers share whatever their sessions", c.Causal.Past)
 		r.past = string(wire.Append(wire.Encode(&past), &past.Sheets))
 	}
 	// A write may have had an ID that the caller chose. A call with an order may wait for others.
@@ -102,14 +102,14 @@ func (l *Lane) send(a *audience) {
 func (l *Lane) readFor(r request, watchers []*watcher) {
 	first, now := watchers[0], l.Now()
 	h, options := &heldRead{call: first.call, first: first, began: now, until: watchers[len(watchers)-1].until}, first.options
-	h.call.Watch, options.Timeout = max(h.until-now, 0), max(first.deadline-now, 1)
+	h.call.Watch.For, options.Timeout = max(h.until-now, 0), max(first.deadline-now, 1)
 	for _, w := range watchers {
 		h.call.Sent, h.call.Latest = max(h.call.Sent, w.call.Sent), h.call.Latest || w.call.Latest
 	}
 	// A past that the others lack could keep them all waiting.
 	stripped := len(watchers) > 1 && r.past == "" && !mutant.On("a shared read carries its first watcher's past")
 	if stripped {
-		h.call.Past = session.Past{}
+		h.call.Causal.Past = session.Past{}
 	}
 	h.done = func(a *route.Answer, bySite bool) {
 		l.audiences.note(&r, a, len(watchers))

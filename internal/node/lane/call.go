@@ -82,8 +82,8 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	writes := d.Manifest.Methods[req.Method].Write || req.Order.GivenUp && !readOnly
 	c := route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument,
-		Caller: req.Caller, FunctionVersion: d.Version, Past: token.Past, MayWrite: writes, Order: state.ParseOrder(&req.Order),
-		Onlooker: req.Bulk && !writes, Timed: req.Timed, Arrived: began,
+		Caller: req.Caller, FunctionVersion: d.Version, Causal: route.Causal{Past: token.Past}, MayWrite: writes, Order: state.ParseOrder(&req.Order),
+		Onlooker: req.Bulk && !writes, Timed: req.Timed, Attempt: route.Attempt{Arrived: began},
 	}
 	// Even a read gets an ID, since the owner may have a later version in which the method writes.
 	if req.ID != "" {
@@ -91,7 +91,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	} else {
 		c.ID = state.NewRequestID(l.Health.Time().UnixMilli(), l.Rand)
 	}
-	c.Raise = req.Raise && req.Caller.Kind != call.Player && l.Links.Version() >= version.Fourth
+	c.Causal.Raise = req.Raise && req.Caller.Kind != call.Player && l.Links.Version() >= version.Fourth
 	// A later version of the function may have run a read's ID as a write.
 	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
 	// All of this node's clocks may have stood still, and only a caller's that doesn't lag would show that.
@@ -104,7 +104,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	lags = lags && !req.Sent.IsZero() && (!req.Watch || req.After == 0) // a watch keeps the time of its first read
 	c.Latest = c.UsedID || !writes && (lags || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock"))
 	if req.Watch {
-		c.Watch, c.After, c.Shown = min(call.WatchWindow, req.Timeout*3/4), req.After, req.Shown
+		c.Watch.For, c.Watch.After, c.Watch.Shown = min(call.WatchWindow, req.Timeout*3/4), req.After, req.Shown
 		c.Began = l.Links.CatalogVersion() // it may be sent later
 	}
 	p := passage{

@@ -33,7 +33,7 @@ func (l *Lane) flush(req *call.Request, token session.Token, began time.Duration
 		done(call.Reply{Err: full})
 		return true
 	}
-	c := &route.Call{Group: state.GroupOf(req.Group), Op: route.Flush, Caller: req.Caller, Past: token.Past}
+	c := &route.Call{Group: state.GroupOf(req.Group), Op: route.Flush, Caller: req.Caller, Causal: route.Causal{Past: token.Past}}
 	options := route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Eviction: req.Eviction}
 	l.Router.Send(c, options, func(a *route.Answer) {
 		if l.places.Give(place); a.Err != nil && a.Err.Code == call.Timeout && len(token.Past.Sheets) > 0 {

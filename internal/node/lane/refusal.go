@@ -19,7 +19,7 @@ func (l *Lane) refuse(req *call.Request, token session.Token, began time.Duratio
 	}
 	c := &route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument, ID: state.ParseRequestID(req.ID),
-		Caller: req.Caller, FunctionVersion: l.catalog.Current(req.Group.Function).Version, Past: token.Past,
+		Caller: req.Caller, FunctionVersion: l.catalog.Current(req.Group.Function).Version, Causal: route.Causal{Past: token.Past},
 		Credential: req.Credential,
 	}
 	if req.Order.GivenUp {

@@ -39,7 +39,7 @@ func (h *heldRead) end(a *route.Answer, bySite bool) {
 
 // isNews reports whether the site's answer at some version is worth giving.
 func (h *heldRead) isNews(version uint64, now time.Duration) bool {
-	return version > h.call.After || version == h.call.After && h.keyEnded || now >= h.until
+	return version > h.call.Watch.After || version == h.call.Watch.After && h.keyEnded || now >= h.until
 }
 
 // lookForEnds notes whether a key has ended that the watchers may still see. Nothing says when their last read ran, so a read looks
@@ -60,7 +60,7 @@ func (l *Lane) tickHeldReads(now time.Duration) {
 			l.lookForEnds(h, now)
 		}
 		// The time alone may change a result. An owner that is in reach sees to that.
-		aged := h.call.Shown != "" && now-max(h.began, h.askedAt) >= time.Second && l.Copies.CutOff(h.call.Group)
+		aged := h.call.Watch.Shown != "" && now-max(h.began, h.askedAt) >= time.Second && l.Copies.CutOff(h.call.Group)
 		switch {
 		case !open || h.asking || !aged && !h.isNews(version, now) || mutant.On("a watch waits for the owner alone"):
 		case h.behindSince == 0:
@@ -80,12 +80,12 @@ func (l *Lane) tickHeldReads(now time.Duration) {
 
 func (l *Lane) askSite(h *heldRead, now time.Duration) {
 	c := h.call
-	c.Watch, c.Timeout = 0, max(h.first.deadline-now, 1)
+	c.Watch.For, c.Timeout = 0, max(h.first.deadline-now, 1)
 	decline := func() { h.asking, h.behindSince = false, 0 }
 	l.Copies.Serve(&copies.Request{
 		Call: &c, UsedID: h.first.usedID, Timeout: c.Timeout, Forward: func(call.Code) { decline() },
 		Done: func(a *route.Answer) {
-			differs := c.Shown != "" && a.Version == c.After && call.DigestOf(a.Result) != c.Shown
+			differs := c.Watch.Shown != "" && a.Version == c.Watch.After && call.DigestOf(a.Result) != c.Watch.Shown
 			if a.Err == nil && !differs && !h.isNews(a.Version, now) {
 				decline()
 				return

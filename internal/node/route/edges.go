@@ -23,8 +23,11 @@ func (r *Router) noteEdge(from member.ID, c *Call) {
 func (m *Call) essentials() Call {
 	return Call{
 		Group: m.Group, Op: m.Op, Method: m.Method, Argument: m.Argument, Lazy: m.Lazy, MayWrite: m.MayWrite,
-		Entry: m.Entry, Number: m.Number, Timeout: m.Timeout, Birth: m.Birth, Via: m.Via, Gone: m.Gone,
-		Hops: m.Hops, Tainted: m.Tainted, Path: m.Path, Edge: m.Edge, Arrived: m.Arrived,
+		Envelope: Envelope{
+			Entry: m.Entry, Number: m.Number, Timeout: m.Timeout, Birth: m.Birth, Via: m.Via, Gone: m.Gone,
+			Hops: m.Hops, Tainted: m.Tainted, Path: m.Path, Edge: m.Edge,
+		},
+		Attempt: Attempt{Arrived: m.Arrived},
 	}
 }
 

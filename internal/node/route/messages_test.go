@@ -9,7 +9,7 @@ import (
 
 func FuzzACallKeepsItsCredential(f *testing.F) {
 	f.Add(wire.Encode(&Call{Group: "f/g"}), "admin", uint64(0))
-	f.Add(wire.Encode(&Call{Group: "f/g", Copied: 3, Credential: call.Credential{Name: "server", Since: 1}}), "server_shop", uint64(1)<<50)
+	f.Add(wire.Encode(&Call{Group: "f/g", Causal: Causal{Copied: 3}, Credential: call.Credential{Name: "server", Since: 1}}), "server_shop", uint64(1)<<50)
 	f.Fuzz(func(t *testing.T, data []byte, name string, since uint64) {
 		var sent, got Call
 		if wire.Decode(data, &sent) != nil || name == "" {

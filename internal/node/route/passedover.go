@@ -18,7 +18,7 @@ func (r *Router) repeatPassedOver(now time.Duration) {
 	full := call.Errorf(call.Overloaded, "large frames fill the room that %s has for them", r.Links.Name(r.Self))
 	for _, number := range r.inOrder {
 		e := r.pendingCalls[number]
-		if e == nil || e.call.Op != Invoke || e.call.Watch > 0 { // OnGap sees to watches
+		if e == nil || e.call.Op != Invoke || e.call.Watch.For > 0 { // OnGap sees to watches
 			continue
 		}
 		if slices.Contains(peers, r.Links.Name(e.target)) || slices.Contains(peers, r.Links.Name(e.heldBy)) {

@@ -83,7 +83,7 @@ func (e *pendingCall) attempt() {
 	c := &r.outgoing
 	*c = e.call
 	c.MayWrite = e.options.Writes
-	c.Timeout, c.Watch = e.began+e.options.Timeout-now, max(0, c.Watch-(now-e.began))
+	c.Timeout, c.Watch.For = e.began+e.options.Timeout-now, max(0, c.Watch.For-(now-e.began))
 	ownerDown := e.route.Owner != 0 && !r.Health.Up(e.route.Owner)
 	// The owner may be unable to reach this node, or not know its address yet.
 	if e.target != r.Self && (e.failures > 0 || ownerDown || r.Guard.Incarnation() == 0) {
@@ -166,7 +166,7 @@ func (e *pendingCall) onAnswer(a *Answer) {
 		e.hearAt = nextHeldProbe(r.Now())
 		e.route.Owner = a.Node // which a voter may have passed the call to
 		// Neither a verdict on the holder nor a gap in its frames would show that an answer was lost at a third node.
-		if a.Relayed && e.call.Watch > 0 && !mutant.On("an entry trusts a held read's way back") {
+		if a.Relayed && e.call.Watch.For > 0 && !mutant.On("an entry trusts a held read's way back") {
 			e.retryAt = min(e.retryAt, r.Now()+relayedWatchPace)
 		}
 		return
@@ -237,7 +237,7 @@ func (e *pendingCall) tick(now time.Duration) {
 	// A held call seldom probes, so its entry must be told if the owner fails.
 	if e.heldBy != 0 && e.heldBy == e.route.Owner {
 		r.Health.Follow(e.heldBy)
-		if e.call.Watch > 0 && now >= e.hearAt { // all in one tick, so that they share a probe
+		if e.call.Watch.For > 0 && now >= e.hearAt { // all in one tick, so that they share a probe
 			e.hearAt = nextHeldProbe(now)
 			r.Health.Probe(e.heldBy)
 		}

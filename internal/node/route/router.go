@@ -231,7 +231,7 @@ func (r *Router) Forward(c *Call, to member.ID) {
 		return
 	}
 	// If this node has held the read, its entry would wait out the window, though the call or its answers may now be lost.
-	if c.Watch > 0 && !mutant.On("a held read is passed on unannounced") {
+	if c.Watch.For > 0 && !mutant.On("a held read is passed on unannounced") {
 		r.Answer(c, &Answer{Outcome: Pending, Node: r.Self})
 	}
 	c.Timeout -= r.Now() - c.Arrived
@@ -301,7 +301,7 @@ func (r *Router) OnDown(node member.ID) {
 	for _, number := range r.inOrder {
 		switch {
 		case !awaits(number):
-		case r.pendingCalls[number].call.Watch > 0:
+		case r.pendingCalls[number].call.Watch.For > 0:
 			watches = append(watches, number)
 		default:
 			calls = append(calls, number)
@@ -320,7 +320,7 @@ func (r *Router) OnGap(node member.ID) {
 		return
 	}
 	for _, number := range r.inOrder {
-		if e := r.pendingCalls[number]; e != nil && e.call.Watch > 0 && (e.heldBy == node || e.target == node) {
+		if e := r.pendingCalls[number]; e != nil && e.call.Watch.For > 0 && (e.heldBy == node || e.target == node) {
 			e.retryAt, e.hurried = min(e.retryAt, r.Now()+leastRepeat<<min(max(e.attempts-1, 0), 4)), true
 		}
 	}

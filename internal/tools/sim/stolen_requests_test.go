@@ -65,7 +65,7 @@ func (s *stage) tellAll(messages ...wire.Message) {
 }
 
 func (s *stage) thiefsCall(group state.Group, method string, argument []byte) *route.Call {
-	return &route.Call{Group: group, Method: method, Argument: argument, Entry: s.c.id(), Timeout: time.Second}
+	return &route.Call{Group: group, Method: method, Argument: argument, Envelope: route.Envelope{Entry: s.c.id(), Timeout: time.Second}}
 }
 
 func (s *stage) rootCall(method string, argument any) *route.Call {

@@ -132,7 +132,7 @@ func (mv *Mover) OnSummons(m *locate.Summons) (found bool) {
 		}
 	}
 	for _, name := range names {
-		mv.owner.Serve(&route.Call{Group: name, Op: route.Approach, Entry: m.Entry, Arrived: mv.Now(), Timeout: time.Second})
+		mv.owner.Serve(&route.Call{Group: name, Op: route.Approach, Envelope: route.Envelope{Entry: m.Entry, Timeout: time.Second}, Attempt: route.Attempt{Arrived: mv.Now()}})
 	}
 	return len(names) > 0
 }
