@@ -8,12 +8,14 @@ Up to the fifth release a site could run any write, log it in its stream, and an
 
 ## Options
 
+Only the last was built, so the other sizes are estimates. It took 6,350 lines out of the node, and put 1,290 in, some of them only moved.
+
 | option | lines | why not |
 | --- | --- | --- |
 | Keep the whole merge for one more release | about 3,000 | Its bugs stay, and so does its code in every call's path |
 | Keep every leftover write for an operator | about 400 | One pending add in a stopped cluster, or a minute of presence at a cut-off site, would need an operator |
 | Seal every stream when a new owner first sees it, and let only new owners merge past the seal | about 600 | A live site of the old release fails its unanswered writes when its stream vanishes, so the upgrade would fail calls |
-| **Merge what plainly fits, with no second run, and keep the rest** | about 900, a third of them decoders | |
+| **Merge what plainly fits, with no second run, and keep the rest** | 960, about a third of them decoders | |
 
 ## The rules
 
@@ -33,7 +35,7 @@ The owner merges a stream in order, and skips the requests that it has recorded.
 
 ## Beside the old release
 
-An old node may own the group next, and merges by tallies. It takes a count with no tally to have been seen by every site, so a site's late delete would take a new owner's adds. So at cluster version 7 adds are still tallied, in twelve lines. It also relies on retained values. In place of retaining any, a new owner seals the streams when a tallied counter with an end goes.
+An old node may own the group next, and merges by tallies. It takes a count with no tally to have been seen by every site, so a site's late delete would take a new owner's adds. So at cluster version 7 adds are still tallied. It also relies on retained values. In place of retaining any, a new owner seals the streams when a tallied counter with an end goes.
 
 An old site may take back a write that it has forwarded, and run it itself. So an owner still honours the expiry and the pending position that such a site sends. Both go with version 7.
 
