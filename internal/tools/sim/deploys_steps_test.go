@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node"
+	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
@@ -159,5 +160,23 @@ var _ = deploysStories.tell(
 			}
 			return ""
 		})
+		s.isolate(s.c)
+		s.pass(6 * time.Second)
+		g.mustRun(s.c, "peek", `{}`, 3, s.c)
+	}, nil},
+
+	story{"a group owes a dropped hook at an owner that hasn't loaded it, or can't", strict, func(s *stage) {
+		g := s.ladderAt(call.Strict)
+		archive := g.export()
+		s.deployUnchecked("hooked ladder")
+		s.deployUnchecked("bare ladder")
+		archive.Answered, archive.Owed = true, state.Hooks{2}
+		s.demand("import", func(at *node.Node, done func(*call.Error)) { at.Import(g.Group, archive.Bytes(), done) })
+		s.restart(s.owner)
+		s.pass(3 * time.Second)
+		g.settle()
+		s.owner.cantLoad = s.chance(0.5)
+		s.expect(s.b.Name, invoking(g.Group, "count", `{}`, ""), `{"count":1}`)
+		s.owner.cantLoad = false
 	}, nil},
 )
