@@ -29,6 +29,7 @@ func (s *Server) migrate(g *group, c *route.Call, job *invoke.Job) {
 	}
 	if refusal := s.Invoker.LoadMigration(g.Group, &g.Header, g.Keys()); refusal != nil { // or the call would come round again for ever
 		s.Router.Answer(c, refusal)
+		s.Moves.LeaveIfUnloadable(&g.moves)
 		return
 	}
 	if v := s.admit(g, c, changeKeys); v == stop {
