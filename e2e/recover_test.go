@@ -11,16 +11,39 @@ import (
 	"tagalong/internal/tools/localtest"
 )
 
-func TestGroupsThatLoseTheirMajorityAreHeldBackAndThenRecovered(t *testing.T) {
+// onEdges starts a city with a group that has had one write, and gives the edges that are most of its voters, its owner first.
+func onEdges(t *testing.T, group string) (c *localtest.Cluster, most []string, written localtest.Response) {
 	t.Parallel()
-	c := localtest.Up(t, "near-6", "--placement", "static")
-	first := c.Names()[slices.IndexFunc(c.Names(), func(name string) bool { return c.Node(name).Kind == "edge" })]
-	const group, regional = "kv/a b", "n-r1"
-	before := c.MustCall(first, group, "add", addOne)
-	c.Move(group, first)
-	voters := c.Inspect(regional, group).Replicas
-	most := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return c.Node(name).Kind != "edge" })[:len(voters)/2+1]
+	c = localtest.Up(t, "near-6", "--placement", "static")
+	written = c.MustCall("n-e01", group, "add", addOne)
+	c.Move(group, "n-e01")
+	voters := c.Inspect("n-r1", group).Replicas
+	others := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return c.Node(name).Kind != "edge" || name == "n-e01" })
 	awaitHealth(c)
+	return c, append([]string{"n-e01"}, others[:len(voters)/2]...), written
+}
+
+func TestVotersThatWakeAfterARecoveryServeNothingOfTheOldGroup(t *testing.T) {
+	const group = "kv/g"
+	c, most, _ := onEdges(t, group)
+	c.Fault("pause", most...)
+	for _, node := range most {
+		c.Must("remove", "--dead", "--lose-groups", node)
+	}
+	c.Must("recover", group)
+	wantJSON(t, c.MustCall("n-r1", group, "add", addOne), `{"count":2}`)
+
+	waiting := make(chan localtest.Response)
+	go func() { waiting <- c.Call(most[0], group, "count", countIt) }()
+	c.Fault("resume", most...)
+	if r := <-waiting; r.Status == http.StatusOK {
+		wantJSON(t, r, `{"count":2}`)
+	}
+}
+
+func TestGroupsThatLoseTheirMajorityAreHeldBackAndThenRecovered(t *testing.T) {
+	const group, regional = "kv/a b", "n-r1"
+	c, most, before := onEdges(t, group)
 	if out := c.Must("recover", group); !strings.Contains(out, "is not lost") {
 		t.Errorf("a sound group: %s", out)
 	}

@@ -61,7 +61,7 @@ func recoverGroups(cmd *cobra.Command, cluster *operate.Cluster, wanted client.R
 			left++
 		}
 		if !asJSON {
-			printf(cmd, "%s %s: %s.\n", printable(r.Group.String()), verbs[r.Outcome], printable(r.Detail))
+			printf(cmd, "%s %s: %s.\n", printable(r.String()), verbs[r.Outcome], printable(r.Detail))
 		}
 	})
 	if asJSON {

@@ -64,7 +64,7 @@ func (n *Node) Inspect(group call.Group, done func(service.GroupInfo, *call.Erro
 		places{Node: n}.Stranded(state.GroupOf(group), func(stranded bool) {
 			err := *a.Err
 			if stranded {
-				err.Detail += "; " + service.NeverAnswers
+				err.Detail += "; it needs `tagalong recover`: " + service.NeverAnswers
 			}
 			done(info, &err)
 		})

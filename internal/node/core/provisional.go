@@ -106,7 +106,7 @@ func (c *comparison) ask() {
 }
 
 func (t *Table) onSample(from frames.Sender, s *sample) {
-	if from.Incarnation == 0 || t.Guard.Incarnation() == 0 || t.Guard.Retired(from.ID, from.Incarnation) {
+	if from.Incarnation > 0 && t.Guard.Retired(from.ID, from.Incarnation) {
 		return
 	}
 	switch r := t.Get(s.Group); {
@@ -148,12 +148,11 @@ func (c *comparison) decide() {
 		return config.Quorum(func(voter state.VoterID) bool { return c.shown[voter.Node] != nil && test(c.shown[voter.Node]) })
 	}
 	confirmed := func(s *sample) bool { return !s.Provisional || most(s.agrees) }
-	behind := func(s *sample) bool { return s.Holds && s.Position.Less(own.Position) }
 	switch {
 	case r.dropped:
 	case most(own.agrees) || slices.ContainsFunc(held, func(s *sample) bool { return !s.Provisional && s.agrees(own) }):
 		r.takeSum(c.sum)
-	case slices.ContainsFunc(held, func(s *sample) bool { return confirmed(s) && (!behind(s) || most(behind)) }): // what most lack has not committed
+	case slices.ContainsFunc(held, func(s *sample) bool { return confirmed(s) && !s.Position.Less(own.Position) }):
 		t.Log.Warn("a replica of the first release isn't confirmed by the others, and will be copied again", "group", string(r.Group))
 		r.endComparison()
 		r.empty()

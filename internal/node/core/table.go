@@ -252,7 +252,7 @@ func (t *Table) Birth(group state.Group, first state.Header) *Replica {
 		return nil
 	}
 	r := t.voter(group, id)
-	if r == nil {
+	if r == nil || r.Emptied() { // which has been born before
 		return nil
 	}
 	r.Header = first

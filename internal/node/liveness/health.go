@@ -26,11 +26,11 @@ const (
 )
 
 type health struct {
+	news news
 	rest
 	pulse
 	diversion
 	notices
-	newsBy time.Duration // see Returning
 	// PlaysDead has the node answer no probe, so that its peers find it to be down.
 	PlaysDead bool
 	// Cold keeps a node that has just started down at the peers that have found it so, until it could serve a call at once.
@@ -278,14 +278,12 @@ func (d *Detector) ping(p *peer) {
 }
 
 func (d *Detector) heardFrom(p *peer) {
-	now, heard := d.turns.Now(), d.lastHeard
+	now := d.turns.Now()
+	d.noteContact()
 	p.heard, p.warned, p.answer, d.lastHeard = now, false, deadline{}, now
 	if d.isolated {
 		if d.IsolatedFor() > driftsIn && !mutant.On("a node that was cut off trusts its time") {
 			d.checkTime()
-		}
-		if now-heard > LongAbsence {
-			d.AwaitNews()
 		}
 		d.isolated = false
 		d.cameBack(now)

@@ -62,6 +62,8 @@ func (d *Draft) Recover(config Config, ballot Ballot, now int64) {
 	if !mutant.On("a recovered group counts on from its replica") {
 		h.Epoch, h.Version = max(h.Epoch, uint64(max(now, 0)))+1, max(h.Version, versionAt(now))+1
 	}
-	h.Backlog.Whole = false // its feed may have writes that it lacks, and gets a copy
-	d.SetCopyFrom("")
+	if !mutant.On("a recovery is hidden from the feed") { // which may have writes that the state lacks, and gets a copy
+		h.Backlog.Whole = false
+		d.SetCopyFrom("")
+	}
 }

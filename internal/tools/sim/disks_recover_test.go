@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -140,6 +141,33 @@ var _ = disksStories.tell(
 		s.mustGet("", read(kept))
 		s.reinstate(s.owner, s.a)
 	}, []string{"a recovery keeps every session"}},
+
+	story{"a group with a feed is recovered without a write that the feed has", strict, func(s *stage) {
+		s.fed = true
+		s.demand("deploy", s.deployment("kv", 1))
+		s.fed = false // the history has no reader
+		g := s.countOn(call.Strict, s.owner, s.a, s.b)
+		lift := s.drop(s.owner, s.b, wire.Update)
+		s.addOne(g, s.owner)
+		s.pass(2 * time.Second)
+		s.loseForGood(s.owner, s.a)
+		lift()
+		s.mustRecover(g.Group, service.Recovery{}, service.WasRecovered, "version 2")
+		s.await(progressWithin, func() string {
+			var changes []service.Change
+			_ = s.command(s.b, func(at *node.Node, done func(*call.Error)) {
+				at.ReadFeed("kv", service.FeedQuery{AcceptGap: true}, func(decode service.PageDecoder, err *call.Error) {
+					if err == nil {
+						page, _ := decode()
+						changes = slices.DeleteFunc(page.Changes, func(c service.Change) bool { return c.Group != g.Name })
+					}
+					done(err)
+				})
+			})
+			last, hasLost := len(changes)-1, slices.ContainsFunc(changes, func(c service.Change) bool { return c.Version == 3 })
+			return unless(hasLost && changes[last].Gap && changes[last].Reset, fmt.Sprintf("the feed has %+v", changes))
+		})
+	}, []string{"a recovery is hidden from the feed"}},
 
 	story{"a group has no replica left, and begins again", strict, func(s *stage) {
 		g := s.countOn(call.Strict, s.owner, s.a, s.b)

@@ -37,6 +37,10 @@ type counted struct {
 
 func (w *world) addCounted(level call.Level) *counted {
 	g := &counted{group: &group{Group: call.Group{Function: "kv", Name: "counted" + strconv.Itoa(w.unique())}, level: level}}
+	if level == call.Strict && w.recovers && w.chance(0.4) {
+		g.Name = w.mint(pick(w.rand, w.machines...), "kv")
+		return g
+	}
 	w.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g.Group, level, done) })
 	return g
 }
@@ -67,6 +71,20 @@ func (w *world) mustFollow(g *counted, reply call.Reply) {
 		w.failf("%s has fallen from epoch %d and version %d to %d and %d", g.Group, g.epoch, g.version, reply.Epoch, reply.Version)
 	}
 	g.count, g.epoch, g.version, g.session = result.Count, reply.Epoch, reply.Version, reply.Session
+}
+
+// readEverywhere demands the group's count at every entry, some of which then keep a copy. No write may be under way.
+func (w *world) readEverywhere(g *counted, entries []*machine) {
+	for _, entry := range entries {
+		w.await(progressWithin, func() string {
+			var result struct{ Count uint64 }
+			reply := w.callAt(entry, call.Request{Group: g.Group, Method: "count", Argument: []byte(`{"key":"n"}`)})
+			if _ = json.Unmarshal(reply.Result, &result); reply.Err != nil || result.Count != g.count {
+				return fmt.Sprintf("%s counts %s at %s, not %d: %v", g.Group, reply.Result, entry.Name, g.count, reply.Err)
+			}
+			return ""
+		})
+	}
 }
 
 func (w *world) recoverAt(entry *machine, wanted service.Recovery) (all []service.Recovered, err *call.Error) {
@@ -168,6 +186,7 @@ func (w *world) writeAndMove(doomed, living []*machine) (groups []*counted) {
 		w.rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 		w.voter(g.group, voters...)
 		w.pass(time.Second)
+		w.readEverywhere(g, slices.Concat(living, living))
 		groups = append(groups, g)
 	}
 	for range w.rand.IntN(12) {
@@ -224,4 +243,5 @@ func (w *world) finishRecovery(g *counted, kept uint64, living []*machine) {
 		g.count = kept
 	}
 	w.addOne(g, living...)
+	w.readEverywhere(g, living)
 }

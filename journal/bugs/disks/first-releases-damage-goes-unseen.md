@@ -10,6 +10,8 @@
 
 The inquiry of a damaged replica was not reused. Its answer has no sum if the voter is sound, so the third voter of every group, which asks after the other two have agreed, would have been emptied and copied again.
 
+A first version also emptied a replica that was ahead of most voters, since what most lack can't have committed. The seeds showed that to be wrong: one of those may be an old disk, or have been emptied itself. They also showed that the root waited for ever for a regional with an empty disk, which now answers that it holds nothing.
+
 **Tried.** `Replica.judge` compared the size of values, letters and timers with `Header.Bytes`, and quarantined a replica that differed. In 300 seeds of the first release's simulator the two agreed at the owner's writes. Sound disks of every format still opened, and the test's damage was found. But the simulator then ended the test, since it takes that disk for sound, so the repair was not seen. The check is unfinished and left out: it was run on no real folder, a wrong count would stop a sound group, and it misses damage that keeps the size.
 
 **Tests.** `TestAReplicaThatLostAKeyUnderTheFirstReleaseIsNotServed`, on disks that the first release wrote; three stories; and the fault "lose checksums" in the seeds with slips.

@@ -30,6 +30,10 @@ What is left is a majority that runs on, cut off together, with clients. Only a 
 - A sound replica was at first preferred to a later one that is damaged. Of two replicas that differ, one is right, so that threw saved writes away without `--force`. The latest is now chosen, and the operator decides.
 - Replicas were described in JSON, which refused an empty voter's level. Its node then seemed silent, and 7 of 1,500 seeds never ended their recovery. Another 10 crashed on a short-cut write of the old generation.
 
+## Speed
+
+On real processes (`near-6`, all nodes on four busy cores, one run), four of six edges were given up, and `recover --all` brought 59,916 groups back in 125 s. All 60,000 then gave their write. A page of 500 takes about a second, and pages follow each other. Each begins with a search of every node's replicas and shards, which will set the pace in a large cluster. Groups that are named need no search.
+
 ## Not built
 
 The root and the shards can't be recovered. A shard that lacked its last entries would let a second group be born under a living one's name.
