@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -12,9 +13,13 @@ func (s *Server) answerIfClosed(g *group, c *route.Call) bool {
 		return false
 	}
 	closure := s.Catalog.ClosureOf(g.Group.Public().Function)
-	switch {
-	case s.mayLackClosure(g, c):
-		s.Catalog.Refresh(nil)
+	switch needed := s.catalogNeededFor(g, c); {
+	case needed > s.Links.CatalogVersion() && needed != g.soughtCatalog:
+		s.Catalog.Refresh(func(unread *call.Error) {
+			if unread == nil && !mutant.On("a barrier beyond the root's is awaited for ever") {
+				g.soughtCatalog = needed
+			}
+		})
 		s.wait(g, c, forCatalog)
 	case closure != nil && !mutant.On("an owner serves a closed function"):
 		s.Router.Answer(c, &route.Answer{Err: closure})
@@ -24,10 +29,10 @@ func (s *Server) answerIfClosed(g *group, c *route.Call) bool {
 	return true
 }
 
-// fromCaller is true of what reads or changes a group's contents, and is neither a restore's own nor the group's.
+// fromCaller is true of what reads, changes or vouches for a group's contents, and is neither a restore's own nor the group's.
 func fromCaller(c *route.Call) bool {
 	switch c.Op {
-	case route.Invoke, route.Deliver, route.Patch, route.HandIn:
+	case route.Invoke, route.Flush, route.Deliver, route.Patch, route.HandIn:
 		return true
 	case route.Review:
 		return c.MayWrite
@@ -37,15 +42,17 @@ func fromCaller(c *route.Call) bool {
 	return false
 }
 
-// mayLackClosure reports whether there is a sign that this node's catalog is too old to say if a group is closed.
-func (s *Server) mayLackClosure(g *group, c *route.Call) bool {
-	known := s.Links.CatalogVersion()
-	if g.Header.HasBarrier && known < state.BarrierOf(g.Keys()).Version {
-		return !mutant.On("an owner that is behind serves a group that a restore has reached")
+// catalogNeededFor gives the oldest version of the catalog that can say whether a group is closed.
+func (s *Server) catalogNeededFor(g *group, c *route.Call) (version uint64) {
+	if g.Header.HasBarrier && !mutant.On("an owner that is behind serves a group that a restore has reached") {
+		version = state.BarrierOf(g.Keys()).Version
 	}
-	// A restore's import may have created it, and be on its way.
-	if g.Header.Version == 0 && max(known, c.Began) < state.BornAfter(g.Header.Born) {
-		return !mutant.On("an owner that is behind serves a group that a restore has created")
+	// A restore's import may have created it, and be on its way. An entry that knew as much has checked already.
+	if born := state.BornAfter(g.Header.Born); g.Header.Version == 0 && c.Began < born && !mutant.On("an owner that is behind serves a group that a restore has created") {
+		version = max(version, born)
 	}
-	return s.Catalog.MayLackBarrier(0) && s.Health.MayHaveUnread() && !mutant.On("a resumed owner serves before it catches up")
+	if s.Catalog.MayLackBarrier(0) && s.Health.MayHaveUnread() && !mutant.On("a resumed owner serves before it catches up") {
+		version = max(version, s.Catalog.Shown())
+	}
+	return version
 }

@@ -118,6 +118,18 @@ var _ = backupsStories.tell(
 		}
 	}, []string{"an import undoes one side of a trade"}},
 
+	story{"a session is flushed while a restore has closed its function", causal, func(s *stage) {
+		s.closeFunction(s.g.Function)
+		s.mustBeShutOut(s.c, s.g.Group, call.FlushMethod)
+	}, nil},
+
+	story{"a group has the barrier of a restore that the root has lost", strict, func(s *stage) {
+		if err := s.holdUnder(1000, time.Second); err != nil {
+			s.failf("the hold gave %v", err)
+		}
+		s.stranger().must(s.dump(), s.c, progressWithin)
+	}, []string{"a barrier beyond the root's is awaited for ever"}},
+
 	story{"an abandoned restore's import comes to a group that a player has since created", strict, func(s *stage) {
 		archive, fresh := s.saved(s.g.Group), named(s.g.Function, "fresh")
 		_, barrier, reopen := s.closeFunction(s.g.Function)
