@@ -16,6 +16,7 @@ import (
 
 	"tagalong/internal/server"
 	"tagalong/internal/server/pki"
+	"tagalong/internal/strictjson"
 	"tagalong/internal/tools/city"
 )
 
@@ -139,7 +140,10 @@ func ReadSecrets(path string) (secrets server.Secrets, err error) {
 	if err != nil {
 		return secrets, err
 	}
-	if err := json.Unmarshal(text, &secrets); err != nil || secrets.AdminToken == "" {
+	if err := strictjson.Decode(text, &secrets); err != nil {
+		return secrets, fmt.Errorf("%s is not a file of `tagalong secrets`: %w", path, err)
+	}
+	if secrets.AdminToken == "" {
 		return secrets, fmt.Errorf("%s is not a file of `tagalong secrets`", path)
 	}
 	return secrets, nil
