@@ -59,10 +59,12 @@ func (w *world) playRestore() {
 	w.pass(w.upTo(3 * time.Second))
 
 	r.upset()
+	catchUp := r.keepOwnerBehind(pick(w.rand, r.lockers...))
 	barrier := r.step(service.RestoreStep{Close: []string{"locker"}})
 	r.holdAll(barrier, call.MaxHold)
 	r.closed = true
 	r.play(r.addLocker("gone", pick(w.rand, call.Strict, call.Causal))) // which only the backup has
+	w.after(w.upTo(2*time.Second), catchUp)
 	barrier = r.step(service.RestoreStep{})
 	for _, p := range r.lockers {
 		w.pass(w.upTo(300 * time.Millisecond))
@@ -95,14 +97,17 @@ func (r *restoration) upset() {
 		fault := pick(r.rand, m.pause,
 			func() func() { return r.sever(&cut{blocks: touches}) },
 			func() func() { return r.sever(&cut{blocks: touches, only: kindsOf(wire.Changes)}) },
-			func() func() {
-				return r.sever(&cut{only: kindsOf(wire.Changes, wire.Answer), blocks: func(_, to *machine) bool { return to == m }})
-			},
 		)
 		if r.chance(0.6) {
 			r.after(r.upTo(20*time.Millisecond), func() { r.after(r.upTo(4*time.Second), fault()) })
 		}
 	}
+}
+
+// keepOwnerBehind lets the edge that owns a group, if one does, work with its voters but hear no news of the catalog.
+func (r *restoration) keepOwnerBehind(p *locker) (catchUp func()) {
+	info, _ := r.inspect(pick(r.rand, r.machines...), &group{Group: p.Group})
+	return r.sever(&cut{only: kindsOf(wire.Changes, wire.Answer), blocks: func(_, to *machine) bool { return to.Name == info.Owner && to.Kind == member.Edge }})
 }
 
 func (r *restoration) play(p *locker) {
