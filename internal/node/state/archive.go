@@ -114,7 +114,7 @@ func (a *Archive) Code(c *wire.Coder) {
 func (a *Archive) importable() bool {
 	const highest = 1 << 62 // leaves room to count on
 	for _, ch := range a.Keys {
-		if ch.Key == "" || ch.Deleted || !strings.Contains(valueKeys+timerKeys+keptKinds+namedKeys+timedKeys, ch.Key[:1]) && !importableMail(ch) {
+		if ch.Deleted || kindOf(ch.Key).install == nil || sendsToSystem(ch) {
 			return false
 		}
 	}

@@ -12,19 +12,6 @@ import (
 	"tagalong/internal/wire"
 )
 
-// The kinds of key that hold a group's mail.
-const (
-	countKinds   = inboxKeys + ledgerKey + sentKeys // these outlive a deleted group
-	messageKinds = failedKeys + outboxKeys          // these count in Header.Bytes
-	mailKinds    = countKinds + messageKinds
-)
-
-func importableMail(ch Change) bool {
-	var message OutboxMessage
-	toSystem := strings.Contains(messageKinds, ch.Key[:1]) && wire.Decode(ch.Value, &message) == nil && !message.To.takesMessages()
-	return strings.Contains(mailKinds, ch.Key[:1]) && !toSystem
-}
-
 // Needs is the least version of a cluster that can take the archive.
 func (a *Archive) Needs() version.Cluster {
 	if len(a.Migrations) > 0 || len(a.Owed) > 0 || a.Postponed || a.migrate {
@@ -280,4 +267,9 @@ func (a *Archive) Took(from Group, batch []Attempt) (took int, known bool) {
 	default:
 		return at + 1, true
 	}
+}
+
+func sendsToSystem(ch Change) bool {
+	var message OutboxMessage
+	return strings.Contains(messageKinds, ch.Key[:1]) && wire.Decode(ch.Value, &message) == nil && !message.To.takesMessages()
 }

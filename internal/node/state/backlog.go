@@ -7,10 +7,6 @@ import (
 )
 
 // A group keeps its changes among its keys until its function's feed has them. No archive holds those.
-const (
-	backlogKeys = holdKey + "f" // a place in the Backlog
-	copyKey     = holdKey + "g" // the value's key from which a copy for the feed goes on
-)
 
 // Backlog is a queue of encoded changes, each of which begins with its version.
 type Backlog struct {

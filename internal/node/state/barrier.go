@@ -4,7 +4,6 @@ import "tagalong/internal/wire"
 
 // A restore drops the records and receipts by which a group knows a late copy of a call or a message, so it leaves a barrier
 // in their place. That is a version of the catalog: all that began under an earlier one was in flight before that step of the restore.
-const barrierKey = holdKey + "b"
 
 // Barrier is that of the last step of a restore which has reached a group.
 type Barrier struct {

@@ -12,8 +12,6 @@ import (
 // once the sender has said that it has heard the outcome, and from then on bounces any such number from a sender that it doesn't know.
 // So no message runs twice, whatever the clocks say. journal/decisions/messages-and-backups/message-counts.md has the reasons. Times are in milliseconds.
 const (
-	ledgerKey = "l"
-
 	fewCounts  = 64   // a group with fewer keeps them, and so stays idle
 	manyCounts = 1024 // a group with more keeps them for keepAtLeast, and not for keepUsually
 	// CountsLast is how long, by the group's Age, a count is kept at least.

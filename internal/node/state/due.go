@@ -135,19 +135,9 @@ func (d *Draft) Expire(now int64) (timers []string) {
 	})
 	for _, entry := range entries {
 		key := entry[len(dueKeys)+8:]
-		if to, isChannel := strings.CutPrefix(key, sentKeys); isChannel {
+		if fallDue := kindOf(key).fallDue; fallDue != nil {
 			d.delete(entry)
-			d.retryIfDue(Group(to), now)
-			continue
-		}
-		if strings.HasPrefix(key, tombstoneKeys) {
-			d.delete(entry)
-			d.forgetTombstone(key)
-			continue
-		}
-		if key == importKey {
-			d.delete(entry)
-			d.giveUpImport(now)
+			fallDue(d, key, now)
 			continue
 		}
 		name, isTimer := strings.CutPrefix(key, timerKeys)

@@ -13,8 +13,6 @@ import (
 // a short trouble changes no order. After that they pass it, and a receiver's failed messages are tried in rounds,
 // from the first to the last. journal/decisions/messages-and-backups/failed-messages.md has the reasons. Times are in milliseconds.
 const (
-	failedKeys = "f" // receiver, number
-
 	firstBackoff, longestBackoff = 125, 5 * 60_000
 	holdFor, heldAttempts        = 30_000, 8 // whose backoffs add up to about that
 	heldOverruns                 = 3         // as do these runs, of 10 s each

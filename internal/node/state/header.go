@@ -2,7 +2,6 @@ package state
 
 import (
 	"tagalong/internal/call"
-	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/wire"
 )
@@ -203,21 +202,3 @@ func Size(changes []Change) (bytes int) {
 	}
 	return bytes
 }
-
-// A group's keys begin with one of these. Values sort first, so that a bounded copy can stop after them.
-const (
-	valueKeys   = "a"
-	EndOfValues = "b"
-	dueKeys     = "d" // time, then a value's or a timer's key
-	inboxKeys   = "i" // sender
-	sentKeys    = "n" // receiver
-	outboxKeys  = "o" // receiver, number
-	timerKeys   = "p" // name
-	endOfExport = "q"
-	moveKeys    = "q"                         // number
-	holdKey     = "r"                         // the time until which no message leaves or arrives
-	streamKeys  = "s"                         // ID
-	namedKeys   = string(env.FirstRecordKind) // a request ID that is any string
-	timedKeys   = "u"                         // a request ID that is a UUIDv7
-	EndOfKeys   = "v"
-)

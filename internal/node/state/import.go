@@ -10,13 +10,9 @@ import (
 // An import is atomic, however many writes it takes. Its parts are first staged among the group's keys, while calls go on.
 // The last part sets Header.Importing. From then on no call sees the keys, and whichever node owns the group
 // clears the old ones and installs the parts, a write at a time.
-const (
-	importKey  = holdKey + "i" // its progress
-	stagedKeys = holdKey + "p" // the part's From
 
-	// stagedLast is how many milliseconds parts wait for the next. Their entry hands them on one after another.
-	stagedLast = 10 * 60_000
-)
+// stagedLast is how many milliseconds parts wait for the next. Their entry hands them on one after another.
+const stagedLast = 10 * 60_000
 
 type importProgress struct {
 	Span      // of the last part staged
@@ -31,17 +27,6 @@ func (p *importProgress) Code(c *wire.Coder) {
 	if wire.String(c, &p.ClearFrom); wire.More(c, p.Until != 0) {
 		wire.Int(c, &p.Until)
 	}
-}
-
-// wellFormedImport is wellFormed for the keys of an import or a restore.
-func wellFormedImport(key string, value []byte) bool {
-	if key == importKey {
-		return wire.Decode(value, new(importProgress)) == nil
-	}
-	if key == barrierKey {
-		return wire.Decode(value, new(Barrier)) == nil
-	}
-	return !strings.HasPrefix(key, stagedKeys) || wire.Decode(value, new(Archive)) == nil
 }
 
 // Import takes an archive's next part. With the last, the archive replaces the group's values and timers, as written by
@@ -137,16 +122,15 @@ func (d *Draft) clear(from string, exact bool) (next string) {
 		return true
 	})
 	for _, key := range old {
-		switch kind := key[:1]; {
-		case kind >= namedKeys:
+		switch k := kindOf(key); {
+		case key >= namedKeys:
 			d.unrecord(RequestID(key))
-		case strings.Contains(mailKinds, kind) && !exact: // or other groups would take its new messages for repeats
-		case strings.Contains(keptKinds, kind) && !exact: // only an operator gives those up
-		case kind == dueKeys && strings.HasPrefix(key[len(dueKeys)+8:], tombstoneKeys): // stamps stay
-		case strings.Contains(dueKeys+countKinds+keptKinds, kind):
-			d.delete(key)
-		default:
+		case k.outlastsImport && !exact:
+		case k.prefix == dueKeys && strings.HasPrefix(key[len(dueKeys)+8:], tombstoneKeys): // stamps stay
+		case k.sized:
 			d.remove(key)
+		default:
+			d.delete(key)
 		}
 	}
 	return next
@@ -156,29 +140,12 @@ func (d *Draft) clear(from string, exact bool) (next string) {
 func (d *Draft) installPart(now int64) (more bool) {
 	for _, part := range loadAll[Archive](d, stagedKeys, 1) {
 		for _, ch := range part.Keys {
-			d.importKey(&part, ch, now)
+			kindOf(ch.Key).install(d, &part, ch, now)
 		}
 		d.delete(stagedKeys + part.From)
 		more = part.Next != ""
 	}
 	return more
-}
-
-func (d *Draft) importKey(from *Archive, ch Change, now int64) {
-	switch ch.Key[:1] {
-	case valueKeys:
-		d.importValue(ch.Key, ch.Value)
-	case timerKeys:
-		var t Timer
-		wire.MustDecode(ch.Value, &t)
-		d.setTimer(t)
-	case keptKeys, keptRequestKeys:
-		d.set(ch.Key, ch.Value)
-	case namedKeys, timedKeys:
-		d.adopt(RequestID(ch.Key), ch.Value)
-	default:
-		d.importMail(from, ch, now)
-	}
 }
 
 // adopt takes a request's record from an archive. The run that it describes was another group's, so the import stands in for it.

@@ -8,7 +8,6 @@ import (
 
 // A plain import raises no barrier, so it keeps the records of the requests that it undoes: they stop late copies of those calls.
 // From version.Third the group stores where its last import lies among its versions. That tells those records from the rest, and fences off a late import.
-const importedKey = holdKey + "v"
 
 // LastImport is above every version that the group had before its last import, and no later one is below it. It is zero if none is known.
 func LastImport(keys Keys) uint64 {

@@ -2,21 +2,13 @@ package state
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 
-	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
 )
 
 // A leftover write that can't be merged rightly is kept among the group's failures, until an operator retries or discards it,
 // or its request commits by another way. Like request records, kept writes don't count in the group's size. See journal/decisions/bounded-and-causal/kept-writes.md.
-const (
-	keptRequestKeys = "j" // a call's request ID and digest; the value is its kept write's key
-	keptKeys        = "k" // stream, nonce, position
-	keptKinds       = keptRequestKeys + keptKeys
-)
 
 // Kept is such a write.
 type Kept struct {
@@ -117,14 +109,4 @@ func (d *Draft) recordRefusal(w *Write) {
 	if _, taken := d.Recorded(w.ID); !taken && !d.Header.Requests.expired(w.ID) {
 		d.Record(w.ID, Record{Digest: refusedDigest(w.Record.Digest), Player: w.Record.Player})
 	}
-}
-
-// wellFormedKept is wellFormed for those keys.
-func wellFormedKept(key string, value []byte) bool {
-	if strings.HasPrefix(key, keptRequestKeys) {
-		return strings.HasPrefix(string(value), keptKeys)
-	}
-	var k Kept
-	toSystem := func(e function.Effect) bool { return e.Op == function.Send && !GroupOf(e.To).takesMessages() }
-	return wire.Decode(value, &k) == nil && key == k.key() && k.ID != "" && !slices.ContainsFunc(k.Effects, toSystem)
 }

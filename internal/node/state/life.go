@@ -8,9 +8,6 @@ import (
 	"tagalong/internal/wire"
 )
 
-// lifeKey holds a Life. No archive has it.
-const lifeKey = holdKey + "l"
-
 // Life is what a group's end is worked out from.
 type Life struct {
 	Began   int64  // zero until the owner knows the time

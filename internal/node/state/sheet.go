@@ -18,11 +18,6 @@ import (
 // and a group need remember no more of it than that number.
 
 const (
-	barriersKey   = streamKeys + "s"
-	tombstoneKeys = streamKeys + "t" // a function's key that is gone: its stamp
-	mergedKeys    = streamKeys + "h" // a sheet's name: its Count, when it was last merged
-	recentKeys    = streamKeys + "i" // a place in a ring: one of the mergedKeys
-
 	sheetsRemembered = 1024
 )
 
@@ -87,19 +82,6 @@ func (id RequestID) OfThisEra(keys Keys) bool {
 // That may be on a sheet however old it is, and its stamp makes a second run harmless.
 func (r *Requests) LetsGivenUpRun(keys Keys, id RequestID) bool {
 	return r.expired(id) && !r.Taken(keys, id) && id.OfThisEra(keys) && !mutant.On("a given-up write is settled by its age")
-}
-
-// wellFormedStamped is wellFormed for the keys above.
-func wellFormedStamped(key string, value []byte) bool {
-	switch key[:len(tombstoneKeys)] {
-	case barriersKey:
-		return key == barriersKey && wire.Decode(value, new(barriers)) == nil
-	case tombstoneKeys:
-		return len(value) == len(stamp{})
-	case recentKeys:
-		return len(value) == len(mergedKey(SheetName{})) && string(value[:len(mergedKeys)]) == mergedKeys
-	}
-	return len(value) == 8
 }
 
 // Sheet is a site's writes to one group.

@@ -9,7 +9,6 @@ import (
 
 // A message that may have run is kept among the failed ones, but in no receiver's queue, so no round of retries meets it.
 const (
-	unsureKeys  = failedKeys + "u" // receiver, number. A queue's key has a zero byte there
 	unsureCause = "it may have run: a restore or an import has brought it back, and the counts don't tell. Retry it by its ID, or discard it"
 )
 
