@@ -149,6 +149,8 @@ export class Client {
   group(functionName: string, groupName: string): Group;
   /** With the type of what a function's `define` gives, wrong methods and arguments don't compile. */
   group<F extends FunctionType>(functionName: string, groupName: string): TypedGroup<F>;
+  // Once more, since ReturnType sees only the last.
+  group(functionName: string, groupName: string): Group;
   group(functionName: string, groupName: string): Group {
     const name = { function: functionName, group: groupName };
     checkNames(name);

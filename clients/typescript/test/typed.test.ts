@@ -1,5 +1,5 @@
 // `npm run lint` compiles this, and fails if an error that is expected doesn't come.
-import { Client } from "@tagalong/client";
+import { Client, type Group } from "@tagalong/client";
 import { expect, expectTypeOf, onTestFinished, test } from "vitest";
 import { useCluster } from "../../../internal/tools/webtest/cluster.js";
 import type { guild } from "../../testdata/guild/main.js";
@@ -11,6 +11,8 @@ test("a function's type gives the client its methods, arguments and results", as
   const client = await Client.connect({ urls: [cluster.url], token: await cluster.tokenFor("ann") });
   onTestFinished(async () => void (await client.close()));
   const red = client.group<typeof guild>("guild", "red");
+
+  expectTypeOf<ReturnType<Client["group"]>>().toEqualTypeOf<Group>();
 
   const joined = await red.call("join", { name: "ann", motto: null, tags: [] }, { timeoutMs: 60_000 });
   expectTypeOf(joined.value).toEqualTypeOf<{ size: number }>();
