@@ -6,10 +6,8 @@ import "fmt"
 // A cluster has one version, which only an operator raises. Whatever its release, a node writes only what that version has.
 type Cluster uint64
 
-// The versions, with what each has added. Earlier releases had none: their disks' formats are 1 to 4.
+// The versions at which this release works. The first two were 5 and 6, and disks from before those have formats 1 to 4.
 const (
-	First  Cluster = 5
-	Second Cluster = 6
 	Third  Cluster = 7
 	Fourth Cluster = 8
 )

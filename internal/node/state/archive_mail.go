@@ -8,28 +8,8 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
-
-// Needs is the least version of a cluster that can take the archive.
-func (a *Archive) Needs() version.Cluster {
-	if len(a.Migrations) > 0 || len(a.Owed) > 0 || a.Postponed || a.migrate {
-		return version.Fourth
-	}
-	if l := new(ledger); a.Fenced || load(archived(a.Keys), ledgerKey, l) && l.sheds() {
-		return version.Third
-	}
-	for _, ch := range a.Keys {
-		var sent channel
-		var l OutboxMessage
-		if strings.HasPrefix(ch.Key, sentKeys) && wire.Decode(ch.Value, &sent) == nil && sent.Through != 0 ||
-			strings.Contains(messageKinds, ch.Key[:1]) && wire.Decode(ch.Value, &l) == nil && (l.Reply != "" || l.To.Endpoint()) {
-			return version.Second
-		}
-	}
-	return version.First
-}
 
 // SortOutMail readies a part's mail for a group, unless it is a restore's.
 //

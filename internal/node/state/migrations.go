@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -67,3 +68,11 @@ func (d *Draft) TakeMigrations(a *Archive, versions []function.Deployment, resto
 }
 
 func isValueOrTimer(ch Change) bool { return ch.Key[:1] == valueKeys || ch.Key[:1] == timerKeys }
+
+// Needs is the least version of a cluster that can take the archive, or zero if any can.
+func (a *Archive) Needs() version.Cluster {
+	if len(a.Migrations) > 0 || len(a.Owed) > 0 || a.Postponed || a.migrate {
+		return version.Fourth
+	}
+	return 0
+}
