@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/service"
 )
 
 func TestSeedsWithAnOperatorsSlips(t *testing.T) {
@@ -84,6 +85,23 @@ var _ = disksStories.tell(
 			mount()
 		}
 	}, []string{"an empty store moves the watermark"}},
+
+	story{"a voter is given up, and another is then exposed as old before the repair", strict, func(s *stage) {
+		old := s.a.disk.afterCrash(0)
+		g := s.countOn(call.Strict, s.owner, s.a, s.b)
+		s.a.crash()
+		s.destroy(s.owner)
+		s.writeOff(s.owner)
+		s.putBack(s.a, old)
+		s.await(progressWithin, func() string {
+			return unless(s.a.process != nil && strings.Contains(s.a.status().Held, g.String()), "the node that has set its disk aside isn't held")
+		})
+		s.mustRecover(g.Group, service.Recovery{}, service.NotRecovered, s.a.Name+" may hold later writes")
+		s.writeOff(s.a)
+		s.mustRecover(g.Group, service.Recovery{}, service.WasRecovered, "")
+		s.reinstate(s.owner, s.a)
+		s.addOne(g, s.machines...)
+	}, nil},
 
 	story{"two voters of three are down, and get plain removals", strict, func(s *stage) {
 		s.owner.crash()
