@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"time"
+	"unsafe"
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
@@ -47,7 +48,7 @@ func (s *Voter) Code(c *wire.Coder) {
 type Replica struct {
 	Voter
 	Group    state.Group
-	Listener any // the listener's own
+	Listener unsafe.Pointer // the listener's own. An interface would push a replica out of its size class
 
 	table    *Table
 	lead     *leadership
