@@ -31,10 +31,11 @@ type telling struct {
 	fast       bool // its clock is known to be ahead (version 7)
 
 	// From version 8:
-	measured  bool          // it isn't sure, and a monotonic clock bears its clock out
-	unset     bool          // its clock may have missed a stop
-	resumedAt int64         // or zero, unless the time may lag
-	lag       time.Duration // with that
+	measured       bool          // it isn't sure, and a monotonic clock bears its clock out
+	unset          bool          // its clock may have missed a stop
+	outvotedCaller bool          // it has lately served one that was ahead of its time
+	resumedAt      int64         // or zero, unless the time may lag
+	lag            time.Duration // with that
 }
 
 func (t *telling) Code(c *wire.Coder) {
@@ -42,7 +43,7 @@ func (t *telling) Code(c *wire.Coder) {
 	wire.Int(c, &t.time)
 	wire.Uint(c, &t.generation)
 	resumed := t.resumedAt != 0
-	if wire.Flags(c, &t.sure, &t.fast, &t.measured, &t.unset, &resumed); resumed {
+	if wire.Flags(c, &t.sure, &t.fast, &t.measured, &t.unset, &resumed, &t.outvotedCaller); resumed {
 		wire.Int(c, &t.resumedAt)
 		wire.Int(c, &t.lag)
 	}
@@ -53,6 +54,7 @@ type reading struct {
 	node                 member.ID
 	clock, time          date
 	regional, sure, fast bool
+	outvotedCaller       bool
 	measured, unset      bool
 	lag                  time.Duration
 }
@@ -87,6 +89,7 @@ func (d *Detector) ownReading() reading {
 	}
 	r.fast = d.ceiling != 0 && r.clock > d.ceiling
 	r.measured = !d.sure && (d.carried != 0 || d.byUptime != 0 && d.furthest == 0 && r.clock <= d.byUptime+spread+tolerance)
+	r.outvotedCaller = d.witnesses.outvotedAt != 0 && d.turns.Now()-d.witnesses.outvotedAt < shortStop
 	r.unset = d.Regional && d.clockIsUnset(r.clock)
 	return r
 }
@@ -95,7 +98,7 @@ func (d *Detector) tellTime() telling {
 	r := d.ownReading()
 	t := telling{clock: d.timeAt(r.clock).UnixMilli(), generation: d.generation, sure: r.sure, fast: r.fast}
 	if d.links.Version >= version.Fourth {
-		t.measured, t.unset = r.measured, r.unset
+		t.measured, t.unset, t.outvotedCaller = r.measured, r.unset, r.outvotedCaller
 	}
 	if d.mayLag() {
 		t.resumedAt, t.lag = d.resumedAt, d.Lag().Round(time.Millisecond)
@@ -131,7 +134,7 @@ func (d *Detector) hearDissent(r reading) {
 
 func (d *Detector) hearTime(from member.ID, t telling, askedAt time.Duration) {
 	dateOf := func(millis int64) date { return told(millis) - (askedAt+d.turns.Now())/2 }
-	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from), fast: t.fast, measured: t.measured}
+	r := reading{node: from, clock: dateOf(t.clock), regional: d.links.IsRegional(from), fast: t.fast, measured: t.measured, outvotedCaller: t.outvotedCaller}
 	if r.regional {
 		d.BeginGeneration(t.generation)
 		d.regionalClock, r.unset, r.lag = r.clock, t.unset, t.lag

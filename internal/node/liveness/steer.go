@@ -17,6 +17,9 @@ func (d *Detector) steer(heard census, sinceLast time.Duration) (disputed bool) 
 	regionals, edges := sure.only(isRegional).times(), sure.only(isEdge).times()
 	quorum := 2*len(regionals) > heard.regionals
 	target := d.target(heard, regionals, edges)
+	if d.Regional && d.lagsAfterFreeze(heard) && d.missedByClocks(heard, target) != 0 {
+		d.resumedAt, d.polls.clocks = d.timeAt(d.date).UnixMilli(), heard.mostClocks(target)
+	}
 	if len(edges) < 2 || reachedByMost(edges) <= d.passedOver() { // no single edge holds up another node, nor do those that ran through a stop
 		edges = nil
 	}
@@ -58,6 +61,14 @@ func (d *Detector) missed(time date) bool {
 	return time-max(d.date, mutant.Zero("a node leaps to a time that it has left", d.furthest), d.passedOver()) > tolerance
 }
 
+// missedByClocks gives a time beyond most regionals' that some nodes have kept, and most clocks bear out; or zero.
+func (d *Detector) missedByClocks(heard census, target date) date {
+	if byClocks := min(heard.only(isSure).latest(), heard.mostClocks(target)); byClocks-max(target, d.passedOver()) > tolerance {
+		return mutant.Zero("frozen regionals hold the time back", byClocks)
+	}
+	return 0
+}
+
 // target is the time of most regionals, unless those have been frozen.
 func (d *Detector) target(heard census, regionals, edges []date) date {
 	if len(regionals) == 0 {
@@ -70,12 +81,11 @@ func (d *Detector) target(heard census, regionals, edges []date) date {
 	if byOthers := min(regionals[len(regionals)-1], reachedByMost(edges)); d.missed(byOthers) && !mutant.On("frozen regionals outvote all other nodes") {
 		target = max(target, byOthers)
 	}
-	latest := heard.only(isSure).latest()
-	if byClocks := min(latest, heard.mostClocks(target)); byClocks-max(target, d.passedOver()) > tolerance && !mutant.On("frozen regionals hold the time back") {
+	if byClocks := d.missedByClocks(heard, target); byClocks != 0 && !d.lagsAfterFreeze(heard) {
 		target = byClocks
 	}
 	if mutant.On("one regional takes the time ahead") {
-		target = max(target, latest)
+		target = max(target, heard.only(isSure).latest())
 	}
 	return target
 }

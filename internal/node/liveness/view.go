@@ -58,6 +58,7 @@ type View struct {
 	wantsPoll, urgesPoll bool
 	wantsWitnesses       bool
 	wantsNearest         bool
+	outvotedCaller       bool
 }
 
 type answerTime struct {
@@ -86,6 +87,9 @@ func (d *Detector) Merge(v *View) {
 	}
 	for _, a := range v.answers {
 		d.noteAnswer(a.from, a.took)
+	}
+	if v.outvotedCaller {
+		v.outvotedCaller, d.witnesses.outvotedAt = false, d.turns.Now()
 	}
 	if v.wantsNearest {
 		v.wantsNearest = false

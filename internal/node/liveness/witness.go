@@ -23,6 +23,7 @@ type witnesses struct {
 	secondedAt       time.Duration // of the last that any node agreed to
 	edges, regionals panel
 	polledAt         time.Duration // of the last poll that bore the time out
+	outvotedAt       time.Duration // when a poll last bore the time out against a caller
 	dissentAt        time.Duration // when an edge last told a later time
 }
 
@@ -96,7 +97,9 @@ func (v *View) BorneOut(entry member.ID, sent int64, arrived time.Duration) bool
 	switch caller := v.CompareClock(sent, arrived); {
 	case caller > 0 && !mutant.On("two witnesses outweigh a caller that is ahead"):
 		v.urgesPoll = v.urgesPoll || d.polls.beganAt < arrived
-		return d.witnesses.polledAt >= arrived
+		borne := d.witnesses.polledAt >= arrived
+		v.outvotedCaller = v.outvotedCaller || borne
+		return borne
 	case caller != 0:
 	case entry != d.self && entry != 0, d.witnesses.secondedAt >= arrived, mutant.On("a caller's clock is witness enough"):
 		return true

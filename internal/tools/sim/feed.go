@@ -42,16 +42,17 @@ func (p plan) withFeeds(seed uint64) plan {
 // follower reads the feeds into the history.
 type follower struct {
 	*world
-	cursors   map[string]string         // by function
-	latest    map[string]service.Change // by FUNCTION/GROUP
-	meddled   []call.Group              // that an operator imports, patches and deletes, and whose calls are therefore not judged
-	mayMiss   bool                      // a story has made a gap
-	away      bool                      // it reads nothing
-	functions []string
+	cursors      map[string]string         // by function
+	acknowledged map[string]bool           // likewise: a cursor, at some time
+	latest       map[string]service.Change // by FUNCTION/GROUP
+	meddled      []call.Group              // that an operator imports, patches and deletes, and whose calls are therefore not judged
+	mayMiss      bool                      // a story has made a gap
+	away         bool                      // it reads nothing
+	functions    []string
 }
 
 func (w *world) follow() *follower {
-	f := &follower{world: w, cursors: map[string]string{}, latest: map[string]service.Change{}}
+	f := &follower{world: w, cursors: map[string]string{}, acknowledged: map[string]bool{}, latest: map[string]service.Change{}}
 	for _, g := range w.groups {
 		f.keepReading(g.Function)
 	}
@@ -79,7 +80,7 @@ func (f *follower) askFeed(function string, q service.FeedQuery, done func(servi
 	var page service.ChangePage
 	pick(f.rand, f.machines...).nearestRegional().operate(func(at *node.Node, done func(*call.Error)) {
 		if q.As != "" && q.Cursor != "" && f.chance(0.5) {
-			at.AcknowledgeFeed(function, q.As, q.Cursor, func(*call.Error) {})
+			at.AcknowledgeFeed(function, q.As, q.Cursor, func(err *call.Error) { f.acknowledged[function] = f.acknowledged[function] || err == nil })
 		}
 		at.ReadFeed(function, q, func(decode service.PageDecoder, err *call.Error) {
 			if err == nil {
@@ -107,7 +108,7 @@ func (f *follower) read(function string, idle time.Duration) {
 	}
 	q := service.FeedQuery{Cursor: f.cursors[function], AcceptGap: f.mayMiss}
 	if len(f.feedReaders) > 0 {
-		if q.As = warehouse; f.chance(0.05) { // as after a crash
+		if q.As = warehouse; f.acknowledged[function] && f.chance(0.05) { // as after a crash
 			q.Cursor = ""
 		}
 	}

@@ -173,6 +173,25 @@ var _ = timeStories.tell(
 		s.demandTokensByTrueTime(s.machines, false)
 	}, []string{"tokens go by clocks that missed the stop"}},
 
+	story{"the regionals and half of the edges are frozen, and a key is set before their dates are", strict, func(s *stage) {
+		a, frozen := newAuction(s), s.allBut(s.c, s.d)
+		s.demand("move", moving(a.name, s.b))
+		s.freezeTogether(frozen)
+		for _, m := range []*machine{s.c, s.d} { // or they would give up their time at once
+			s.after(5*time.Second, s.drop(anyone, m, wire.Pong))
+		}
+		s.pass(s.upTo(2 * time.Second))
+		began := s.now
+		_, err := a.try(s.b, "start", twentySeconds, time.Time{})
+		setClocks(s.machines, 0)
+		if s.pass(began + 15*time.Second - s.now); err == nil && !a.call(s.b, "look", argument{}).Open {
+			s.failf("a key of twenty seconds has ended after fifteen")
+		}
+		if s.pass(25 * time.Second); err == nil {
+			s.demandLag(s.machines)
+		}
+	}, []string{"regionals that were frozen leap when their dates are set"}},
+
 	story{"the regionals boot quickly, one after another", strict, func(s *stage) {
 		s.keepsMemory = false
 		for _, m := range s.allOf(member.Regional) {

@@ -39,6 +39,8 @@ If only the processes stopped, a regional's uptime has measured the stop, and th
 But edges with batteries may be heard only after the regionals have gone on, as when a switch is slow to boot. They have the true time, and the clocks agree with them. The rule for frozen regionals would leap to it, and end all that was set since.
 So the regionals wait up to 30 s for most of their edges. Those that return later step back, and a group that they wrote during the stop waits until the time has reached its own.
 
+The same lag now follows [a freeze of the regionals](../../bugs/time/leap-after-a-freeze-ends-keys.md), if a node has written by their old time.
+
 ## Clocks with no battery
 
 Such a clock goes on from a date that it saved, so by its account the machine booted within seconds of its last floor. A regional that sees this calls its clock *unset*, until it steps or the machine has run for five minutes.
