@@ -215,6 +215,7 @@ var _ = timeStories.tell(
 		s.pass(3 * time.Second)
 		s.demand("move", moving(a.name, s.b))
 		a.startsForGood(s.b, time.Time{})
+		s.demandTime(s.machines, 0)
 	}, []string{"frozen regionals ignore the edges"}},
 
 	story{"a key moves to a node that is ahead after a cut", strict, func(s *stage) {
