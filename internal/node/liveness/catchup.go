@@ -25,10 +25,10 @@ const (
 )
 
 // lagsAfterFreeze reports whether frozen regionals must keep their old time once their dates are set, as after a boot.
-// They must if a node has written by it for a caller whose clock had run on, since its witnesses were frozen too. An edge leaves the choice to them.
+// They must if a node has written by it for a caller whose clock had run on, since its witnesses were frozen too.
 func (d *Detector) lagsAfterFreeze(heard census) bool {
 	written := slices.ContainsFunc(heard.readings, func(r reading) bool { return r.outvotedCaller })
-	return (written || !d.Regional) && d.links.Version >= version.Fourth && !mutant.On("regionals that were frozen leap when their dates are set")
+	return written && d.links.Version >= version.Fourth && !mutant.On("regionals that were frozen leap when their dates are set")
 }
 
 // mayLag is true for a day after a stop that no monotonic clock has measured.

@@ -238,3 +238,21 @@ func TestAShardFromBeforeVersion8KeepsItsChangesAndCursors(t *testing.T) {
 		t.Errorf("the reader has %d batches, and %d gaps with its first", r.seen, r.gaps)
 	}
 }
+
+func FuzzShardAndVolume(f *testing.F) {
+	f.Add(ackMethod, placeOf(1<<62, "named"))
+	f.Add(readMethod, placeOf(1, "other"))
+	f.Add(readMethod, wire.Encode(&stretch{1, 1 << 63}))
+	f.Add(tendMethod, wire.Encode(&report{Failed: true, Emptied: chain{{Number: 1}}}))
+	f.Add(storeMethod, wire.Encode(&chunks{{1 << 63, []byte{packedMark, 1}}}))
+	f.Fuzz(func(t *testing.T, method string, argument []byte) {
+		l := newTestLog(1, testPolicy("named"))
+		l.fill(t, 30)
+		for _, to := range []state.Group{testShardName, new(volume).group(testShardName)} {
+			if a := l.call(to, method, argument); a.Err == nil && method == readMethod && wire.Decode(a.Result, new(excerpt)) != nil {
+				t.Errorf("%s gives %x", to, a.Result)
+			}
+		}
+		l.tend()
+	})
+}
