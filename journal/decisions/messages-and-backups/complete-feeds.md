@@ -54,6 +54,29 @@ Deletes, imports, migrations and a cut-off site's writes are taken beyond that l
 Any gap is a 410 until the request accepts it. That includes a new reader with no cursor, who would otherwise take a replay of what is left for a group's whole story.
 A group that has overflowed, or was written while its feed was off, marks its next change, and that stops the reader too. One that the feed has never followed doesn't: every old group would, when a feed is first turned on.
 
+## What it costs
+
+`tagalong bench feed/small-at-4000 --cores 2 --duration 1s --callers 128 --groups 20000` ran the fifth release and this one in turn, on a machine that was very busy. This is all nodes' CPU for a write, in µs, with a recent feed and the default room.
+
+| release | unfed | fed | fed and read | fed, over unfed |
+| --- | --- | --- | --- | --- |
+| fifth | 238 | 270 | 280 | 13% |
+| this | 230 | 251 | 252 | 9% |
+| fifth | 240 | 267 | 279 | 11% |
+| this | 251 | 278 | 303 | 11% |
+| fifth | failed: 8 writes weren't answered | | | |
+| this | 264 | 285 | 281 | 8% |
+
+So no change shows. A complete feed adds 16 small writes for each acknowledgement, and was not timed.
+
+Volumes were tried on five regionals and three edges that shared three cores, with random values of 500 KB in one shard.
+
+- 815 MiB went in within 51 s, while each regional was killed in turn. A named reader then got all 1,706 writes, in 17 s.
+- With room for 384 MiB, 2.3 GiB passed through at 16 MB/s, and no write was refused. That is 13 times a shard's share of 100,000 writes a second. The number of groups didn't grow.
+- The feed then held 425 to 500 MiB, since volumes are dropped whole. The five stores took 3.9 to 5.3 GB, or about three times its three copies.
+
+Neither the full rate nor batches of single changes have been run.
+
 ## Tests
 
 `log_test.go` runs a shard and its volumes under a tender whose calls are lost or come late. The stories of `outbox_feedgap_test.go` have a mutant for each rule. Half of the fed seeds have complete feeds with shards of 1 to 8 KiB, and a reader that is away at first.
