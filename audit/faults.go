@@ -232,7 +232,15 @@ func (c *client) sureWrite(g group) call {
 
 // use writes to a group and reads it. It returns the call that failed, or else the read.
 func (c *client) use(g group) *call {
-	if done := c.insist(c.sureWrite(g), takeoverLimit); !done.ok() {
+	var done *call
+	w := c.sureWrite(g)
+	wrote := within(takeoverLimit, func() bool {
+		if done = c.do(w, 2*time.Second); done.Code == "stale_id" { // another client has written the key meanwhile, so this ID never will
+			w = c.sureWrite(g)
+		}
+		return done.ok()
+	})
+	if !wrote {
 		return done
 	}
 	return c.insist(c.read(g), takeoverLimit)
