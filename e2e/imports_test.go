@@ -108,6 +108,19 @@ func TestALaneSeesOnlyViews(t *testing.T) {
 	}
 }
 
+// Operators' work sees the lanes only through admin.Lanes, so that they can change without it.
+func TestOperatorsWorkNamesNoLane(t *testing.T) {
+	pkg, err := build.ImportDir(filepath.Join(localtest.Root(), "internal/node/admin"), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, hidden := range []string{"lane", "groups", "copies", "shared"} {
+		if slices.Contains(pkg.Imports, "tagalong/internal/node/"+hidden) {
+			t.Errorf("admin imports %s", hidden)
+		}
+	}
+}
+
 // A game's program links the client, and should not change when the node does.
 func TestTheClientImportsNothingOfTheNode(t *testing.T) {
 	listed, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "tagalong/client").Output()

@@ -1,11 +1,12 @@
 package node
 
 import (
-	"time"
+	"cmp"
 
 	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/member"
+	"tagalong/internal/node/admin"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/feed"
 	"tagalong/internal/node/invoke"
@@ -32,7 +33,7 @@ func (n *Node) openLanes(e env.Env) {
 			Planner: n.planner, Places: places{n, i}, Prefetcher: prefetcher, Feeds: feeds,
 			Natives: map[string]invoke.Native{
 				directory.Root.Public().Function: n.catalog.RootFunction(view.Disk, places{n, i}.makeViable), directory.ShardFunction: n.catalog.ShardFunction(places{n, i}.makeViable),
-				blobFunction: runBlob, feed.Function: feeds.RunShard, feed.VolumeFunction: feed.RunVolume,
+				admin.BlobFunction: admin.RunBlob, feed.Function: feeds.RunShard, feed.VolumeFunction: feed.RunVolume,
 			},
 		}, n.config.laneLimits()))
 		view.Links.Overtaken = n.Deliver
@@ -73,11 +74,6 @@ func (n *Node) census() state.Census { return n.lanes[0].Table.Store.Total() }
 // send gets an answer to one of the node's own calls.
 func (n *Node) send(c *route.Call, options route.Options, done func(*route.Answer)) {
 	n.laneOf(c.Group).Send(c, options, done)
-}
-
-// consult runs a directory method for a group.
-func (n *Node) consult(method string, request *directory.Request, timeout time.Duration, done func(*directory.Entry, *call.Error)) {
-	n.laneOf(directory.Parent(request.Group)).Consult(method, request, timeout, done)
 }
 
 // gather joins what each lane lists.
@@ -129,4 +125,9 @@ func (n *Node) shortcutWritesOn(peer member.ID) []rollback.UnconfirmedWrite {
 		return n.anyLane().Table.ShortcutWritesOn(peer)
 	}
 	return gather(n, func(l *lane.Lane) []rollback.UnconfirmedWrite { return l.Table.ShortcutWritesOn(peer) })
+}
+
+// feedPolicies are for one lane, or for one use.
+func (n *Node) feedPolicies() feed.Policies {
+	return feed.NewPolicies(n.catalog, n.CatalogVersion, cmp.Or(n.config.FeedShardBytes, feed.ShardBytes))
 }

@@ -1,6 +1,6 @@
 // Package node assembles one Tagalong node from its parts. It is deterministic: all that it knows of the world comes through an env.Env.
 //
-// All work for groups is in package lane. This one holds what lanes share, the turn that runs them (turn.go), and the work of operators.
+// All work for groups is in package lane. Operators' work is in package admin. This one holds what they share, and the turn that runs them (turn.go).
 package node
 
 import (
@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/member"
+	"tagalong/internal/node/admin"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/repair"
@@ -27,6 +28,8 @@ import (
 
 // Node is one run of one node. It is used only within turns.
 type Node struct {
+	*admin.Service
+
 	config  Config
 	mesh    *mesh.Mesh
 	planner *placement.Planner
@@ -35,12 +38,7 @@ type Node struct {
 	ran     []*shared.View // of those that the last run didn't pass by
 	locator *locate.Locator
 	catalog *catalog.Catalog
-	queries queries
-	lapses  lapses
-	vacancy vacancy
-	gate    gate
 
-	homes          homes
 	changedMembers []member.Member // since the last tick
 	calls, runs    uint64
 	startedAt      time.Duration
@@ -85,13 +83,14 @@ func New(config Config, e env.Env) (*Node, error) {
 	if n.catalog, err = catalog.Open(m, n.send, config.Self, config.Seeds); err != nil {
 		return nil, err
 	}
-	n.catalog.OnMember, n.catalog.OnBirthplace, n.catalog.OnBarred = n.onMember, n.acquaint, n.sendClientsAway
-	n.catalog.Claim, n.gate = n.claim, gate{claims: map[member.ID]*claim{}, retiredAt: m.Now()}
+	n.Service = admin.New(admin.Node{
+		Kind: config.Self.Kind, Policy: config.Policy, Mesh: m, Catalog: n.catalog, Planner: n.planner, Lanes: adminLanes{n}, FeedPolicies: n.feedPolicies,
+	})
+	n.catalog.OnMember, n.catalog.OnBirthplace, n.catalog.OnBarred = n.onMember, n.Acquaint, n.sendClientsAway
+	n.catalog.Claim = n.Claim
 	n.planner.SetMembers(n.catalog.Members())
 	n.locator = locate.New(m, n.planner, config.locatorBytes())
 	n.openLanes(e)
-	n.startQueries()
-	n.lapses = lapses{bearing: map[state.Group]bool{}, tidyDue: true}
 	for _, l := range n.lanes {
 		if !n.condemned { // its voters may be unreadable
 			l.Table.RenewPromises()
@@ -127,11 +126,11 @@ func (n *Node) onMember(was, is *member.Member) {
 		n.tellRepairers((*repair.Repairer).RegionalJoined)
 	}
 	if was != nil && was.Incarnation != is.Incarnation {
-		n.gate.retiredAt = n.mesh.Now()
+		n.DiskRetired()
 	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Revision != is.Revision || was.Standing != is.Standing
 	if changed && (is.Incarnation > 1 || is.Standing != member.Active || is.Revision > 0) {
-		n.lapses.diskLeaves()
+		n.DiskLeaves()
 		n.tellRepairers(func(rp *repair.Repairer) { rp.DisksLeft(was, is) })
 	}
 	switch {

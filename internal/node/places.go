@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/lane"
@@ -20,13 +21,6 @@ func (p places) lane() *lane.Lane { return p.lanes[p.index] }
 
 func (p places) planner() *placement.Planner { return p.lane().Groups.Planner }
 
-func (n *Node) voters(nodes []member.ID) (voters []state.VoterID) {
-	for _, node := range nodes {
-		voters = append(voters, state.VoterID{Node: node, Incarnation: n.catalog.Member(node).Incarnation, Serial: state.BirthSerial})
-	}
-	return voters
-}
-
 func (p places) FirstVoters(group state.Group) []state.VoterID {
 	if group.System() {
 		regionals := p.planner().SystemBirth(directory.Hash(group))
@@ -35,13 +29,13 @@ func (p places) FirstVoters(group state.Group) []state.VoterID {
 				health.Probe(id) // so that a birth which is put off isn't proposed again as it was
 			}
 		}
-		return p.voters(regionals)
+		return p.BirthVoters(regionals)
 	}
 	nodes := p.planner().BirthFor(p.catalog.Deadline(group.Public().Function))
 	if len(nodes) == 3 && slices.Contains(nodes, p.mesh.Self) && p.awaitsStranger(nodes) {
 		return nil
 	}
-	return p.voters(nodes)
+	return p.BirthVoters(nodes)
 }
 
 // awaitsStranger reports whether this node has restarted, and has yet to find out if some node is up. If that one is out, this one
@@ -75,3 +69,39 @@ func (p places) Guess(group state.Group) []member.ID {
 func (p places) MetroRegionals() []member.ID { return p.planner().MetroRegionals() }
 
 func (p places) KeepsCopies() bool { return p.planner().KeepsCopies() }
+
+// VotersForLoad keeps a bulk call's new group at its entry, however busy the load makes that: its players will be there.
+// It gives nil if the entry has no room, or may own nothing.
+func (p places) VotersForLoad() []state.VoterID {
+	if p.config.Policy == placement.Regional || p.lane().Table.Store.Voters > p.config.voters() {
+		return nil
+	}
+	return p.BirthVoters(p.planner().BirthAt(p.mesh.Self))
+}
+
+func (p places) FirstEntry(group state.Group) (*directory.Entry, int64, *call.Error) {
+	first, at, err := p.catalog.FirstEntry(group)
+	if p.Thinned(first) {
+		return nil, 0, call.Errorf(call.NoQuorum, "%q was minted for a disk that is lost or draining, and its nodes have yet to say whether it is unused", group)
+	}
+	return first, at, err
+}
+
+// Missing implements route.Places.
+func (p places) Missing(group state.Group) {
+	p.lane().Outside(func() { p.BearLapsed(group, p.FirstVoters, func() { p.lane().Router.Births++ }) })
+}
+
+// Stranded finds out whether a group can never have a quorum again. Without every answer, it is taken to be sound.
+func (p places) Stranded(group state.Group, done func(stranded bool)) {
+	p.lane().Consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, _ *call.Error) {
+		switch {
+		case entry == nil || entry.Deleted():
+			done(false)
+		case p.lane().Router.Stranded(&entry.Config):
+			done(true)
+		default:
+			p.NoneMayWin(group, &entry.Config, done)
+		}
+	})
+}

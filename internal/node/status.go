@@ -36,7 +36,7 @@ func (n *Node) Status() service.Status {
 	s := service.Status{
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && m.Links.Started() && m.Guard.Introduced() && !m.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && len(n.changedMembers) == 0,
 		Isolated: m.Health.Isolated(), Down: slices.DeleteFunc(m.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
-		DrainAwaits: n.drainAwaits(), Unexcused: m.Guard.Unexcused(), WentBackWith: m.Guard.WentBackWith(), Voters: census.Voters, Owned: census.Owned,
+		DrainAwaits: n.DrainAwaits(), Unexcused: m.Guard.Unexcused(), WentBackWith: m.Guard.WentBackWith(), Voters: census.Voters, Owned: census.Owned,
 		Release: n.config.Self.Versions, Version: n.catalog.Version(), Barred: n.catalog.Barred(), Held: n.catalog.Held(), Catalog: n.CatalogVersion(), TimeDoubt: n.lastingDoubt(),
 		DiskHung: m.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: m.Health.ClockAhead().Milliseconds(), LagMs: n.Lag().Milliseconds(),
 		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
@@ -49,7 +49,7 @@ func (n *Node) Status() service.Status {
 		l.AddTo(&s)
 		repairers = append(repairers, l.Groups.Repairs)
 	}
-	if s.UnderStrength += repair.UnderStrength(repairers...); !n.catalog.RestartPublished() || m.Guard.SurveyDue() || n.untidy() { // any of its voters may yet prove to be lost
+	if s.UnderStrength += repair.UnderStrength(repairers...); !n.catalog.RestartPublished() || m.Guard.SurveyDue() || n.Untidy() { // any of its voters may yet prove to be lost
 		s.UnderStrength = max(s.UnderStrength, 1)
 	}
 	s.Stranded, s.SomeStranded = repair.Stranded(repairers...)

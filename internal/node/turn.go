@@ -148,9 +148,7 @@ func (n *Node) tick(now time.Duration) {
 	n.catalog.Tick()
 	n.locator.Tick()
 	n.run((*lane.Lane).Tick)
-	n.tickQueries(now)
-	n.tidyBirthplaces(now)
-	n.tickVacancy(now)
+	n.Service.Tick(now)
 	n.mesh.Tick()
 	n.seekNews(now)
 }

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ const (
 )
 
 // List implements service.Node. If a group may be missing, it gives all that it knows of, and then an error in place of the end.
-func (n *Node) List(function, after string, which service.Listing, done func([]string, string, *call.Error)) {
+func (s *Service) List(function, after string, which service.Listing, done func([]string, string, *call.Error)) {
 	waiting := parseRecall(after)
 	if waiting != nil {
 		after = ""
@@ -50,24 +50,24 @@ func (n *Node) List(function, after string, which service.Listing, done func([]s
 			done(nil, "", err)
 			return
 		}
-		if next := n.nextRecall(waiting, hiding); next != nil {
+		if next := s.nextRecall(waiting, hiding); next != nil {
 			done(nil, next.String(), nil)
 			return
 		}
-		n.readPage(method, function, 0, at, func(names []string, next cursor, err *call.Error) {
+		s.readPage(method, function, 0, at, func(names []string, next cursor, err *call.Error) {
 			next.hiding = cmp.Or(at.hiding, namesOf(hiding))
 			done(names, next.String(), err)
 		})
 	}
-	n.anyLane().Invoker.Resolve(call.Group{Function: function, Name: function}, "", call.Caller{}, call.DefaultTimeout, func(err *call.Error) {
+	s.lanes.Resolve(call.Group{Function: function, Name: function}, call.Caller{}, func(err *call.Error) {
 		if err != nil || after != "" || which != service.LivingGroups {
 			read(nil, err)
 			return
 		}
-		n.catalog.Refresh(func(unread *call.Error) { // for the key, and for nodes that have just joined
+		s.catalog.Refresh(func(unread *call.Error) { // for the key, and for nodes that have just joined
 			switch {
-			case n.catalog.Mints() && !mutant.On("list has no roll call"):
-				n.enterAll(function, n.awaited(waiting), read)
+			case s.catalog.Mints() && !mutant.On("list has no roll call"):
+				s.enterAll(function, s.awaited(waiting), read)
 			case unread != nil:
 				read(nil, call.Errorf(call.NoQuorum, "the root is out of reach: %s", unread.Detail))
 			default:
@@ -78,7 +78,7 @@ func (n *Node) List(function, after string, which service.Listing, done func([]s
 }
 
 // readPage reads some shards, and leaves out the groups at one level.
-func (n *Node) readPage(method, function string, except call.Level, at cursor, done func([]string, cursor, *call.Error)) {
+func (s *Service) readPage(method, function string, except call.Level, at cursor, done func([]string, cursor, *call.Error)) {
 	answers := make([]*route.Answer, min(shardsPerPage, directory.Shards-at.shard))
 	awaited, options := len(answers), route.Options{}
 	if at.partial {
@@ -87,7 +87,7 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 	for i := range answers {
 		request := directory.Request{Group: state.Group(function + "/"), From: at.from, Entry: directory.Entry{Level: except}}
 		c := &route.Call{Group: directory.Shard(at.shard + i), Method: method, Argument: wire.Encode(&request)}
-		n.send(c, options, func(a *route.Answer) {
+		s.lanes.Send(c, options, func(a *route.Answer) {
 			answers[i] = a
 			if awaited--; awaited == 0 {
 				done(joinPages(at, answers))
@@ -97,8 +97,8 @@ func (n *Node) readPage(method, function string, except call.Level, at cursor, d
 }
 
 // Remains implements service.Node.
-func (n *Node) Remains(group call.Group, done func([]byte, *call.Error)) {
-	n.anyLane().Router.Remains(state.GroupOf(group), func(archive []byte, err *call.Error) {
+func (s *Service) Remains(group call.Group, done func([]byte, *call.Error)) {
+	s.lanes.Remains(state.GroupOf(group), func(archive []byte, err *call.Error) {
 		if birth, shaped := minted.Parse(state.GroupOf(group)); shaped && err != nil && err.Code == call.RequestExpired {
 			archive, err = state.DroppedRemains(birth.Level).Bytes(), nil
 		}

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"slices"
@@ -42,22 +42,22 @@ func parseRecall(text string) *recall {
 }
 
 // awaited gives the members that a list has yet to hear, which at its start are all.
-func (n *Node) awaited(r *recall) []member.Member {
-	return slices.DeleteFunc(n.roll(), func(m member.Member) bool { return r != nil && !slices.Contains(r.nodes, m.ID) })
+func (s *Service) awaited(r *recall) []member.Member {
+	return slices.DeleteFunc(s.roll(), func(m member.Member) bool { return r != nil && !slices.Contains(r.nodes, m.ID) })
 }
 
 // nextRecall gives nil unless the nodes are worth waiting for.
-func (n *Node) nextRecall(last *recall, hiding []member.Member) *recall {
-	now := n.Time()
+func (s *Service) nextRecall(last *recall, hiding []member.Member) *recall {
+	now := s.mesh.Health.Time()
 	next := &recall{until: now.Add(recallFor).Unix()}
 	if last != nil {
 		next.until = min(next.until, last.until)
 	}
 	hopeful := false
 	for _, m := range hiding {
-		next.nodes, hopeful = append(next.nodes, m.ID), hopeful || !n.mesh.Health.Lost(m.ID)
+		next.nodes, hopeful = append(next.nodes, m.ID), hopeful || !s.mesh.Health.Lost(m.ID)
 	}
-	if !hopeful || now.Unix() >= next.until || len(hiding)*everydayOneIn > len(n.roll()) {
+	if !hopeful || now.Unix() >= next.until || len(hiding)*everydayOneIn > len(s.roll()) {
 		return nil
 	}
 	return next

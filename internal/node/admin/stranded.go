@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"slices"
@@ -6,7 +6,6 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
-	"tagalong/internal/node/directory"
 	"tagalong/internal/node/paxos"
 	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
@@ -32,52 +31,43 @@ func (h *holding) Code(c *wire.Coder) {
 	}
 }
 
-func (n *Node) answerHolding(group state.Group) []byte {
+func (s *Service) answerHolding(group state.Group) []byte {
 	var h holding
-	n.laneOf(group).Table.Peek(group, func(voter *core.Voter) {
+	s.lanes.Peek(group, func(voter *core.Voter) {
 		h = holding{voter.ID, voter.Header.Position, voter.Header.Config, voter.Header.Revocable}
 	})
 	return wire.Encode(&h)
 }
 
-// Stranded finds out whether a group can never have a quorum again. Without every answer, it is taken to be sound.
-func (p places) Stranded(group state.Group, done func(stranded bool)) {
-	p.lane().Consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, _ *call.Error) {
-		switch {
-		case entry == nil || entry.Deleted():
-			done(false)
-		case p.lane().Router.Stranded(&entry.Config):
-			done(true)
-		default:
-			p.askHoldings(group, &entry.Config, func(held []holding, whole bool) {
-				done(whole && len(held) > 0 && !slices.ContainsFunc(held, func(h holding) bool { return p.mayWin(h, held) }))
-			})
-		}
+// NoneMayWin asks a group's voters what they hold, and finds out whether none of them could be elected. Without every answer, one may.
+func (s *Service) NoneMayWin(group state.Group, listed *state.Config, done func(none bool)) {
+	s.askHoldings(group, listed, func(held []holding, whole bool) {
+		done(whole && len(held) > 0 && !slices.ContainsFunc(held, func(h holding) bool { return s.mayWin(h, held) }))
 	})
 }
 
 // mayWin reports whether a voter could be elected, if only to take a move back: no voter promises to one that is behind it.
-func (n *Node) mayWin(candidate holding, held []holding) bool {
+func (s *Service) mayWin(candidate holding, held []holding) bool {
 	promises := func(voter state.VoterID) bool {
-		return !n.anyLane().Table.Retired(voter) && !slices.ContainsFunc(held, func(h holding) bool { return h.Voter == voter && candidate.Position.Less(h.Position) })
+		return !s.lanes.Retired(voter) && !slices.ContainsFunc(held, func(h holding) bool { return h.Voter == voter && candidate.Position.Less(h.Position) })
 	}
 	revokes := candidate.Revocable && slices.Contains(candidate.Config.Voters, candidate.Voter)
 	return candidate.Config.Quorum(promises) || revokes && paxos.Revokers(&state.Header{Position: candidate.Position, Config: candidate.Config}).Quorum(promises)
 }
 
 // askHoldings asks the surviving voters of a config, and of each config that an answer shows.
-func (n *Node) askHoldings(group state.Group, first *state.Config, done func(held []holding, whole bool)) {
+func (s *Service) askHoldings(group state.Group, first *state.Config, done func(held []holding, whole bool)) {
 	var held []holding
 	asked, open, whole := map[member.ID]bool{}, 0, true
 	var askVoters func(*state.Config)
 	askVoters = func(config *state.Config) {
-		voters := slices.DeleteFunc(n.survivors(config.AllVoters()), func(voter state.VoterID) bool { return asked[voter.Node] })
+		voters := slices.DeleteFunc(s.survivors(config.AllVoters()), func(voter state.VoterID) bool { return asked[voter.Node] })
 		for _, voter := range voters {
 			asked[voter.Node] = true
 		}
 		open += len(voters)
 		for _, voter := range voters {
-			n.ask(n.mesh.Links.Name(voter.Node), &query{Body: []byte(group), Holding: true}, func(answer []byte, err *call.Error) {
+			s.ask(s.mesh.Links.Name(voter.Node), &query{Body: []byte(group), Holding: true}, func(answer []byte, err *call.Error) {
 				var h holding
 				if err != nil || wire.Decode(answer, &h) != nil {
 					whole = false

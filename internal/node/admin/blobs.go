@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"bytes"
@@ -12,15 +12,17 @@ import (
 	"tagalong/internal/service"
 )
 
-// A blob is a system group with one value. Modules are stored in them.
+// BlobFunction is that of the blobs, which are system groups with one value. Modules are stored in them.
+const BlobFunction = "$blob"
+
 const (
-	blobFunction = "$blob"
-	blobPut      = "put"
+	blobPut = "put"
 	// Every node fetches a new module at once, so a large cluster keeps each blob in several groups.
 	readersPerBlob = 128
 )
 
-func runBlob(inv *function.Invocation) function.Outcome {
+// RunBlob is its code.
+func RunBlob(inv *function.Invocation) function.Outcome {
 	if inv.Method == blobPut {
 		return function.Outcome{Effects: []function.Effect{{Op: function.Put, Value: inv.Argument}}}
 	}
@@ -34,21 +36,21 @@ func blob(name string, replica int) state.Group {
 	if replica > 0 {
 		name += "#" + strconv.Itoa(replica)
 	}
-	return state.Group(blobFunction + "/" + name)
+	return state.Group(BlobFunction + "/" + name)
 }
 
-func (n *Node) blobReplicas() int { return 1 + len(n.catalog.Members())/readersPerBlob }
+func (s *Service) blobReplicas() int { return 1 + len(s.catalog.Members())/readersPerBlob }
 
 // PutBlob implements service.Node.
-func (n *Node) PutBlob(name string, data []byte, done func(*call.Error)) {
+func (s *Service) PutBlob(name string, data []byte, done func(*call.Error)) {
 	if len(data) > service.MaxBlobBytes {
 		done(call.Errorf(call.TooLarge, "a blob may have %d bytes at most", service.MaxBlobBytes))
 		return
 	}
-	awaited, failure := n.blobReplicas(), (*call.Error)(nil)
+	awaited, failure := s.blobReplicas(), (*call.Error)(nil)
 	for replica := range awaited {
-		c := &route.Call{Group: blob(name, replica), Method: blobPut, Argument: data, ID: state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand)}
-		n.send(c, route.Options{Timeout: adminTimeout, Create: call.Strict, Writes: true}, func(a *route.Answer) {
+		c := &route.Call{Group: blob(name, replica), Method: blobPut, Argument: data, ID: s.newRequestID()}
+		s.lanes.Send(c, route.Options{Timeout: adminTimeout, Create: call.Strict, Writes: true}, func(a *route.Answer) {
 			if replica == 0 { // the others only spread the load
 				failure = a.Err
 			}
@@ -60,14 +62,14 @@ func (n *Node) PutBlob(name string, data []byte, done func(*call.Error)) {
 }
 
 // GetBlob implements service.Node.
-func (n *Node) GetBlob(name string, done func([]byte, *call.Error)) {
-	n.getBlob(name, int(n.mesh.Self%member.ID(n.blobReplicas())), done)
+func (s *Service) GetBlob(name string, done func([]byte, *call.Error)) {
+	s.getBlob(name, int(s.mesh.Self%member.ID(s.blobReplicas())), done)
 }
 
-func (n *Node) getBlob(name string, replica int, done func([]byte, *call.Error)) {
-	n.send(&route.Call{Group: blob(name, replica)}, route.Options{Timeout: adminTimeout}, func(a *route.Answer) {
+func (s *Service) getBlob(name string, replica int, done func([]byte, *call.Error)) {
+	s.lanes.Send(&route.Call{Group: blob(name, replica)}, route.Options{Timeout: adminTimeout}, func(a *route.Answer) {
 		if a.Err != nil && replica > 0 { // the cluster may have grown since it was put
-			n.getBlob(name, 0, done)
+			s.getBlob(name, 0, done)
 		} else {
 			done(a.Result, a.Err)
 		}

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"cmp"
@@ -32,20 +32,20 @@ const (
 )
 
 // Recover implements service.Node.
-func (n *Node) Recover(wanted service.Recovery, done func(service.Recoveries, *call.Error)) {
+func (s *Service) Recover(wanted service.Recovery, done func(service.Recoveries, *call.Error)) {
 	fail := func(err *call.Error) { done(service.Recoveries{}, err) }
-	if n.config.Self.Kind != member.Regional {
+	if s.kind != member.Regional {
 		fail(call.Errorf(call.Forbidden, "%s", call.RegionalsOnly))
 		return
 	}
-	n.catalog.Refresh(func(err *call.Error) {
-		switch err = cmp.Or(err, n.needs(version.Fourth, "recovering a group")); {
+	s.catalog.Refresh(func(err *call.Error) {
+		switch err = cmp.Or(err, s.needs(version.Fourth, "recovering a group")); {
 		case err != nil:
 			fail(err)
-		case n.mesh.Now() < n.gate.retiredAt+retirementSets && !mutant.On("a recovery follows a removal at once"):
-			n.queries.after(n.gate.retiredAt+retirementSets, func() { n.Recover(wanted, done) })
+		case s.mesh.Now() < s.gate.retiredAt+retirementSets && !mutant.On("a recovery follows a removal at once"):
+			s.queries.after(s.gate.retiredAt+retirementSets, func() { s.Recover(wanted, done) })
 		case wanted.All:
-			n.recoverLost(wanted, done)
+			s.recoverLost(wanted, done)
 		default:
 			var groups []state.Group
 			for _, g := range wanted.Groups {
@@ -55,13 +55,13 @@ func (n *Node) Recover(wanted service.Recovery, done func(service.Recoveries, *c
 				}
 				groups = append(groups, state.GroupOf(g))
 			}
-			n.recoverEach(repair.FirstOf(groups, len(groups)), wanted, func(all []service.Recovered) { done(service.Recoveries{Groups: all}, nil) })
+			s.recoverEach(repair.FirstOf(groups, len(groups)), wanted, func(all []service.Recovered) { done(service.Recoveries{Groups: all}, nil) })
 		}
 	})
 }
 
-func (n *Node) recoverLost(wanted service.Recovery, done func(service.Recoveries, *call.Error)) {
-	n.askReliance(n.roll(), relianceQuestion{LostAfter: state.Group(wanted.Cursor)}, func(all map[string]reliance) {
+func (s *Service) recoverLost(wanted service.Recovery, done func(service.Recoveries, *call.Error)) {
+	s.askReliance(s.roll(), relianceQuestion{LostAfter: state.Group(wanted.Cursor)}, func(all map[string]reliance) {
 		var lost []state.Group
 		for _, name := range slices.Sorted(maps.Keys(all)) {
 			if lost = append(lost, all[name].Some...); !all[name].Done {
@@ -73,7 +73,7 @@ func (n *Node) recoverLost(wanted service.Recovery, done func(service.Recoveries
 		if lost = repair.FirstOf(lost, service.MaxRecoveredAtOnce); len(lost) == service.MaxRecoveredAtOnce {
 			page.Next = string(lost[len(lost)-1])
 		}
-		n.recoverEach(lost, wanted, func(all []service.Recovered) {
+		s.recoverEach(lost, wanted, func(all []service.Recovered) {
 			page.Groups = slices.DeleteFunc(all, func(r service.Recovered) bool { return r.Outcome == service.NotLost })
 			done(page, nil)
 		})
@@ -95,7 +95,7 @@ func (r *recovery) end(outcome service.RecoveryOutcome, format string, args ...a
 }
 
 // recoverEach reads the entries first, so that a group which moves meanwhile has replicas that are ahead of its entry.
-func (n *Node) recoverEach(groups []state.Group, wanted service.Recovery, done func([]service.Recovered)) {
+func (s *Service) recoverEach(groups []state.Group, wanted service.Recovery, done func([]service.Recovered)) {
 	recoveries, listed := make([]recovery, len(groups)), []*recovery{}
 	ended := all(len(groups)+1, func(*call.Error) {
 		outcomes := []service.Recovered{}
@@ -105,9 +105,9 @@ func (n *Node) recoverEach(groups []state.Group, wanted service.Recovery, done f
 		done(outcomes)
 	})
 	read := all(len(groups)+1, func(*call.Error) {
-		n.survey(groups, func(s *survey) {
+		s.survey(groups, func(found *survey) {
 			for _, r := range listed {
-				n.recoverOne(r, n.remnantOf(r.group, r.entry, s))
+				s.recoverOne(r, s.remnantOf(r.group, r.entry, found))
 			}
 			ended(nil)
 		})
@@ -115,7 +115,7 @@ func (n *Node) recoverEach(groups []state.Group, wanted service.Recovery, done f
 	for i, group := range groups {
 		r := &recoveries[i]
 		*r = recovery{Recovered: service.Recovered{Group: group.Public()}, group: group, wanted: &wanted, done: func() { ended(nil) }}
-		n.consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, err *call.Error) {
+		s.lanes.Consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, err *call.Error) {
 			switch r.entry = entry; {
 			case err != nil:
 				r.end(service.NotRecovered, "the directory is out of reach: %s", err.Detail)
@@ -132,22 +132,22 @@ func (n *Node) recoverEach(groups []state.Group, wanted service.Recovery, done f
 	read(nil)
 }
 
-func (n *Node) recoverOne(r *recovery, left *remnant) {
+func (s *Service) recoverOne(r *recovery, left *remnant) {
 	var silent, retired []string
 	for _, voter := range left.voters() {
-		if name := n.mesh.Links.Name(voter.Node); n.anyLane().Table.Retired(voter) {
+		if name := s.mesh.Links.Name(voter.Node); s.lanes.Retired(voter) {
 			retired = append(retired, name)
 		} else if !left.answered[voter.Node] && !mutant.On("a recovery does without a silent voter") {
 			silent = append(silent, name)
 		}
 	}
 	inReach := func(voter state.VoterID) bool { return left.answered[voter.Node] }
-	goesOn, best := n.canGoOn(left) && !mutant.On("a group that has a majority is recovered"), cmp.Or(left.awaitedHeir(), left.best())
+	goesOn, best := s.canGoOn(left) && !mutant.On("a group that has a majority is recovered"), cmp.Or(left.awaitedHeir(), left.best())
 	if best != nil {
-		r.From, r.Version, r.Damaged = n.mesh.Links.Name(best.Voter.Node), best.Header.Version, best.Damaged
+		r.From, r.Version, r.Damaged = s.mesh.Links.Name(best.Voter.Node), best.Header.Version, best.Damaged
 	}
 	switch {
-	case goesOn && (len(silent) == 0 || left.entry.Config.Quorum(func(v state.VoterID) bool { return inReach(v) && !n.anyLane().Table.Retired(v) })):
+	case goesOn && (len(silent) == 0 || left.entry.Config.Quorum(func(v state.VoterID) bool { return inReach(v) && !s.lanes.Retired(v) })):
 		r.Recovered = service.Recovered{Group: r.Group}
 		r.end(service.NotLost, "it has a majority")
 	case len(silent) > 0:
@@ -155,7 +155,7 @@ func (n *Node) recoverOne(r *recovery, left *remnant) {
 	case r.group.System():
 		r.end(service.NotRecovered, "it is one of the cluster's own records, on which other groups rely: restore a backup into a new cluster")
 	case left.awaitedHeir() != nil && !r.wanted.DryRun:
-		n.handOver(r, left, missing(r, retired))
+		s.handOver(r, left, missing(r, retired))
 	case best == nil && !r.wanted.Force:
 		r.end(service.NotRecovered, "no replica of it is left: --force begins it again with no keys, so that it can be used, imported or deleted")
 	case r.Damaged && !r.wanted.Force:
@@ -163,7 +163,7 @@ func (n *Node) recoverOne(r *recovery, left *remnant) {
 	case r.wanted.DryRun:
 		r.end(service.WasRecovered, "%s", missing(r, retired))
 	default:
-		n.beginGeneration(r, left, best, missing(r, retired))
+		s.beginGeneration(r, left, best, missing(r, retired))
 	}
 }
 
@@ -181,15 +181,15 @@ func missing(r *recovery, retired []string) (what string) {
 	return what
 }
 
-func (n *Node) beginGeneration(r *recovery, left *remnant, best *core.Holding, missing string) {
-	voters := n.votersForRecovery(r.group, left, best)
+func (s *Service) beginGeneration(r *recovery, left *remnant, best *core.Holding, missing string) {
+	voters := s.votersForRecovery(r.group, left, best)
 	if len(voters) < recoveredVoters {
 		r.end(service.NotRecovered, "it needs %d nodes in reach", recoveredVoters)
 		return
 	}
 	begin := func() {
 		request := &directory.Request{Group: r.group, Entry: directory.Entry{Born: r.entry.Born, Config: state.Config{Number: r.entry.Config.Number, Voters: voters}}}
-		n.consult(directory.Recover, request, 0, func(entry *directory.Entry, err *call.Error) {
+		s.lanes.Consult(directory.Recover, request, 0, func(entry *directory.Entry, err *call.Error) {
 			next := r.entry.Config.Generation().Revival().RecoveryConfig(voters)
 			switch {
 			case err != nil:
@@ -198,7 +198,7 @@ func (n *Node) beginGeneration(r *recovery, left *remnant, best *core.Holding, m
 				r.end(service.Unfinished, "it has changed meanwhile")
 			default:
 				r.entry = entry
-				n.handOver(r, left, missing)
+				s.handOver(r, left, missing)
 			}
 		})
 	}
@@ -206,7 +206,7 @@ func (n *Node) beginGeneration(r *recovery, left *remnant, best *core.Holding, m
 		begin()
 		return
 	}
-	n.Query(n.mesh.Links.Name(voters[0].Node), marked(blankMark, blank{r.group, *r.entry}), func(_ []byte, err *call.Error) {
+	s.Query(s.mesh.Links.Name(voters[0].Node), marked(blankMark, blank{r.group, *r.entry}), func(_ []byte, err *call.Error) {
 		if err != nil {
 			r.end(service.NotRecovered, "%s", err.Detail)
 		} else {
@@ -216,13 +216,13 @@ func (n *Node) beginGeneration(r *recovery, left *remnant, best *core.Holding, m
 }
 
 // handOver tells the heir. The other replicas are kept until its state is on a quorum.
-func (n *Node) handOver(r *recovery, left *remnant, missing string) {
+func (s *Service) handOver(r *recovery, left *remnant, missing string) {
 	const tries, eachFor = 8, 2 * time.Second
 	config := r.entry.Config
 	var try func(left int, then func(*call.Error))
 	try = func(left int, then func(*call.Error)) {
-		n.laneOf(r.group).Table.Release(r.group, config, []member.ID{config.Voters[0].Node})
-		n.send(&route.Call{Group: r.group, Op: route.Touch}, route.Options{Timeout: eachFor, MustExist: true}, func(a *route.Answer) {
+		s.lanes.Release(r.group, config, []member.ID{config.Voters[0].Node})
+		s.lanes.Send(&route.Call{Group: r.group, Op: route.Touch}, route.Options{Timeout: eachFor, MustExist: true}, func(a *route.Answer) {
 			if a.Err == nil || a.Deleted {
 				then(nil)
 			} else if left > 1 {
@@ -232,7 +232,7 @@ func (n *Node) handOver(r *recovery, left *remnant, missing string) {
 			}
 		})
 	}
-	n.laneOf(r.group).Router.Forget(r.group)
+	s.lanes.Forget(r.group)
 	try(tries, func(err *call.Error) {
 		if err != nil {
 			r.end(service.Unfinished, "%s. It doesn't answer yet: %s", missing, err.Detail)
@@ -243,21 +243,21 @@ func (n *Node) handOver(r *recovery, left *remnant, missing string) {
 			old = append(old, h.Voter.Node)
 		}
 		slices.Sort(old)
-		n.laneOf(r.group).Table.Release(r.group, config, old)
+		s.lanes.Release(r.group, config, old)
 		r.end(service.WasRecovered, "%s", missing)
 	})
 }
 
 // votersForRecovery puts regionals beside the heir, in other domains if it can. They would delete their own replicas, so those that have none come first.
 // The group's owner then places it as it does any other.
-func (n *Node) votersForRecovery(group state.Group, left *remnant, best *core.Holding) (voters []state.VoterID) {
-	members, first := n.catalog.Members(), int(directory.Hash(group)>>1)
+func (s *Service) votersForRecovery(group state.Group, left *remnant, best *core.Holding) (voters []state.VoterID) {
+	members, first := s.catalog.Members(), int(directory.Hash(group)>>1)
 	domains := map[string]bool{}
 	add := func(m *member.Member) {
 		voters, domains[cmp.Or(m.Domain, m.Name)] = append(voters, diskOf(*m)), true
 	}
 	if best != nil {
-		add(n.catalog.Member(best.Voter.Node))
+		add(s.catalog.Member(best.Voter.Node))
 	}
 	apart := func(m *member.Member) bool { return !domains[cmp.Or(m.Domain, m.Name)] }
 	bare := func(m *member.Member) bool {

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
-	"tagalong/internal/node/lane"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -38,21 +37,21 @@ func (r *rollCall) Code(c *wire.Coder) {
 	wire.Slice(c, &r.Voters)
 }
 
-func (n *Node) roll() []member.Member {
-	return slices.DeleteFunc(slices.Clone(n.catalog.Members()), func(m member.Member) bool { return m.Standing == member.Removed })
+func (s *Service) roll() []member.Member {
+	return slices.DeleteFunc(slices.Clone(s.catalog.Members()), func(m member.Member) bool { return m.Standing == member.Removed })
 }
 
 // callRoll asks some members. It gives those that didn't answer, and the function's birthplaces that have voters on them.
-func (n *Node) callRoll(function string, members []member.Member, done func(silent []member.Member, _ []catalog.Birthplace, _ *call.Error)) {
-	n.canvass(function, nil, disksOf(members), func(answered func(state.VoterID) bool) {
+func (s *Service) callRoll(function string, members []member.Member, done func(silent []member.Member, _ []catalog.Birthplace, _ *call.Error)) {
+	s.canvass(function, nil, disksOf(members), func(answered func(state.VoterID) bool) {
 		silent := slices.DeleteFunc(members, func(m member.Member) bool { return answered(diskOf(m)) })
-		n.catalog.BirthplacesOn(function, disksOf(silent), func(places []catalog.Birthplace, err *call.Error) { done(silent, places, err) })
+		s.catalog.BirthplacesOn(function, disksOf(silent), func(places []catalog.Birthplace, err *call.Error) { done(silent, places, err) })
 	})
 }
 
 // enterAll has the directory told of a function's groups on some members. It gives the nodes out of reach that may hold one which has answered a call, and is yet to be entered.
-func (n *Node) enterAll(function string, members []member.Member, done func(hiding []member.Member, _ *call.Error)) {
-	n.callRoll(function, members, func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
+func (s *Service) enterAll(function string, members []member.Member, done func(hiding []member.Member, _ *call.Error)) {
+	s.callRoll(function, members, func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
 		if len(places) == 0 || mutant.On("list does without a quorum of first voters") {
 			done(nil, err)
 			return
@@ -63,9 +62,9 @@ func (n *Node) enterAll(function string, members []member.Member, done func(hidi
 			done(slices.DeleteFunc(silent, func(m member.Member) bool { return !votingAt(unheard, m) }), nil)
 		})
 		for _, place := range places {
-			asked := slices.DeleteFunc(n.survivors(place.Voters), func(voter state.VoterID) bool { return slices.Contains(disksOf(silent), voter) })
-			n.canvass(function, place.Voters, asked, func(answered func(state.VoterID) bool) {
-				if first := (state.Config{Voters: place.Voters}); !first.Quorum(func(voter state.VoterID) bool { return answered(voter) || n.closedForGood(voter) }) {
+			asked := slices.DeleteFunc(s.survivors(place.Voters), func(voter state.VoterID) bool { return slices.Contains(disksOf(silent), voter) })
+			s.canvass(function, place.Voters, asked, func(answered func(state.VoterID) bool) {
+				if first := (state.Config{Voters: place.Voters}); !first.Quorum(func(voter state.VoterID) bool { return answered(voter) || s.closedForGood(voter) }) {
 					unheard = append(unheard, place)
 				}
 				each(nil)
@@ -75,20 +74,20 @@ func (n *Node) enterAll(function string, members []member.Member, done func(hidi
 }
 
 // closedForGood is false of a disk whose drain may yet be undone.
-func (n *Node) closedForGood(voter state.VoterID) bool {
-	return n.anyLane().Table.Retired(voter) && n.catalog.Closed(voter) && !mutant.On("a drained disk counts as silent")
+func (s *Service) closedForGood(voter state.VoterID) bool {
+	return s.lanes.Retired(voter) && s.catalog.Closed(voter) && !mutant.On("a drained disk counts as silent")
 }
 
 // canvass calls the roll of some disks.
-func (n *Node) canvass(function string, among, disks []state.VoterID, done func(answered func(state.VoterID) bool)) {
-	question, answered := wire.Encode(&rollCall{function, n.mesh.Links.CatalogVersion, among}), map[state.VoterID]bool{}
+func (s *Service) canvass(function string, among, disks []state.VoterID, done func(answered func(state.VoterID) bool)) {
+	question, answered := wire.Encode(&rollCall{function, s.mesh.Links.CatalogVersion, among}), map[state.VoterID]bool{}
 	each := all(len(disks)+1, func(*call.Error) { done(func(voter state.VoterID) bool { return answered[voter] }) })
 	var ask func(disk state.VoterID, tries int)
 	ask = func(disk state.VoterID, tries int) {
-		n.mesh.Health.Probe(disk.Node)
-		n.ask(n.mesh.Links.Name(disk.Node), &query{Body: question, RollCall: true}, func(answer []byte, _ *call.Error) {
+		s.mesh.Health.Probe(disk.Node)
+		s.ask(s.mesh.Links.Name(disk.Node), &query{Body: question, RollCall: true}, func(answer []byte, _ *call.Error) {
 			var speaker state.VoterID
-			if answered[disk] = wire.Decode(answer, &speaker) == nil && speaker == disk; !answered[disk] && tries > 1 && n.mesh.Health.Up(disk.Node) {
+			if answered[disk] = wire.Decode(answer, &speaker) == nil && speaker == disk; !answered[disk] && tries > 1 && s.mesh.Health.Up(disk.Node) {
 				ask(disk, tries-1)
 			} else {
 				each(nil)
@@ -109,41 +108,37 @@ type heldRollCall struct {
 }
 
 // onRollCall answers with this node's disk, or with nothing if it can't speak for that.
-func (n *Node) onRollCall(question []byte, answer func([]byte)) {
-	r := &heldRollCall{until: n.mesh.Now() + queryTimeout/2, answer: answer}
-	if wire.Decode(question, &r.rollCall) == nil && !n.answerRollCall(r) {
-		n.queries.rollCalls = append(n.queries.rollCalls, r)
+func (s *Service) onRollCall(question []byte, answer func([]byte)) {
+	r := &heldRollCall{until: s.mesh.Now() + queryTimeout/2, answer: answer}
+	if wire.Decode(question, &r.rollCall) == nil && !s.answerRollCall(r) {
+		s.queries.rollCalls = append(s.queries.rollCalls, r)
 	}
 }
 
-func (n *Node) tickRollCalls() {
-	turn.Visit(&n.queries.rollCalls, func(r *heldRollCall) bool { return !n.answerRollCall(r) })
+func (s *Service) tickRollCalls() {
+	turn.Visit(&s.queries.rollCalls, func(r *heldRollCall) bool { return !s.answerRollCall(r) })
 }
 
-func (n *Node) answerRollCall(r *heldRollCall) (done bool) {
-	current := n.mesh.Links.CatalogVersion >= r.Catalog && n.catalog.Durable() || mutant.On("roll call is answered by an old catalog")
-	if !current || !n.anyLane().Table.MayVoteAmong(r.Voters) && !mutant.On("old disk answers a roll call") {
-		if done = n.mesh.Now() > r.until; done {
+func (s *Service) answerRollCall(r *heldRollCall) (done bool) {
+	current := s.mesh.Links.CatalogVersion >= r.Catalog && s.catalog.Durable() || mutant.On("roll call is answered by an old catalog")
+	if !current || !s.lanes.MayVoteAmong(r.Voters) && !mutant.On("old disk answers a roll call") {
+		if done = s.mesh.Now() > r.until; done {
 			r.answer(nil)
 		}
 		return done
 	}
-	unlisted := gather(n, func(l *lane.Lane) []state.Group { return l.Table.Unlisted(r.Function) })
-	if mutant.On("only the first lane answers a roll call") {
-		unlisted = n.anyLane().Table.Unlisted(r.Function)
-	}
-	n.enter(unlisted, func(err *call.Error) {
+	s.enter(s.lanes.Unlisted(r.Function), func(err *call.Error) {
 		if err != nil {
 			r.answer(nil)
 		} else {
-			r.answer(wire.Encode(&state.VoterID{Node: n.mesh.Self, Incarnation: n.mesh.Guard.Incarnation, Serial: state.BirthSerial}))
+			r.answer(wire.Encode(&state.VoterID{Node: s.mesh.Self, Incarnation: s.mesh.Guard.Incarnation, Serial: state.BirthSerial}))
 		}
 	})
 	return true
 }
 
 // enter puts groups with minted names in the directory, unless they are there.
-func (n *Node) enter(groups []state.Group, done func(*call.Error)) {
+func (s *Service) enter(groups []state.Group, done func(*call.Error)) {
 	batch := groups[:min(len(groups), enteredAtOnce)]
 	if len(batch) == 0 {
 		done(nil)
@@ -153,13 +148,13 @@ func (n *Node) enter(groups []state.Group, done func(*call.Error)) {
 		if err != nil {
 			done(err)
 		} else {
-			n.enter(groups[len(batch):], done)
+			s.enter(groups[len(batch):], done)
 		}
 	})
 	for _, group := range batch {
 		birth, _ := minted.Parse(group)
 		request := &directory.Request{Group: group, Entry: *directory.MintedEntry(group, birth)}
-		n.consult(directory.Birth, request, queryTimeout*3/4, func(_ *directory.Entry, err *call.Error) { each(err) })
+		s.lanes.Consult(directory.Birth, request, queryTimeout*3/4, func(_ *directory.Entry, err *call.Error) { each(err) })
 	}
 }
 
@@ -192,12 +187,12 @@ func namesOf(members []member.Member) string {
 	return strings.Join(names, ", ")
 }
 
-// all gives a function whose nth call tells done of the first error.
-func all(n int, done func(*call.Error)) func(*call.Error) {
+// all gives a function that, at the last of so many calls, tells done of the first error.
+func all(calls int, done func(*call.Error)) func(*call.Error) {
 	var first *call.Error
 	return func(err *call.Error) {
 		first = cmp.Or(first, err)
-		if n--; n == 0 {
+		if calls--; calls == 0 {
 			done(first)
 		}
 	}

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"slices"
@@ -32,39 +32,39 @@ type survey struct {
 	answered map[member.ID]bool
 }
 
-func (n *Node) answerHoldings(from member.ID, groups []state.Group) map[state.Group][]byte {
-	if !n.mesh.Links.IsRegional(from) || n.mesh.Guard.Incarnation == 0 {
+func (s *Service) answerHoldings(from member.ID, groups []state.Group) map[state.Group][]byte {
+	if !s.mesh.Links.IsRegional(from) || s.mesh.Guard.Incarnation == 0 {
 		return nil
 	}
 	held := map[state.Group][]byte{}
 	for _, group := range groups {
-		if h := n.laneOf(group).Table.Holding(group); h != nil {
+		if h := s.lanes.Holding(group); h != nil {
 			held[group] = wire.Encode(h)
 		}
 	}
 	return held
 }
 
-func (n *Node) answerBlank(from member.ID, b *blank) bool {
-	may := n.mesh.Links.IsRegional(from) && !b.Group.System()
+func (s *Service) answerBlank(from member.ID, b *blank) bool {
+	may := s.mesh.Links.IsRegional(from) && !b.Group.System()
 	if may {
-		n.laneOf(b.Group).Table.HoldBlank(b.Group, b.Entry.FirstHeader())
+		s.lanes.HoldBlank(b.Group, b.Entry.FirstHeader())
 	}
 	return may
 }
 
-func (n *Node) survey(groups []state.Group, done func(*survey)) {
-	s, nodes, question := &survey{map[state.Group][]core.Holding{}, map[member.ID]bool{}}, n.roll(), marked(holdingsMark, groups)
-	each := all(len(nodes), func(*call.Error) { done(s) })
+func (s *Service) survey(groups []state.Group, done func(*survey)) {
+	found, nodes, question := &survey{map[state.Group][]core.Holding{}, map[member.ID]bool{}}, s.roll(), marked(holdingsMark, groups)
+	each := all(len(nodes), func(*call.Error) { done(found) })
 	for _, m := range nodes {
-		n.mesh.Health.Probe(m.ID)
-		n.Query(m.Name, question, func(answer []byte, _ *call.Error) {
+		s.mesh.Health.Probe(m.ID)
+		s.Query(m.Name, question, func(answer []byte, _ *call.Error) {
 			var held map[state.Group][]byte
-			s.answered[m.ID] = unmark(holdingsMark, answer, &held) && held != nil
+			found.answered[m.ID] = unmark(holdingsMark, answer, &held) && held != nil
 			for group, record := range held {
 				var h core.Holding
 				if wire.Decode(record, &h) == nil && h.Voter.Node == m.ID {
-					s.held[group] = append(s.held[group], h)
+					found.held[group] = append(found.held[group], h)
 				}
 			}
 			each(nil)
@@ -79,10 +79,10 @@ type remnant struct {
 	answered map[member.ID]bool
 }
 
-func (n *Node) remnantOf(group state.Group, entry *directory.Entry, s *survey) *remnant {
-	return &remnant{entry, slices.DeleteFunc(s.held[group], func(h core.Holding) bool {
-		return n.anyLane().Table.Retired(h.Voter) || h.Header.Exists() && h.Header.Born != entry.Born
-	}), s.answered}
+func (s *Service) remnantOf(group state.Group, entry *directory.Entry, found *survey) *remnant {
+	return &remnant{entry, slices.DeleteFunc(found.held[group], func(h core.Holding) bool {
+		return s.lanes.Retired(h.Voter) || h.Header.Exists() && h.Header.Born != entry.Born
+	}), found.answered}
 }
 
 // current reports whether a replica has the directory's config, or a later one.
@@ -102,16 +102,16 @@ func (r *remnant) voters() []state.VoterID {
 }
 
 // canGoOn reports whether any voter could be elected. What keeps one from that lasts: retired disks, and writes that only damaged replicas had.
-func (n *Node) canGoOn(r *remnant) bool {
+func (s *Service) canGoOn(r *remnant) bool {
 	var demands []holding
 	for _, h := range r.held {
 		if demands = append(demands, holding{Voter: h.Voter, Position: h.Header.Position}); h.Header.Position.Less(h.Floor) {
 			demands[len(demands)-1].Position = h.Floor
 		}
 	}
-	unborn := r.entry.Newborn() && !n.anyLane().Router.Stranded(&r.entry.Config) && !slices.ContainsFunc(demands, func(h holding) bool { return h.Position.Seq > 0 })
+	unborn := r.entry.Newborn() && !s.lanes.Stranded(&r.entry.Config) && !slices.ContainsFunc(demands, func(h holding) bool { return h.Position.Seq > 0 })
 	return unborn || slices.ContainsFunc(r.held, func(h core.Holding) bool {
-		return r.current(&h) && !h.Damaged && n.mayWin(holding{h.Voter, h.Header.Position, h.Header.Config, h.Header.Revocable}, demands)
+		return r.current(&h) && !h.Damaged && s.mayWin(holding{h.Voter, h.Header.Position, h.Header.Config, h.Header.Revocable}, demands)
 	})
 }
 

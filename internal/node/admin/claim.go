@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"time"
@@ -26,39 +26,40 @@ type claim struct {
 	againAt time.Duration
 }
 
-func (n *Node) claim(regional string, join catalog.Join, done func(objection string, unable bool)) {
-	n.Query(regional, marked(claimMark, join), func(answer []byte, err *call.Error) {
+// Claim asks a regional to let this node's empty disk replace its last.
+func (s *Service) Claim(regional string, join catalog.Join, done func(objection string, unable bool)) {
+	s.Query(regional, marked(claimMark, join), func(answer []byte, err *call.Error) {
 		var c claim
 		understood := unmark(claimMark, answer, &c)
 		done(c.Objection, err == nil && !understood)
 	})
 }
 
-func (n *Node) answerClaim(from member.ID, join catalog.Join) claim {
-	holder := n.catalog.Member(from)
-	if n.config.Self.Kind != member.Regional || holder == nil || holder.Name != join.Profile.Name || holder.Kind != join.Profile.Kind || holder.Incarnation != join.Replaces {
+func (s *Service) answerClaim(from member.ID, join catalog.Join) claim {
+	holder := s.catalog.Member(from)
+	if s.kind != member.Regional || holder == nil || holder.Name != join.Profile.Name || holder.Kind != join.Profile.Kind || holder.Incarnation != join.Replaces {
 		return claim{}
 	}
-	c := n.gate.claims[from]
+	c := s.gate.claims[from]
 	if c == nil || c.join != join && !c.judging {
 		c = &claim{join: join}
-		n.gate.claims[from] = c
+		s.gate.claims[from] = c
 	}
-	if !c.judging && n.mesh.Now() >= c.againAt {
-		n.judgeClaim(*holder, c)
+	if !c.judging && s.mesh.Now() >= c.againAt {
+		s.judgeClaim(*holder, c)
 	}
 	return *c
 }
 
-func (n *Node) judgeClaim(holder member.Member, c *claim) {
+func (s *Service) judgeClaim(holder member.Member, c *claim) {
 	var began time.Duration
 	c.judging = true
-	n.passGate(func(passed func(*call.Error)) {
-		began = n.mesh.Now()
-		n.catalog.Replace(c.join, n.judge(holder, terms{mayAnswer: true}), passed)
+	s.passGate(func(passed func(*call.Error)) {
+		began = s.mesh.Now()
+		s.catalog.Replace(c.join, s.judge(holder, terms{mayAnswer: true}), passed)
 	}, func(err *call.Error) {
 		c.judging, c.Objection = false, ""
-		if now := n.mesh.Now(); err != nil && err.Code == call.Conflict && !catalog.Overtaken(err) {
+		if now := s.mesh.Now(); err != nil && err.Code == call.Conflict && !catalog.Overtaken(err) {
 			c.Objection, c.againAt = err.Detail, now+min(claimRests*(now-began), longestClaimRest)
 		}
 	})

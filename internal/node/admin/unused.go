@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"tagalong/internal/call"
@@ -8,15 +8,15 @@ import (
 )
 
 // refuseUnused gives NotFound for a minted name that has no group. Any call would begin one, since it can't take a miss in the directory for absence.
-func (n *Node) refuseUnused(name call.Group, done func(*call.Error)) {
+func (s *Service) refuseUnused(name call.Group, done func(*call.Error)) {
 	group := state.GroupOf(name)
 	birth, shaped := minted.Parse(group)
-	if !shaped || new(n.laneOf(group).Router.Route(group)).Known() {
+	if !shaped || s.lanes.KnowsRoute(group) {
 		done(nil)
 		return
 	}
 	unlessListed := func(otherwise func()) {
-		n.consult(directory.Get, &directory.Request{Group: group}, call.DefaultTimeout, func(entry *directory.Entry, err *call.Error) {
+		s.lanes.Consult(directory.Get, &directory.Request{Group: group}, call.DefaultTimeout, func(entry *directory.Entry, err *call.Error) {
 			if entry == nil && err == nil {
 				otherwise()
 			} else {
@@ -32,10 +32,10 @@ func (n *Node) refuseUnused(name call.Group, done func(*call.Error)) {
 		}
 	}
 	unlessListed(func() {
-		if first, _, unsure := n.catalog.FirstEntry(group); first != nil {
-			n.canvass(name.Function, birth.Voters, n.survivors(birth.Voters), func(answered func(state.VoterID) bool) { conclude(first.Config.Quorum(answered)) })
-		} else if _, lapsed := n.catalog.Lapsed(group); lapsed {
-			n.unused(name.Function, birth.Voters, func(unused, _ bool) { conclude(unused) })
+		if first, _, unsure := s.catalog.FirstEntry(group); first != nil {
+			s.canvass(name.Function, birth.Voters, s.survivors(birth.Voters), func(answered func(state.VoterID) bool) { conclude(first.Config.Quorum(answered)) })
+		} else if _, lapsed := s.catalog.Lapsed(group); lapsed {
+			s.unused(name.Function, birth.Voters, func(unused, _ bool) { conclude(unused) })
 		} else { // it is a chosen name, unless this node lacks the key
 			done(unsure)
 		}

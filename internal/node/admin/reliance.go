@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"slices"
@@ -41,28 +41,28 @@ type reliance struct {
 }
 
 // askReliance gives the last answer of each node that gave one.
-func (n *Node) askReliance(nodes []member.Member, q relianceQuestion, done func(map[string]reliance)) {
-	q.Number, q.Catalog = n.mesh.Rand.Uint64(), n.CatalogVersion()
-	question, answers, began := marked(relianceMark, q), map[string]reliance{}, n.mesh.Now()
+func (s *Service) askReliance(nodes []member.Member, q relianceQuestion, done func(map[string]reliance)) {
+	q.Number, q.Catalog = s.mesh.Rand.Uint64(), s.mesh.Links.CatalogVersion
+	question, answers, began := marked(relianceMark, q), map[string]reliance{}, s.mesh.Now()
 	each := all(len(nodes), func(*call.Error) { done(answers) })
 	var ask func(m member.Member, silences int)
 	ask = func(m member.Member, silences int) {
-		n.mesh.Health.Probe(m.ID)
-		n.Query(m.Name, question, func(answer []byte, err *call.Error) {
+		s.mesh.Health.Probe(m.ID)
+		s.Query(m.Name, question, func(answer []byte, err *call.Error) {
 			var r reliance
 			if err != nil {
 				silences++
 			} else {
 				// One whose release is barred, or that can't get the news, is as good as out.
-				if !unmark(relianceMark, answer, &r) || r.Behind && n.mesh.Now() > began+queryTimeout {
+				if !unmark(relianceMark, answer, &r) || r.Behind && s.mesh.Now() > began+queryTimeout {
 					r = reliance{Done: true}
 				}
 				answers[m.Name] = r
 			}
-			if out := silences == relianceSilences || err != nil && !n.mesh.Health.Up(m.ID); r.Done || out || n.mesh.Now() > began+adminTimeout {
+			if out := silences == relianceSilences || err != nil && !s.mesh.Health.Up(m.ID); r.Done || out || s.mesh.Now() > began+adminTimeout {
 				each(nil)
 			} else {
-				n.queries.after(n.mesh.Now()+askRelianceEvery, func() { ask(m, silences) })
+				s.queries.after(s.mesh.Now()+askRelianceEvery, func() { ask(m, silences) })
 			}
 		})
 	}
@@ -71,16 +71,16 @@ func (n *Node) askReliance(nodes []member.Member, q relianceQuestion, done func(
 	}
 }
 
-func (n *Node) answerReliance(from member.ID, q relianceQuestion) reliance {
-	kept := &n.queries.reliances
+func (s *Service) answerReliance(from member.ID, q relianceQuestion) reliance {
+	kept := &s.queries.reliances
 	if i := slices.IndexFunc(*kept, func(r *reliance) bool { return r.question == q }); i >= 0 {
 		return *(*kept)[i]
 	}
-	on, asker := n.catalog.Member(q.Node), n.catalog.Member(from)
+	on, asker := s.catalog.Member(q.Node), s.catalog.Member(from)
 	switch {
-	case n.catalog.Barred() != "", n.mesh.Guard.Incarnation == 0: // it hears no news, or holds nothing
+	case s.catalog.Barred() != "", s.mesh.Guard.Incarnation == 0: // it hears no news, or holds nothing
 		return reliance{Done: true}
-	case n.CatalogVersion() < q.Catalog:
+	case s.mesh.Links.CatalogVersion < q.Catalog:
 		return reliance{Behind: true}
 	case on == nil && q.Node != 0 || asker == nil || asker.Kind != member.Regional:
 		return reliance{}
@@ -88,44 +88,27 @@ func (n *Node) answerReliance(from member.ID, q relianceQuestion) reliance {
 	r := &reliance{question: q}
 	*kept = append((*kept)[max(len(*kept)+1-reliancesKept, 0):], r)
 	if q.Node == 0 {
-		n.listLost(r)
+		s.lanes.Lost(q.LostAfter, service.MaxRecoveredAtOnce, func(lost []state.Group) { r.Done, r.Some = true, lost })
 		return *r
 	}
 	var stranded []state.Group
 	unnamed := 0
-	each := all(len(n.lanes)+1, func(*call.Error) {
+	each := all(2, func(*call.Error) {
 		stranded = repair.FirstOf(stranded, len(stranded))
 		r.Done, r.Stranded, r.Some = true, len(stranded)+(unnamed+1)/2, repair.FirstOf(stranded, strandedShown)
 	})
-	for _, l := range n.allLanes() {
-		l.Groups.Repairs.StrandedWithout(on.ID, func(names []state.Group, more int) {
-			l.Outside(func() {
-				stranded, unnamed = append(stranded, names...), unnamed+more
-				each(nil)
-			})
-		})
-	}
-	if q.OnlyCount || n.config.Self.Kind == member.Edge && !n.mesh.Guard.SharesWith(on.ID) {
+	s.lanes.StrandedWithout(on.ID, func(names []state.Group, more int) {
+		stranded, unnamed = names, more
+		each(nil)
+	})
+	if q.OnlyCount || s.kind == member.Edge && !s.mesh.Guard.SharesWith(on.ID) {
 		each(nil)
 		return *r
 	}
-	n.mesh.Health.Probe(on.ID)
-	n.ask(on.Name, &query{Body: []byte(directory.Root), Holding: true}, func(_ []byte, err *call.Error) {
+	s.mesh.Health.Probe(on.ID)
+	s.ask(on.Name, &query{Body: []byte(directory.Root), Holding: true}, func(_ []byte, err *call.Error) {
 		r.Hears = err == nil
 		each(nil)
 	})
 	return *r
-}
-
-func (n *Node) listLost(r *reliance) {
-	var lost []state.Group
-	each := all(len(n.lanes), func(*call.Error) { r.Done, r.Some = true, repair.FirstOf(lost, service.MaxRecoveredAtOnce) })
-	for _, l := range n.allLanes() {
-		l.Groups.Repairs.Lost(r.question.LostAfter, service.MaxRecoveredAtOnce, func(names []state.Group) {
-			l.Outside(func() {
-				lost = append(lost, names...)
-				each(nil)
-			})
-		})
-	}
 }

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"bytes"
@@ -59,76 +59,76 @@ type queryAnswer struct{ query }
 
 func (*queryAnswer) Kind() wire.Kind { return wire.QueryAnswer }
 
-func (n *Node) startQueries() {
-	n.queries.open = map[uint64]*openQuery{}
-	frames.Handle(n.mesh.Links.Inbox, func(from frames.Sender, q *query) {
-		answer := func(body []byte) { n.mesh.Links.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
+func (s *Service) startQueries() {
+	s.queries.open = map[uint64]*openQuery{}
+	frames.Handle(s.mesh.Links.Inbox, func(from frames.Sender, q *query) {
+		answer := func(body []byte) { s.mesh.Links.Send(from.ID, &queryAnswer{query{Number: q.Number, Body: body}}) }
 		var asked relianceQuestion
 		var join catalog.Join
 		var groups []state.Group
 		var empty blank
 		switch {
 		case q.RollCall:
-			n.onRollCall(q.Body, answer)
+			s.onRollCall(q.Body, answer)
 		case q.Vacancy:
-			answer(n.answerVacancy(q.Body))
-		case q.Holding && n.mesh.Guard.Incarnation == 0 && !mutant.On("an empty disk answers for the last"): // the question is for the disk that it would replace
+			answer(s.answerVacancy(q.Body))
+		case q.Holding && s.mesh.Guard.Incarnation == 0 && !mutant.On("an empty disk answers for the last"): // the question is for the disk that it would replace
 		case q.Holding:
-			answer(n.answerHolding(state.Group(q.Body)))
+			answer(s.answerHolding(state.Group(q.Body)))
 		case unmark(relianceMark, q.Body, &asked):
-			answer(marked(relianceMark, n.answerReliance(from.ID, asked)))
+			answer(marked(relianceMark, s.answerReliance(from.ID, asked)))
 		case unmark(claimMark, q.Body, &join):
-			answer(marked(claimMark, n.answerClaim(from.ID, join)))
+			answer(marked(claimMark, s.answerClaim(from.ID, join)))
 		case unmark(holdingsMark, q.Body, &groups):
-			answer(marked(holdingsMark, n.answerHoldings(from.ID, groups)))
+			answer(marked(holdingsMark, s.answerHoldings(from.ID, groups)))
 		case unmark(blankMark, q.Body, &empty):
-			answer(marked(blankMark, n.answerBlank(from.ID, &empty)))
+			answer(marked(blankMark, s.answerBlank(from.ID, &empty)))
 		default:
-			answer(n.mesh.Host.Answer(n.mesh.Links.Name(from.ID), q.Body))
+			answer(s.mesh.Host.Answer(s.mesh.Links.Name(from.ID), q.Body))
 		}
 	})
-	frames.Handle(n.mesh.Links.Inbox, func(from frames.Sender, a *queryAnswer) {
-		if q := n.queries.open[a.Number]; q != nil && member.IDOf(q.node) == from.ID {
-			delete(n.queries.open, a.Number)
+	frames.Handle(s.mesh.Links.Inbox, func(from frames.Sender, a *queryAnswer) {
+		if q := s.queries.open[a.Number]; q != nil && member.IDOf(q.node) == from.ID {
+			delete(s.queries.open, a.Number)
 			q.done(a.Body, nil)
 		}
 	})
 }
 
 // Query implements service.Node.
-func (n *Node) Query(node string, question []byte, done func([]byte, *call.Error)) {
-	n.ask(node, &query{Body: question}, done)
+func (s *Service) Query(node string, question []byte, done func([]byte, *call.Error)) {
+	s.ask(node, &query{Body: question}, done)
 }
 
-func (n *Node) ask(node string, question *query, done func([]byte, *call.Error)) {
+func (s *Service) ask(node string, question *query, done func([]byte, *call.Error)) {
 	id := member.IDOf(node)
-	if n.mesh.Links.Name(id) != node {
+	if s.mesh.Links.Name(id) != node {
 		done(nil, call.Errorf(call.NotFound, "there is no node %q", node))
 		return
 	}
-	q := &openQuery{node, n.mesh.Rand.Uint64(), n.mesh.Now() + queryTimeout, done}
-	n.queries.open[q.number] = q
-	n.queries.inOrder = append(n.queries.inOrder, q)
+	q := &openQuery{node, s.mesh.Rand.Uint64(), s.mesh.Now() + queryTimeout, done}
+	s.queries.open[q.number] = q
+	s.queries.inOrder = append(s.queries.inOrder, q)
 	question.Number = q.number
-	n.mesh.Links.Send(id, question)
+	s.mesh.Links.Send(id, question)
 }
 
-func (n *Node) tickQueries(now time.Duration) {
-	n.tickRollCalls()
-	turn.Visit(&n.queries.repeats, func(r repeat) bool {
+func (s *Service) tickQueries(now time.Duration) {
+	s.tickRollCalls()
+	turn.Visit(&s.queries.repeats, func(r repeat) bool {
 		if now >= r.at {
 			r.ask()
 		}
 		return now < r.at
 	})
-	turn.Visit(&n.queries.inOrder, func(q *openQuery) bool {
+	turn.Visit(&s.queries.inOrder, func(q *openQuery) bool {
 		// A node that is known to be down gets only a moment.
-		hopeless := !n.mesh.Health.Up(member.IDOf(q.node)) && now > q.deadline-queryTimeout*7/8
-		if n.queries.open[q.number] == q && (now > q.deadline || hopeless) {
-			delete(n.queries.open, q.number)
+		hopeless := !s.mesh.Health.Up(member.IDOf(q.node)) && now > q.deadline-queryTimeout*7/8
+		if s.queries.open[q.number] == q && (now > q.deadline || hopeless) {
+			delete(s.queries.open, q.number)
 			q.done(nil, call.Errorf(call.Timeout, "%s did not answer", q.node))
 		}
-		return n.queries.open[q.number] == q
+		return s.queries.open[q.number] == q
 	})
 }
 

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"slices"
@@ -32,36 +32,49 @@ type gate struct {
 // terms are what an operator allows a retirement.
 type terms struct{ mayAnswer, loseGroups bool }
 
-// RemoveDead implements service.Node.
-func (n *Node) RemoveDead(node string, loseGroups bool, done func(*call.Error)) {
-	n.remove(node, member.Removed, terms{loseGroups: loseGroups}, done)
+// SetStanding implements service.Node.
+func (s *Service) SetStanding(node string, standing member.Standing, done func(*call.Error)) {
+	if standing != member.Active && standing != member.Draining && standing != member.Removed && standing != member.RemovedDrained {
+		done(call.Errorf(call.BadRequest, "a node's standing is active, draining or removed, not %q", standing))
+		return
+	}
+	if standing == member.Removed || standing == member.RemovedDrained {
+		s.remove(node, standing, terms{mayAnswer: true, loseGroups: mutant.On("a plain removal skips the gate")}, done)
+	} else {
+		s.catalog.SetStanding(node, standing, done)
+	}
 }
 
-func (n *Node) remove(node string, standing member.Standing, allowed terms, done func(*call.Error)) {
+// RemoveDead implements service.Node.
+func (s *Service) RemoveDead(node string, loseGroups bool, done func(*call.Error)) {
+	s.remove(node, member.Removed, terms{loseGroups: loseGroups}, done)
+}
+
+func (s *Service) remove(node string, standing member.Standing, allowed terms, done func(*call.Error)) {
 	id := member.IDOf(node)
 	remove := func(unread *call.Error) {
-		switch seen := n.catalog.Member(id); {
+		switch seen := s.catalog.Member(id); {
 		case seen == nil && unread != nil:
 			done(unread)
 		case seen == nil || seen.Name != node:
 			done(call.Errorf(call.NotFound, "there is no node %q", node))
 		default:
-			n.passGate(func(passed func(*call.Error)) { n.catalog.Remove(*seen, standing, n.judge(*seen, allowed), passed) }, done)
+			s.passGate(func(passed func(*call.Error)) { s.catalog.Remove(*seen, standing, s.judge(*seen, allowed), passed) }, done)
 		}
 	}
 	switch {
-	case n.config.Self.Kind != member.Regional:
+	case s.kind != member.Regional:
 		done(call.Errorf(call.Forbidden, "%s", call.RegionalsOnly))
-	case n.catalog.Member(id) == nil:
-		n.catalog.Refresh(remove)
+	case s.catalog.Member(id) == nil:
+		s.catalog.Refresh(remove)
 	default:
 		remove(nil)
 	}
 }
 
 // passGate gives a retirement its turn, and repeats it if one at another regional has overtaken it.
-func (n *Node) passGate(retire func(passed func(*call.Error)), done func(*call.Error)) {
-	g, tries := &n.gate, 0
+func (s *Service) passGate(retire func(passed func(*call.Error)), done func(*call.Error)) {
+	g, tries := &s.gate, 0
 	var try func()
 	try = func() {
 		retire(func(err *call.Error) {
@@ -70,7 +83,7 @@ func (n *Node) passGate(retire func(passed func(*call.Error)), done func(*call.E
 				return
 			}
 			if g.queue = g.queue[1:]; len(g.queue) > 0 {
-				n.queries.after(n.mesh.Now(), g.queue[0])
+				s.queries.after(s.mesh.Now(), g.queue[0])
 			}
 			done(err)
 		})
@@ -80,10 +93,10 @@ func (n *Node) passGate(retire func(passed func(*call.Error)), done func(*call.E
 	}
 }
 
-func (n *Node) judge(on member.Member, allowed terms) catalog.Judge {
+func (s *Service) judge(on member.Member, allowed terms) catalog.Judge {
 	return func(judged func(*call.Error)) {
-		others := slices.DeleteFunc(n.roll(), func(m member.Member) bool { return m.ID == on.ID && m.ID != n.mesh.Self })
-		n.askReliance(others, relianceQuestion{Node: on.ID, OnlyCount: allowed.mayAnswer}, func(all map[string]reliance) { judged(objection(on.Name, all, allowed)) })
+		others := slices.DeleteFunc(s.roll(), func(m member.Member) bool { return m.ID == on.ID && m.ID != s.mesh.Self })
+		s.askReliance(others, relianceQuestion{Node: on.ID, OnlyCount: allowed.mayAnswer}, func(all map[string]reliance) { judged(objection(on.Name, all, allowed)) })
 	}
 }
 

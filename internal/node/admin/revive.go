@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"tagalong/internal/call"
@@ -8,14 +8,14 @@ import (
 )
 
 // Revive implements service.Importer.
-func (n importer) Revive(group call.Group, level call.Level, done func(*call.Error)) {
-	if n.barrier == 0 {
+func (s importer) Revive(group call.Group, level call.Level, done func(*call.Error)) {
+	if s.barrier == 0 {
 		done(call.Errorf(call.Conflict, "only a restore revives a group"))
 		return
 	}
-	voters := n.votersInBulk(new(state.Archive))
+	voters := s.votersInBulk(new(state.Archive))
 	if voters == nil {
-		voters = n.voters(n.planner.BirthFor(n.catalog.Deadline(group.Function)))
+		voters = s.BirthVoters(s.planner.BirthFor(s.catalog.Deadline(group.Function)))
 	}
 	if voters == nil {
 		done(call.Errorf(call.NoQuorum, "a new group needs three regionals in reach"))
@@ -23,13 +23,13 @@ func (n importer) Revive(group call.Group, level call.Level, done func(*call.Err
 	}
 	// By this date the directory refuses a request that comes after its step of the restore.
 	name := state.GroupOf(group)
-	first := directory.Entry{Born: state.Dated(state.NewBorn(name, n.mesh.Rand), n.barrier), Level: level, Config: state.Config{Voters: voters}}
-	n.consult(directory.Revive, &directory.Request{Group: name, Entry: first}, 0, func(_ *directory.Entry, err *call.Error) {
+	first := directory.Entry{Born: state.Dated(state.NewBorn(name, s.mesh.Rand), s.barrier), Level: level, Config: state.Config{Voters: voters}}
+	s.lanes.Consult(directory.Revive, &directory.Request{Group: name, Entry: first}, 0, func(_ *directory.Entry, err *call.Error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		n.sendHold(group, call.MaxHold, route.Options{Writes: true, MustExist: true}, func(a *route.Answer) {
+		s.sendHold(group, call.MaxHold, route.Options{Writes: true, MustExist: true}, func(a *route.Answer) {
 			if a.Deleted {
 				a.Err = call.Errorf(call.NoQuorum, "%q can't be revived just yet: its deletion is unfinished, or the nodes are changing", group)
 			}

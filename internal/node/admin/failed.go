@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"cmp"
@@ -7,23 +7,22 @@ import (
 	"strings"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/lane"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
 
 // Review implements service.Failures.
-func (n *Node) Review(group call.Group, review service.Review, done func(service.Reviewed, *call.Error)) {
+func (s *Service) Review(group call.Group, review service.Review, done func(service.Reviewed, *call.Error)) {
 	if review.Action == service.RetryFailed && len(review.IDs) > 1 {
-		n.retryInOrder(group, review.IDs, done)
+		s.retryInOrder(group, review.IDs, done)
 	} else {
-		n.review(group, review, done)
+		s.review(group, review, done)
 	}
 }
 
 // retryInOrder retries all that isn't a kept write in one step, and then each of those in a step of its own, as their sites took them.
-func (n *Node) retryInOrder(group call.Group, ids []string, done func(service.Reviewed, *call.Error)) {
+func (s *Service) retryInOrder(group call.Group, ids []string, done func(service.Reviewed, *call.Error)) {
 	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), func(a, b string) int {
 		return cmp.Or(strings.Compare(state.KeptKey(a), state.KeptKey(b)), strings.Compare(a, b))
 	}))
@@ -35,7 +34,7 @@ func (n *Node) retryInOrder(group call.Group, ids []string, done func(service.Re
 			size = len(ids)
 		}
 		size = max(size, 1)
-		n.review(group, service.Review{Action: service.RetryFailed, IDs: ids[:size]}, func(r service.Reviewed, err *call.Error) {
+		s.review(group, service.Review{Action: service.RetryFailed, IDs: ids[:size]}, func(r service.Reviewed, err *call.Error) {
 			total.Count, ids = total.Count+r.Count, ids[size:]
 			switch {
 			case err != nil && (err.Code != call.NotFound || len(ids)+total.Count == 0):
@@ -43,20 +42,20 @@ func (n *Node) retryInOrder(group call.Group, ids []string, done func(service.Re
 			case len(ids) == 0:
 				done(total, nil)
 			default:
-				n.mesh.Later(step)
+				s.mesh.Later(step)
 			}
 		})
 	}
 	step()
 }
 
-func (n *Node) review(group call.Group, review service.Review, done func(service.Reviewed, *call.Error)) {
+func (s *Service) review(group call.Group, review service.Review, done func(service.Reviewed, *call.Error)) {
 	c := &route.Call{Op: route.Review}
 	c.Argument, _ = json.Marshal(review) // has nothing that could fail
 	if review.Action == service.DiscardFailed {
-		c.ID = state.NewRequestID(n.Time().UnixMilli(), n.mesh.Rand) // so that a repeat says what was discarded
+		c.ID = s.newRequestID() // so that a repeat says what was discarded
 	}
-	n.manage(group, c, route.Options{Writes: review.Action != service.ListFailed}, func(a *route.Answer) {
+	s.manage(group, c, route.Options{Writes: review.Action != service.ListFailed}, func(a *route.Answer) {
 		var reviewed service.Reviewed
 		if a.Err == nil && json.Unmarshal(a.Result, &reviewed) != nil {
 			a.Err = call.Errorf(call.Timeout, "the owner's answer was unreadable")
@@ -66,8 +65,8 @@ func (n *Node) review(group call.Group, review service.Review, done func(service
 }
 
 // FailingGroups implements service.Failures.
-func (n *Node) FailingGroups(from string, limit int) []service.FailingGroup {
-	groups := gather(n, func(l *lane.Lane) []service.FailingGroup { return l.Groups.Failures.Groups(from, limit) })
+func (s *Service) FailingGroups(from string, limit int) []service.FailingGroup {
+	groups := s.lanes.FailingGroups(from, limit)
 	slices.SortFunc(groups, func(a, b service.FailingGroup) int {
 		return cmp.Compare(state.GroupOf(a.Group), state.GroupOf(b.Group))
 	})

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"slices"
@@ -13,29 +13,29 @@ import (
 
 // changeLevel deploys a version at a new level, unless a group would be left at another: the code would count on a promise that it doesn't keep.
 // Every node that can let a group be born must have seen its notice before it looks, and a birth after that calls it off.
-func (n *Node) changeLevel(next function.Deployment, change *call.Error, done func(function.Deployment, *call.Error)) {
-	n.catalog.GiveNotice(next.Name, func(notice []byte, err *call.Error) {
+func (s *Service) changeLevel(next function.Deployment, change *call.Error, done func(function.Deployment, *call.Error)) {
+	s.catalog.GiveNotice(next.Name, func(notice []byte, err *call.Error) {
 		finish := func(deployed function.Deployment, err *call.Error) {
-			n.catalog.WithdrawNotice(next.Name, notice)
+			s.catalog.WithdrawNotice(next.Name, notice)
 			done(deployed, err)
 		}
 		if err != nil {
 			finish(function.Deployment{}, call.Errorf(call.NoQuorum, "%s, and the root is out of reach: %s", change.Detail, err.Detail))
 			return
 		}
-		n.checkLevel(next.Name, next.Manifest.Level, func(err *call.Error) {
+		s.checkLevel(next.Name, next.Manifest.Level, func(err *call.Error) {
 			if err != nil {
 				finish(function.Deployment{}, call.Errorf(err.Code, "%s, but %s", change.Detail, err.Detail))
 			} else {
-				n.catalog.Deploy(next, notice, finish)
+				s.catalog.Deploy(next, notice, finish)
 			}
 		})
 	})
 }
 
 // checkLevel gives an error if a group of the function is at another level, or could be born at one unseen.
-func (n *Node) checkLevel(function string, level call.Level, done func(*call.Error)) {
-	n.callRoll(function, n.roll(), func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
+func (s *Service) checkLevel(function string, level call.Level, done func(*call.Error)) {
+	s.callRoll(function, s.roll(), func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
 		if err != nil {
 			done(err)
 			return
@@ -44,7 +44,7 @@ func (n *Node) checkLevel(function string, level call.Level, done func(*call.Err
 		needed := slices.DeleteFunc(silent, func(m member.Member) bool {
 			return m.Kind != member.Regional && !votingAt(places, m) || mutant.On("level changes though a node has had no notice")
 		})
-		n.findAtOtherLevel(function, level, cursor{}, func(group string, err *call.Error) {
+		s.findAtOtherLevel(function, level, cursor{}, func(group string, err *call.Error) {
 			switch {
 			case group != "":
 				done(call.Errorf(call.Conflict, "a group keeps its level for life, and %q is not %s: deploy it under another name", function+"/"+group, level))
@@ -58,15 +58,15 @@ func (n *Node) checkLevel(function string, level call.Level, done func(*call.Err
 }
 
 // findAtOtherLevel gives one of a function's listed groups that is not at a level, or nothing.
-func (n *Node) findAtOtherLevel(function string, level call.Level, at cursor, done func(string, *call.Error)) {
-	n.readPage(directory.List, function, level, at, func(names []string, next cursor, err *call.Error) {
+func (s *Service) findAtOtherLevel(function string, level call.Level, at cursor, done func(string, *call.Error)) {
+	s.readPage(directory.List, function, level, at, func(names []string, next cursor, err *call.Error) {
 		switch {
 		case len(names) > 0:
 			done(names[0], nil)
 		case err != nil || next.shard == directory.Shards:
 			done("", err)
 		default:
-			n.findAtOtherLevel(function, level, next, done)
+			s.findAtOtherLevel(function, level, next, done)
 		}
 	})
 }
