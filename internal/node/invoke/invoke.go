@@ -218,7 +218,7 @@ func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 	if job.timed != nil {
 		job.timed.Ended = iv.Clock.Now()
 	}
-	outcome.Shareable = outcome.Shareable && !job.narrowed
+	outcome.Shareable = outcome.Shareable && !mutant.Zero("old code shares an answer that new code bars", job.narrowed)
 	if job.MeetsEnds {
 		outcome.Observed = job.Now.UnixMilli()
 	}

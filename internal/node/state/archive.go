@@ -132,7 +132,7 @@ func (a *Archive) Lack() error {
 // NewArchive begins an archive with what a header says.
 func NewArchive(header *Header) Archive {
 	a := Archive{WriterVersion: header.FunctionVersion, Level: header.Level, Epoch: header.Epoch, Version: header.Version, Horizon: header.Requests.Horizon}
-	if header.Unwritten {
+	if header.Unwritten && !mutant.On("an import makes a group old") {
 		a.WriterVersion = 0
 	}
 	return a

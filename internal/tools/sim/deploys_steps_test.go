@@ -141,6 +141,55 @@ var _ = deploysStories.tell(
 		g.mustCount(1)
 	}, []string{"an emptied group is migrated"}},
 
+	story{"a group that names a writer, though no call has written it, is exported and imported before a step", strict, func(s *stage) {
+		s.climb(0, "first")
+		g := aside{s, named(ladderFunction, "empty")}
+		s.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g.Group, call.Strict, done) })
+		s.demand("move", moving(g.Group, s.owner))
+		s.owner.amend(g.Group, func(h *state.Header) { h.Unwritten, h.FunctionVersion = true, 1 }) // as an earlier release's stream left it
+		s.pass(time.Second)
+		archive := g.export()
+		s.demand("import", func(at *node.Node, done func(*call.Error)) { at.Import(g.Group, archive.Bytes(), done) })
+		s.climb(1, "sound")
+		g.add(s.owner)
+		g.mustCount(1)
+	}, []string{"an import makes a group old"}},
+
+	story{"a deploy with a step shuts players out of a shared watch, at a site that is then cut off", causal, func(s *stage) {
+		deploy := func(rung int, access function.Access) {
+			export := ladderExport(rung)
+			manifest := functions[export].manifest()
+			manifest.Methods["count"], manifest.Migrations = function.Method{Access: access}, []string{"1"}[:rung]
+			s.mustWork(s.command(s.b, func(at *node.Node, done func(*call.Error)) {
+				at.Deploy(ladderFunction, function.Code{Module: "shared", Export: export}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+			}))
+		}
+		g := s.ladderAt(call.Causal, s.c)
+		deploy(0, function.AnyPlayer)
+		s.pass(2 * time.Second)
+		watch := invoking(g.Group, "count", `{}`, "")
+		seen := s.callAt(s.c, watch)
+		watch.After, watch.Session = seen.Version, seen.Session
+		watch.Watch, watch.Timeout = true, 20*time.Second
+		replies := make([]call.Reply, 4)
+		for i, caller := range []call.Caller{{}, {}, playerNumber(1), playerNumber(2)} {
+			watch.Caller = caller
+			s.send(s.c, watch, func(reply call.Reply) { replies[i] = reply })
+			s.pass(ms)
+		}
+		s.pass(100 * ms)
+		s.drop(anyone, s.c, wire.Update, wire.Answer, wire.Offer)
+		deploy(1, function.NoPlayers)
+		s.pass(200 * ms)
+		s.isolate(s.c)
+		s.pass(21 * time.Second)
+		for i, reply := range replies {
+			if answered := reply.Result != nil; answered != (i < 2) {
+				s.failf("watcher %d got %+v", i, reply)
+			}
+		}
+	}, []string{"old code shares an answer that new code bars"}},
+
 	story{"a hook runs and is dropped before a site's copy shows it", causal, func(s *stage) {
 		g := s.ladderAt(call.Causal, s.c)
 		s.drop(anyone, s.c, wire.Update)
