@@ -13,7 +13,7 @@ type Backlog struct {
 	First, Next uint32 // places. An empty queue starts again, so a quiet group overwrites one key
 	Bytes       uint32
 	Whole       bool // the feed and the queue have all that is needed to work out the group's values, but for the rest of a copy
-	Lost        bool // it was Whole until a write went unreported (version 8)
+	Lost        bool // it isn't Whole, and readers were to get what is missing (version 8)
 	Copying     bool
 	Refers      bool // the queue has one change, which leaves its large values where the group has them. No value may change until that is dropped or filled in
 }

@@ -63,7 +63,7 @@ func (d *Draft) Recover(config Config, ballot Ballot, now int64) {
 		h.Epoch, h.Version = max(h.Epoch, uint64(max(now, 0)))+1, max(h.Version, versionAt(now))+1
 	}
 	if !mutant.On("a recovery is hidden from the feed") { // which may have writes that the state lacks, and gets a copy
-		h.Backlog.Whole = false
+		h.Backlog.Whole, h.Backlog.Lost = false, h.Backlog.Whole || h.Backlog.Lost
 		d.SetCopyFrom("")
 	}
 }

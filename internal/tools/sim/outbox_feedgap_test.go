@@ -261,6 +261,17 @@ var _ = outboxStories.tell(story{
 		f.catchUp()
 	},
 }, story{
+	name: "a complete feed is turned off, and on again", kind: strict, catches: []string{"a complete feed that was off stops no reader"},
+	play: func(s *stage) {
+		s.feedReaders = []string{warehouse}
+		f := s.feed()
+		f.leave()
+		s.demand("deploy", deployment(s.g.Function, 0))
+		s.do(s.owner, s.put())
+		s.demand("deploy", s.deployment(s.g.Function, 1))
+		f.demandStop(s.g.Function)
+	},
+}, story{
 	name: "a recent feed drops changes that its reader lacks", kind: strict, catches: []string{"a reader passes a gap unasked"},
 	play: func(s *stage) {
 		f := s.smallFeed()

@@ -16,7 +16,7 @@ type head struct {
 	Time                     int64
 	state.Cause
 	Gap, Reset, Partial bool
-	Lost                bool // the feed had followed the group until the gap
+	Lost                bool // the gap is of writes that readers were to get
 }
 
 func (h *head) Code(c *wire.Coder) {

@@ -14,6 +14,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/groups/sweep"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
@@ -79,6 +80,12 @@ func (f *Feeder) Feeds(r *core.Replica) bool {
 func (f *Feeder) isComplete(r *core.Replica) bool {
 	d := f.Catalog.Current(r.Group.Public().Function)
 	return d == nil || d.Version < r.Header.FunctionVersion || len(d.Manifest.FeedReaders) > 0
+}
+
+// wasComplete reports whether the code that last wrote a group had a complete feed.
+func (f *Feeder) wasComplete(r *core.Replica) bool {
+	versions, last := f.Catalog.Versions(r.Group.Public().Function), r.Header.FunctionVersion
+	return last > 0 && last <= uint64(len(versions)) && len(versions[last-1].Manifest.FeedReaders) > 0 && !mutant.On("a complete feed that was off stops no reader")
 }
 
 // mayBeKnown reports whether a reader may have heard of a group, though its function may have no feed now.

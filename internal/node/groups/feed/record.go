@@ -58,7 +58,9 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 		}
 		w.report(r)
 	case raised || d.Cause.Method == state.ImportMethod:
-		b.Lost = b.Lost || b.Whole && f.Links.Version() >= version.Fourth && !mutant.On("an overflow stops no reader")
+		if b.Whole && (feeds || f.wasComplete(r)) && f.Links.Version() >= version.Fourth {
+			b.Lost = !mutant.On("an overflow stops no reader")
+		}
 		if feeds && b.Whole {
 			f.Counters.FeedGaps++
 			f.Log.Warn("a group's changes can't reach their feed, which will have a gap", "group", string(r.Group))
