@@ -18,7 +18,7 @@ namespace Tagalong
 
         public Lifeline(Context context) => this.context = context;
 
-        /// <summary>Keeps watch until no call, watch or resend is under way.</summary>
+        /// <summary>Keeps watch until no call or watch is under way.</summary>
         public void ExpectAnswers()
         {
             if (since != null) return;

@@ -12,7 +12,7 @@ export class Lifeline {
   #timer: ReturnType<typeof setTimeout> | undefined;
   #since = 0;
 
-  /** Keeps watch until no call, watch or resend is under way. */
+  /** Keeps watch until no call or watch is under way. */
   expectAnswers(context: Context): void {
     if (this.#timer !== undefined) return;
     this.#since = performance.now();
