@@ -44,7 +44,7 @@ var layers = []layer{
 	{"entries", "guest/entry", ""},
 	{"lane", "node/lane node/core node/paxos node/groups node/copies node/invoke", "calls shared index formats tokens policy contracts requests outward"},
 	{"calls", "node/route", "shared formats tokens contracts requests"}, // a lane's too, but the catalog makes calls
-	{"shared", "node/shared node/frames node/liveness node/rollback node/turn node/mesh node/catalog node/locate", "calls formats tokens contracts requests"},
+	{"shared", "node/shared node/frames node/liveness node/clustertime node/rollback node/turn node/mesh node/catalog node/locate", "calls formats tokens contracts requests"},
 	{"node", "", "lane calls shared index formats tokens policy contracts"},
 }
 
@@ -93,7 +93,7 @@ func TestImportsGoOneWay(t *testing.T) {
 
 // A lane gets the shared parts only as views, which hide them. So it is enough that it can neither name nor make one.
 func TestALaneSeesOnlyViews(t *testing.T) {
-	part := regexp.MustCompile(`node/mesh"|\b(frames\.(Links|Peers|New)|liveness\.(Detector|New)|rollback\.(Guard|New)|turn\.(Turns|New)|catalog\.(Catalog|Open)|locate\.(Locator|New))\b`)
+	part := regexp.MustCompile(`node/mesh"|\b(frames\.(Links|Peers|New)|liveness\.(Detector|New)|clustertime\.(Keeper|New)|rollback\.(Guard|New)|turn\.(Turns|New)|catalog\.(Catalog|Open)|locate\.(Locator|New))\b`)
 	root := os.DirFS(localtest.Root())
 	err := fs.WalkDir(root, "internal/node", func(path string, _ fs.DirEntry, err error) error {
 		if layer := layerOf(path).name; (layer == "lane" || layer == "calls") && !strings.HasSuffix(path, "_test.go") {

@@ -6,11 +6,11 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/repair"
 	"tagalong/internal/node/lane"
-	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -40,7 +40,7 @@ func (a adminLanes) FindStranded(group state.Group, done func(bool)) {
 	places{Node: a.node}.Stranded(group, done)
 }
 
-func (a adminLanes) Untimely(doubt liveness.Doubt) *call.Error {
+func (a adminLanes) Untimely(doubt clustertime.Doubt) *call.Error {
 	return a.node.anyLane().Invoker.Untimely(doubt).Err
 }
 

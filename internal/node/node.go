@@ -65,7 +65,7 @@ func New(config Config, e env.Env) (*Node, error) {
 		n.views = append(n.views, new(m.NewView()))
 	}
 	m.MaxUnsynced = config.unsyncedBytes()
-	m.Health.Geography, m.Guard.OldDisks = n.planner, oldDisks{n}
+	m.Health.Geography, m.Time.Geography, m.Guard.OldDisks = n.planner, n.planner, oldDisks{n}
 	m.Guard.OnOldDisk = func(reason string) {
 		for _, view := range n.views {
 			view.Guard.Condemn(reason)
@@ -73,11 +73,12 @@ func New(config Config, e env.Env) (*Node, error) {
 		n.condemn(reason)
 	}
 	m.Health.Regional, m.Health.Cold, n.startedAt = config.Self.Kind == member.Regional, !m.Fresh, m.Now()
+	m.Time.Regional = m.Health.Regional
 	if !m.Fresh {
 		m.Health.AwaitNews()
 	}
 	if config.TimeByUptime != nil {
-		m.Health.JudgeClock(config.TimeByUptime(), config.Uptime)
+		m.Time.JudgeClock(config.TimeByUptime(), config.Uptime)
 	}
 	var err error
 	if n.catalog, err = catalog.Open(m, n.send, config.Self, config.Seeds); err != nil {

@@ -38,7 +38,7 @@ func (n *Node) Status() service.Status {
 		Isolated: m.Health.Isolated(), Down: slices.DeleteFunc(m.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		DrainAwaits: n.DrainAwaits(), Unexcused: m.Guard.Unexcused(), WentBackWith: m.Guard.WentBackWith(), Voters: census.Voters, Owned: census.Owned,
 		Release: n.config.Self.Versions, Version: n.catalog.Version(), Barred: n.catalog.Barred(), Held: n.catalog.Held(), Catalog: n.CatalogVersion(), TimeDoubt: n.lastingDoubt(),
-		DiskHung: m.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: m.Health.ClockAhead().Milliseconds(), LagMs: n.Lag().Milliseconds(),
+		DiskHung: m.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: m.Time.ClockAhead().Milliseconds(), LagMs: n.Lag().Milliseconds(),
 		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
 		VerdictsByCause: maps.Clone(m.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(m.Health.ByCause.False),
 		Counters: service.Counters{Calls: n.calls, Syncs: m.Syncs, Forks: m.Forks, Verdicts: m.Health.Verdicts, Frames: m.Links.Frames}, Messages: m.Links.Messages(),

@@ -6,7 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
-	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/mutant"
 )
 
@@ -14,23 +14,23 @@ import (
 const generationSetting = "time-generation"
 
 // Time implements service.Node.
-func (n *Node) Time() time.Time { return n.mesh.Health.Time() }
+func (n *Node) Time() time.Time { return n.mesh.Time.Now() }
 
 // AwaitsTime implements service.Node.
-func (n *Node) AwaitsTime() bool { return n.mesh.Health.AwaitsTime() }
+func (n *Node) AwaitsTime() bool { return n.mesh.Time.Awaited() }
 
 // SureOfTime implements service.Node.
-func (n *Node) SureOfTime() bool { return n.mesh.Health.TimeKnown() }
+func (n *Node) SureOfTime() bool { return n.mesh.Time.Known() }
 
 // TimeByClocks implements service.Node.
-func (n *Node) TimeByClocks() (likely, latest time.Time) { return n.mesh.Health.TimeByClocks() }
+func (n *Node) TimeByClocks() (likely, latest time.Time) { return n.mesh.Time.ByClocks() }
 
 // Lag implements service.Node.
-func (n *Node) Lag() time.Duration { return n.mesh.Health.Lag() }
+func (n *Node) Lag() time.Duration { return n.mesh.Time.Lag() }
 
 // lastingDoubt is for the node's status.
 func (n *Node) lastingDoubt() string {
-	if doubt := n.mesh.Health.TimeDoubt(); doubt == liveness.NeedsOperator || !n.AwaitsTime() {
+	if doubt := n.mesh.Time.Doubt(); doubt == clustertime.NeedsOperator || !n.AwaitsTime() {
 		return string(doubt)
 	}
 	return ""
@@ -49,14 +49,14 @@ func (n *Node) onWitness() {
 
 // AwaitsOperator implements service.Node.
 func (n *Node) AwaitsOperator() bool {
-	return n.mesh.Health.Regional && n.mesh.Health.TimeDoubt() == liveness.NeedsOperator
+	return n.mesh.Health.Regional && n.mesh.Time.Doubt() == clustertime.NeedsOperator
 }
 
 // AcceptClocks implements service.Node.
 func (n *Node) AcceptClocks(done func(*call.Error)) {
 	// After a power cut the root may lack a quorum. A regional's word spreads a generation too, and the floors keep it.
 	if n.AwaitsOperator() && !mutant.On("only the root can end the wait for an operator") {
-		n.mesh.Health.BeginGeneration(n.mesh.Health.Generation() + 1)
+		n.mesh.Time.BeginGeneration(n.mesh.Time.Generation() + 1)
 		done(nil)
 		return
 	}
@@ -66,20 +66,20 @@ func (n *Node) AcceptClocks(done func(*call.Error)) {
 			return
 		}
 		n.learnGeneration()
-		n.catalog.SetSetting(generationSetting, strconv.AppendUint(nil, n.mesh.Health.Generation()+1, 10), done)
+		n.catalog.SetSetting(generationSetting, strconv.AppendUint(nil, n.mesh.Time.Generation()+1, 10), done)
 	})
 }
 
 func (n *Node) learnGeneration() {
 	if setting := n.catalog.Setting(generationSetting); setting != nil {
 		generation, _ := strconv.ParseUint(string(setting), 10, 64)
-		n.mesh.Health.BeginGeneration(generation)
+		n.mesh.Time.BeginGeneration(generation)
 	}
 }
 
 func (n *Node) tickTime() {
 	n.learnGeneration()
-	jumped := n.mesh.Health.ClocksHaveJumped()
+	jumped := n.mesh.Time.ClocksHaveJumped()
 	if jumped && !n.clocksJumped {
 		n.mesh.Log.Warn("most regionals' clocks have left the cluster's time, which goes on without them; see `tagalong time`", "cluster_time", n.Time())
 	}

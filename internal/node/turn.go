@@ -46,7 +46,7 @@ func (n *Node) spread(step func(*lane.Lane), loadOf func(*lane.Lane) int) {
 
 // run runs the lanes one after another, and merges their output.
 func (n *Node) run(step func(*lane.Lane)) {
-	n.mesh.Health.NotePause()
+	n.mesh.Time.NotePause()
 	n.ran = n.ran[:0]
 	for l := range n.stirred {
 		if n.ran = append(n.ran, &l.View); n.aroundLane == nil {
@@ -60,7 +60,7 @@ func (n *Node) run(step func(*lane.Lane)) {
 
 // fork runs them at once, and merges their output in the same order.
 func (n *Node) fork(step func(*lane.Lane)) {
-	n.mesh.Health.NotePause()
+	n.mesh.Time.NotePause()
 	n.planner.Neighbours() // which lanes then only read
 	n.mesh.Fork(func(i int) {
 		if l := n.lanes[i]; n.aroundLane == nil {

@@ -70,5 +70,5 @@ func (s *Service) DiskRetired() { s.gate.retiredAt = s.mesh.Now() }
 func (s *Service) DiskLeaves() { s.lapses.tidyDue, s.lapses.routine, s.lapses.tidyAt = true, false, 0 }
 
 func (s *Service) newRequestID() state.RequestID {
-	return state.NewRequestID(s.mesh.Health.Time().UnixMilli(), s.mesh.Rand)
+	return state.NewRequestID(s.mesh.Time.Now().UnixMilli(), s.mesh.Rand)
 }

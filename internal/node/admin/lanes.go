@@ -5,9 +5,9 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
-	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -33,7 +33,7 @@ type Calls interface {
 	// FindStranded finds out whether a group can never have a quorum again.
 	FindStranded(group state.Group, done func(stranded bool))
 	// Untimely is the refusal of a call that needs the time.
-	Untimely(liveness.Doubt) *call.Error
+	Untimely(clustertime.Doubt) *call.Error
 	// KnowsRoute reports whether the node has a hint of a group's owner, and Forget drops that.
 	KnowsRoute(state.Group) bool
 	Forget(state.Group)

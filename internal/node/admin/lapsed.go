@@ -109,7 +109,7 @@ func (s *Service) tidyBirthplaces(now time.Duration) {
 		return
 	}
 	l.tidyAt = now + soon
-	over := s.catalog.EraIsOver() && s.mesh.Health.TimeKnown()
+	over := s.catalog.EraIsOver() && s.mesh.Time.Known()
 	if !over && !l.tidyDue {
 		return
 	}

@@ -23,7 +23,7 @@ func (s *Service) Mint(function, prefix string, count int, caller call.Caller, d
 		if err == nil && caller.Kind == call.Player && !s.catalog.Current(function).Manifest.Opens(caller, owner) {
 			err = call.Errorf(call.Forbidden, "this player may call no group of %q whose name begins %q; its own begin %q", function, prefix, caller.ID+"/")
 		}
-		if doubt := s.mesh.Health.TimeDoubt(); err == nil && doubt != "" && s.catalog.Current(function).Manifest.Lifespan > 0 { // the name has its end
+		if doubt := s.mesh.Time.Doubt(); err == nil && doubt != "" && s.catalog.Current(function).Manifest.Lifespan > 0 { // the name has its end
 			err = s.lanes.Untimely(doubt)
 		}
 		if err != nil {

@@ -48,7 +48,7 @@ func (s *Service) awaited(r *recall) []member.Member {
 
 // nextRecall gives nil unless the nodes are worth waiting for.
 func (s *Service) nextRecall(last *recall, hiding []member.Member) *recall {
-	now := s.mesh.Health.Time()
+	now := s.mesh.Time.Now()
 	next := &recall{until: now.Add(recallFor).Unix()}
 	if last != nil {
 		next.until = min(next.until, last.until)

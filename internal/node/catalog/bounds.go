@@ -92,7 +92,7 @@ func lowersBound(from time.Duration, next *function.Deployment) bool {
 func (k *Catalog) withdrawLapsedBounds() {
 	for _, name := range k.names {
 		d := k.Current(name)
-		if n, announced := k.boundNotice(d); announced && k.Health.Time().Sub(time.UnixMilli(n.At)) > declaredBound(d)+boundGrace {
+		if n, announced := k.boundNotice(d); announced && k.Time.Now().Sub(time.UnixMilli(n.At)) > declaredBound(d)+boundGrace {
 			k.withdraw(boundNotices+name, k.settings[boundNotices+name])
 		}
 	}
@@ -100,25 +100,25 @@ func (k *Catalog) withdrawLapsedBounds() {
 
 // lowerBound tells done once no node can answer by more than a bound, under the current version, and gives it the notice that says so.
 func (k *Catalog) lowerBound(current *function.Deployment, bound time.Duration, done func(notice []byte, err *call.Error)) {
-	if doubt := k.Health.TimeDoubt(); doubt != "" {
+	if doubt := k.Time.Doubt(); doubt != "" {
 		done(nil, call.Errorf(call.NoQuorum, "the notice of a lower bound needs the time, and this node can't tell it: %s", doubt))
 		return
 	}
 	// A jump of the time would end the wait early, so the notice is then given again.
-	generation := k.Health.Generation()
+	generation := k.Time.Generation()
 	era := mutant.Zero("a jump ends the wait for a lower bound", generation+1)
 	if n, announced := k.boundNotice(current); announced && n.Bound <= bound && n.Era == era {
 		k.awaitBound(current, n, generation, func(err *call.Error) { done(wire.Encode(&n), err) })
 		return
 	}
-	n := boundNotice{current.Version, bound, k.Health.Time().Add(call.DefaultTimeout).UnixMilli(), era} // by when it has committed
+	n := boundNotice{current.Version, bound, k.Time.Now().Add(call.DefaultTimeout).UnixMilli(), era} // by when it has committed
 	notice := wire.Encode(&n)
 	k.SetSetting(boundNotices+current.Name, notice, func(err *call.Error) {
 		if err != nil {
 			done(nil, call.Errorf(err.Code, "the lower bound could not be announced: %s", err.Detail))
 			return
 		}
-		n.At = k.Health.Time().UnixMilli()
+		n.At = k.Time.Now().UnixMilli()
 		k.awaitBound(current, n, generation, func(err *call.Error) { done(notice, err) })
 	})
 }
@@ -138,11 +138,11 @@ func (k *Catalog) heardByAllButOne(function string, notice uint64, at time.Time)
 // A single one has had no proof since the last of the others heard.
 func (k *Catalog) awaitBound(current *function.Deployment, n boundNotice, generation uint64, done func(*call.Error)) {
 	old, notice := k.highestBound(current), k.versions[settingNames+boundNotices+current.Name]
-	over := k.Now() + time.UnixMilli(n.At).Add(old+boundLease).Sub(k.Health.Time())
+	over := k.Now() + time.UnixMilli(n.At).Add(old+boundLease).Sub(k.Time.Now())
 	k.rollCall(min(leastWait, over-k.Now()), func(silent []string, lastAnswer time.Duration) {
 		// The stored date can't be held against a time that has jumped during the roll call.
-		if len(silent) == 1 && (k.Health.Generation() == generation && k.Health.TimeKnown() || mutant.On("a jump in a roll call ends the wait for a lower bound")) {
-			now := k.Health.Time()
+		if len(silent) == 1 && (k.Time.Generation() == generation && k.Time.Known() || mutant.On("a jump in a roll call ends the wait for a lower bound")) {
+			now := k.Time.Now()
 			over = min(over, k.Now()+k.heardByAllButOne(current.Name, notice, now.Add(lastAnswer-k.Now())).Add(old).Sub(now))
 		}
 		switch left := over - k.Now(); {

@@ -15,6 +15,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
@@ -60,6 +61,7 @@ type Catalog struct {
 	Self   member.ID
 	Links  *frames.Links
 	Health *liveness.Detector
+	Time   *clustertime.Keeper
 	Guard  *rollback.Guard
 
 	// OnMember is told of each change to a member, with what was known before. Members lists it only afterwards.
@@ -117,7 +119,7 @@ type Catalog struct {
 // Open reads a node's copy from its disk.
 func Open(m *mesh.Mesh, send Router, self member.Profile, seeds []member.Profile) (*Catalog, error) {
 	k := &Catalog{
-		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Guard: m.Guard,
+		Turns: m.Turns, Self: m.Self, Links: m.Links, Health: m.Health, Time: m.Time, Guard: m.Guard,
 		send: send, self: self, seeds: seeds, OnMember: func(_, _ *member.Member) {},
 		members: map[member.ID]*member.Member{}, functions: map[string][]function.Deployment{}, settings: map[string][]byte{},
 		versions: map[string]uint64{}, early: map[string]uint64{}, heldBounds: map[string]heldBound{},

@@ -26,7 +26,7 @@ func (k *Catalog) edit(method string, argument any, done func(result []byte, err
 
 // write is edit, but answers once this node knows.
 func (k *Catalog) write(method string, argument any, done func(result []byte, err *call.Error)) {
-	c := &route.Call{Group: directory.Root, Method: method, Argument: toJSON(argument), ID: state.NewRequestID(k.Health.Time().UnixMilli(), k.Rand)}
+	c := &route.Call{Group: directory.Root, Method: method, Argument: toJSON(argument), ID: state.NewRequestID(k.Time.Now().UnixMilli(), k.Rand)}
 	k.send(c, route.Options{Writes: true}, func(a *route.Answer) {
 		if a.Err != nil {
 			done(nil, a.Err)
@@ -62,7 +62,7 @@ func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(func
 
 func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call.Error)) {
 	k.spread(req.Code.Module, func() {
-		req.Restoring, req.Date, req.Key = req.Barrier, k.Health.Time().UnixMilli(), req.Secret
+		req.Restoring, req.Date, req.Key = req.Barrier, k.Time.Now().UnixMilli(), req.Secret
 		k.edit(deployMethod, req, func(result []byte, err *call.Error) {
 			var deployed function.Deployment
 			if err == nil && json.Unmarshal(result, &deployed) != nil {

@@ -44,12 +44,12 @@ func (k *Catalog) addEra(e entry) {
 
 // EraIsOver reports whether the next should begin.
 func (k *Catalog) EraIsOver() bool {
-	return k.Health.Time().Sub(time.Unix(k.era.Began, 0)).Abs() > eraLasts
+	return k.Time.Now().Sub(time.Unix(k.era.Began, 0)).Abs() > eraLasts
 }
 
 // BeginEra ends the one that this copy knows, unless another node has.
 func (k *Catalog) BeginEra(done func(*call.Error)) {
-	last, next := k.settings[eraSetting], era{k.eraNumber(), k.Health.Time().Unix(), k.era.Spent}
+	last, next := k.settings[eraSetting], era{k.eraNumber(), k.Time.Now().Unix(), k.era.Spent}
 	if !k.hasHadLifespans() {
 		k.SwapSetting(eraSetting, last, toJSON(next), done)
 		return

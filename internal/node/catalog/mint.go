@@ -57,9 +57,9 @@ func (k *Catalog) lacksMintKey() *call.Error {
 
 // Mint gives a name whose group will be born on the voters, at its function's level. The copy must have the key and the function.
 func (k *Catalog) Mint(function, prefix string, voters []state.VoterID) state.Group {
-	b := minted.Birth{Nonce: k.Rand.Uint64(), Level: k.Current(function).Manifest.Level, Voters: voters, Catalog: k.Links.CatalogVersion, At: k.Health.Time().Unix()}
+	b := minted.Birth{Nonce: k.Rand.Uint64(), Level: k.Current(function).Manifest.Level, Voters: voters, Catalog: k.Links.CatalogVersion, At: k.Time.Now().Unix()}
 	if span := k.Current(function).Manifest.Lifespan; span != 0 {
-		b.Ends = k.Health.Time().Add(span).Unix() + 1
+		b.Ends = k.Time.Now().Add(span).Unix() + 1
 	}
 	return b.Name(k.settings[mintKeySetting], function, prefix)
 }

@@ -27,7 +27,7 @@ func (r *replica) serveAlone(q *Request) {
 		return
 	}
 	switch job, notYet := r.prepare(q, &r.Header); {
-	case (notYet || k.Health.AwaitsTime()) && !k.outwaited(q):
+	case (notYet || k.Time.Awaited()) && !k.outwaited(q):
 		r.enqueue(q)
 	case q.Writes && job != nil && job.Write:
 		r.writeLocally(q, job)
@@ -46,7 +46,7 @@ func (r *replica) serveAlone(q *Request) {
 func (r *replica) answerAlone(q *Request, job *invoke.Job) *route.Answer {
 	header, keys := r.shown()
 	a := r.answer(q, header, job)
-	if now := r.keeper.Date(); header.MayShowEnded(keys, now.Milli) && r.keeper.Health.TimeDoubtAlone() == "" {
+	if now := r.keeper.Date(); header.MayShowEnded(keys, now.Milli) && r.keeper.Time.DoubtAlone() == "" {
 		a.Token.Past.SeeEnds(now) // since no commit can
 	}
 	return a

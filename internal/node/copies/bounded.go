@@ -51,16 +51,16 @@ func (r *replica) serveBounded(q *Request) {
 	r.readUntil, r.wantedUntil = k.Now()+keepRead, k.Now()+keepUnused
 	job, _ := k.invoker.Prepare(q.Call, &r.Header)
 	behind := r.newestCatalog > k.Links.CatalogVersion() // what it lacks may have lowered the bound
-	if job == nil || job.Doubtful || job.Write || behind || !r.fresh(k.Health.MaxAge(job.Bound, q.Call.Sent)) && (!r.proved.valid || !mutant.On("proof never runs out")) {
+	if job == nil || job.Doubtful || job.Write || behind || !r.fresh(k.Time.MaxAge(job.Bound, q.Call.Sent)) && (!r.proved.valid || !mutant.On("proof never runs out")) {
 		// No renewal would satisfy a caller whose own clock is far ahead.
-		if !r.fresh(k.Health.MaxAge(r.lifetime(), 0)) || job == nil || job.Doubtful {
+		if !r.fresh(k.Time.MaxAge(r.lifetime(), 0)) || job == nil || job.Doubtful {
 			r.renew(false)
 		}
 		q.Forward(call.Stale)
 		return
 	}
 	r.answer(q, &r.Header, job)
-	job.Now = k.Health.Time()
+	job.Now = k.Time.Now()
 	if now := job.Now.UnixMilli(); r.Header.Wake != 0 && r.Header.Wake <= now && !mutant.On("copy ends a key that may have been renewed") {
 		r.serveBesideEnds(q, job, &state.EndWatch{Keys: r, Now: now})
 	} else if outcome, finished := k.invoker.Try(job, r); finished {

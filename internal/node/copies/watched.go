@@ -21,7 +21,7 @@ func (k *Keeper) SiteVersion(group state.Group) (version uint64, open bool) {
 // An owner that is in reach is given a while to remove the key, and so raise the version.
 func (k *Keeper) KeyEnded(group state.Group, within time.Duration) bool {
 	const ownersWhile = time.Second
-	r, now := k.copies[group], k.Health.Time()
+	r, now := k.copies[group], k.Time.Now()
 	if r == nil {
 		return false
 	}

@@ -34,7 +34,7 @@ type dueLine struct {
 
 // Wake visits, as chores, the voters whose work is due: up to limit of each function. Each is woken again later for as long as it has work.
 func (t *Table) Wake(limit int, visit func(*Replica)) {
-	d, now := &t.due, t.Health.Time().UnixMilli()
+	d, now := &t.due, t.Time.Now().UnixMilli()
 	// The clock may also have gone back since the last run, so lastWake starts at the end of time.
 	if now < t.lastWake-ownerGrace {
 		t.rewindWakes(now)
@@ -111,7 +111,7 @@ func (t *Table) wakeListed(limit int, visit func(*Replica)) {
 }
 
 func (t *Table) wake(group state.Group, visit func(*Replica)) {
-	r, now := t.Get(group), t.Health.Time().UnixMilli()
+	r, now := t.Get(group), t.Time.Now().UnixMilli()
 	if r == nil {
 		return
 	}

@@ -52,7 +52,7 @@ func (t *Table) onHandoff(from frames.Sender, h *handoff) {
 		r.endCampaign()
 	}
 	d := state.NewDraft(r.Header, r.Keys())
-	move := state.Move{At: t.Health.Time().UnixMilli(), From: from.ID, To: t.Self, Reason: h.Reason}
+	move := state.Move{At: t.Time.Now().UnixMilli(), From: from.ID, To: t.Self, Reason: h.Reason}
 	d.LogMove(move)
 	reorder(&d.Header.Config, h.Order)
 	r.takeLead(h.Ballot, d.Header, d.Changes())

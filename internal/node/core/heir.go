@@ -66,7 +66,7 @@ func (r *Replica) isHeirOf(config *state.Config) bool {
 // inherit makes the voter the heir, unless that must wait. It is then woken again, as any voter whose group doesn't answer.
 func (r *Replica) inherit(config state.Config) {
 	t, generation := r.table, config.Generation()
-	if r.beingChecked() || !t.Health.TimeKnown() {
+	if r.beingChecked() || !t.Time.Known() {
 		return
 	}
 	r.retire()
@@ -80,7 +80,7 @@ func (r *Replica) inherit(config state.Config) {
 	}
 	t.Log.Warn("a lost group goes on from this node's replica", "group", string(r.Group), "version", r.Header.Version)
 	ballot := state.Ballot{Round: generation.Floor() + 1, Run: t.Run, Owner: t.Self}
-	d.Recover(config, ballot, t.Health.Time().UnixMilli())
+	d.Recover(config, ballot, t.Time.Now().UnixMilli())
 	t.Store.Apply(r.Slot, d.Changes())
 	t.bury(r.Group, generation-1)
 	delete(t.enlisted, r.Group)

@@ -15,7 +15,7 @@ import (
 // Their voters are unsettled, and so due to be woken in a moment.
 func (t *Table) Unlisted(function string) (groups []state.Group) {
 	var soon []state.Group
-	prefix, horizon := function+"/", max(t.lastWake, t.Health.Time().UnixMilli())
+	prefix, horizon := function+"/", max(t.lastWake, t.Time.Now().UnixMilli())
 	if function == "" {
 		prefix = ""
 	}

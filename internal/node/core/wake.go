@@ -42,7 +42,7 @@ func (r *Replica) indexWake() {
 	if r.Header.Wake == 0 && (!r.Unsettled() || mutant.On("unsettled voter sleeps")) || mutant.On("only the owner wakes") && !r.Owns() {
 		return
 	}
-	now := r.table.Health.Time().UnixMilli()
+	now := r.table.Time.Now().UnixMilli()
 	r.table.lastWake = max(r.table.lastWake, now)
 	at := r.wanted(now)
 	soon := r.Header.Busy || r.Unsettled() || at <= now
@@ -92,7 +92,7 @@ func (r *Replica) setWake(at int64) {
 
 // Lookahead visits, once each and as a chore, up to limit voters whose wake would come only after the owner's grace.
 func (t *Table) Lookahead(limit int, visit func(*Replica)) {
-	now := uint64(t.Health.Time().UnixMilli())
+	now := uint64(t.Time.Now().UnixMilli())
 	from, to := keyspace.Wake.Numbered(now, ""), keyspace.Wake.Numbered(now+ownerGrace, "")
 	if bytes.Compare(from, t.lookahead) < 0 {
 		from = t.lookahead

@@ -79,7 +79,7 @@ func (s *Server) holdMessages(g *group, c *route.Call, hold *route.Holding) {
 	d := g.admitted(changeKeys)
 	if hold.Millis == 0 {
 		d.HoldMessages(0, c.Restores)
-	} else if until := s.Health.Time().UnixMilli() + hold.Millis; !hold.AtLeast || !state.MessagesHeld(d, until) {
+	} else if until := s.Time.Now().UnixMilli() + hold.Millis; !hold.AtLeast || !state.MessagesHeld(d, until) {
 		d.HoldMessages(until, c.Restores)
 	}
 	if life, found := state.LifeOf(d); found && c.Restores && hold.Millis == 0 && state.BarrierOf(d).Imported {

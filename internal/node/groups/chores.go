@@ -150,7 +150,7 @@ func (s *Server) tend(g *group) {
 		g.Settle()
 		s.publish(g, nil)
 	}
-	if now := s.Health.Time().UnixMilli(); g.Header.Due(now) <= now {
+	if now := s.Time.Now().UnixMilli(); g.Header.Due(now) <= now {
 		s.runDue(g)
 	}
 }
@@ -161,7 +161,7 @@ func (s *Server) runDue(g *group) {
 		s.install(g)
 		return
 	}
-	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Health.TimeKnown() || s.feeder.Refusal(g.Replica) != nil {
+	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Time.Known() || s.feeder.Refusal(g.Replica) != nil {
 		return
 	}
 	g.dueInDoubt = s.doubtOf(g) != ""
@@ -174,7 +174,7 @@ func (s *Server) runDue(g *group) {
 	if why != nil {
 		return
 	}
-	now := s.Health.Time().UnixMilli()
+	now := s.Time.Now().UnixMilli()
 	timers := d.Expire(now)
 	d.Cause.Method = state.ExpireMethod
 	if d.Header.Bytes != g.Header.Bytes {

@@ -11,7 +11,7 @@ import (
 
 // mayFitAfterExpiry reports whether a draft that is too large may fit once the keys that have ended are removed.
 func (s *Server) mayFitAfterExpiry(d *state.Draft, excess int64) bool {
-	return state.MayFree(d, s.Health.Time().UnixMilli(), excess) && !mutant.On("ended keys fill a group")
+	return state.MayFree(d, s.Time.Now().UnixMilli(), excess) && !mutant.On("ended keys fill a group")
 }
 
 func (s *Server) putOffForExpiry(g *group, c *route.Call, job *invoke.Job) {

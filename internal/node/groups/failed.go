@@ -38,7 +38,7 @@ func (s *Server) review(g *group, c *route.Call) {
 		}
 	}
 	named := func(f state.Failed) bool { return len(review.IDs) == 0 || slices.Contains(review.IDs, f.ID) }
-	d, now := g.admitted(changeKeys), s.Health.Time().UnixMilli()
+	d, now := g.admitted(changeKeys), s.Time.Now().UnixMilli()
 	if !s.Invoker.Outdated(g.Group, &g.Header) {
 		d.OweHooks(nil) // an earlier release may have listed a failed migration that is no longer owed
 	}
@@ -84,7 +84,7 @@ func (s *Server) goOnRetrying(g *group, rest *state.Retrying) {
 			case !ok:
 				s.goOnRetrying(g, rest)
 			default:
-				d.RetrySlice(rest, s.Health.Time().UnixMilli())
+				d.RetrySlice(rest, s.Time.Now().UnixMilli())
 				s.write(g, d, promptly)
 			}
 		})

@@ -24,7 +24,7 @@ func (s *Server) freshnessFor(g *group, c *route.Call, job *invoke.Job) core.Fre
 	case g.Header.Level == call.Causal:
 		return s.causalFreshness(g, c, job)
 	case boundedRead && !job.MeetsEnds && (!c.Latest && !behind || mutant.On("a deposed owner refuses a repeat")):
-		return core.Freshness(s.Health.MaxAge(job.Bound, c.Sent))
+		return core.Freshness(s.Time.MaxAge(job.Bound, c.Sent))
 	}
 	return core.Linearizable
 }

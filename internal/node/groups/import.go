@@ -44,7 +44,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		d.NoteImport()
 	}
 	part.SortOutMail(g.Group, &g.Header, g.Keys())
-	if err := d.Import(part, c.FunctionVersion, s.Health.Time().UnixMilli()); err != nil {
+	if err := d.Import(part, c.FunctionVersion, s.Time.Now().UnixMilli()); err != nil {
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%v", err))
 		return
 	}
@@ -98,7 +98,7 @@ func (s *Server) install(g *group) {
 	if why != nil {
 		return
 	}
-	d.Install(s.Health.Time().UnixMilli())
+	d.Install(s.Time.Now().UnixMilli())
 	s.write(g, d, func(ok bool) {
 		if ok && g.Owns() {
 			s.install(g)

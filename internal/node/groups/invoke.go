@@ -153,7 +153,7 @@ func (s *Server) dropRun(g *group, c *route.Call, job *invoke.Job) {
 
 // stage turns a run's effects into a draft, and commits nothing.
 func (s *Server) stage(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) (draft, verdict) {
-	d, now := g.admitted(changeKeys), s.Health.Time().UnixMilli()
+	d, now := g.admitted(changeKeys), s.Time.Now().UnixMilli()
 	s.feeder.Leap(g.Replica, d.Draft)
 	s.triggerOf(g, c).spend(d, c, job)
 	if outcome.Observed != 0 {

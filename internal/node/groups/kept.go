@@ -57,7 +57,7 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 				s.Router.Answer(c, &route.Answer{Err: outcome.Err})
 				return
 			}
-			d, now := g.draftRetry(w), s.Health.Time().UnixMilli()
+			d, now := g.draftRetry(w), s.Time.Now().UnixMilli()
 			run := &state.Write{ID: w.ID, Effects: outcome.Effects, Record: w.Record, Run: state.Run{Method: w.Run.Method, Caller: w.Run.Caller, Now: job.Now.UnixMilli()}}
 			run.Record.Node, run.Record.Epoch, run.Record.FunctionVersion, run.Record.Result = s.Self, g.Header.Epoch, job.Version, outcome.Result
 			if d.Merge(run, now); outcome.Observed != 0 {
@@ -76,7 +76,7 @@ func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
 		return
 	}
 	d := g.draftRetry(&k.Write)
-	d.Merge(&k.Write, s.Health.Time().UnixMilli())
+	d.Merge(&k.Write, s.Time.Now().UnixMilli())
 	s.endRetry(g, c, k, d, nil)
 }
 
@@ -84,7 +84,7 @@ func (s *Server) retryEffects(g *group, c *route.Call, k *state.Kept) {
 func (s *Server) endRetry(g *group, c *route.Call, k *state.Kept, d draft, err *call.Error) {
 	if err != nil {
 		d = g.admitted(changeKeys)
-		s.logKept(g, &k.Write, d.KeepAgain(k, failures.Cause(err), s.VersionOf(g.Group), s.Health.Time().UnixMilli()))
+		s.logKept(g, &k.Write, d.KeepAgain(k, failures.Cause(err), s.VersionOf(g.Group), s.Time.Now().UnixMilli()))
 	} else {
 		d.Unkeep(k)
 	}

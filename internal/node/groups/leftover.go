@@ -26,7 +26,7 @@ func (s *Server) push(g *group, c *route.Call, p *leftover.Push) {
 	if v := s.admit(g, c, changeKeys); v == stop {
 		return
 	}
-	d, now := g.admitted(changeKeys), g.Header.Now(s.Health.Time().UnixMilli())
+	d, now := g.admitted(changeKeys), g.Header.Now(s.Time.Now().UnixMilli())
 	stream, open := state.StreamByID(d, p.Stream)
 	if open = open && stream.Nonce == p.Nonce; open {
 		open = s.merge(g, d.Draft, &stream, p, now)

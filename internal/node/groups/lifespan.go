@@ -41,7 +41,7 @@ func (s *Server) planEnd(g *group, d *state.Draft) {
 	if known {
 		s.noteLife(g, d, versions)
 	}
-	now := s.Health.Time().UnixMilli()
+	now := s.Time.Now().UnixMilli()
 	end, mortal := endOf(g.Group, &d.Header, d, versions)
 	switch {
 	case !mortal:
@@ -75,8 +75,8 @@ func (s *Server) noteLife(g *group, d *state.Draft, versions []function.Deployme
 	} else if !found || g.running { // a slow write would have to run again if a key changed beside it
 		return
 	}
-	if life.Began == 0 && s.Health.TimeKnown() { // or else it is dated at a wake, soon
-		life.Began = s.Health.Time().UnixMilli()
+	if life.Began == 0 && s.Time.Known() { // or else it is dated at a wake, soon
+		life.Began = s.Time.Now().UnixMilli()
 	}
 	if life != was || !found {
 		d.SetLife(life)
@@ -141,22 +141,22 @@ func (s *Server) lasts(g *group) (lasting, mortal bool) {
 
 func (s *Server) isOverdue(g *group) bool {
 	versions, _ := s.spans(g, &g.Header)
-	if versions == nil || !s.Health.TimeKnown() {
+	if versions == nil || !s.Time.Known() {
 		return false
 	}
 	end, mortal := endOf(g.Group, &g.Header, g.Keys(), versions)
-	return mortal && end != 0 && end <= s.Health.Time().UnixMilli()
+	return mortal && end != 0 && end <= s.Time.Now().UnixMilli()
 }
 
 func (s *Server) mayEnd(g *group) bool { return s.isDone(g) && state.RemainsFit(g.Keys()) }
 
 func (s *Server) isDone(g *group) bool {
-	return s.isOverdue(g) && (!state.HasWork(&g.Header, g.Keys(), s.Health.Time().UnixMilli()) || mutant.On("a group ends with work left"))
+	return s.isOverdue(g) && (!state.HasWork(&g.Header, g.Keys(), s.Time.Now().UnixMilli()) || mutant.On("a group ends with work left"))
 }
 
 // isAboutToEnd reports whether a group's end waits only for its messages to arrive, or for the root's word. A tick might send another message.
 func (s *Server) isAboutToEnd(g *group) bool {
-	return s.isOverdue(g) && (g.ending || state.HasMessages(g.Keys())) && !state.HasWorkBesidesMessages(&g.Header, g.Keys(), s.Health.Time().UnixMilli())
+	return s.isOverdue(g) && (g.ending || state.HasMessages(g.Keys())) && !state.HasWorkBesidesMessages(&g.Header, g.Keys(), s.Time.Now().UnixMilli())
 }
 
 // endIfDue makes a call of it, since it may have to wait for a slow write.

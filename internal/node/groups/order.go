@@ -76,7 +76,7 @@ func givenUp() *call.Error { return call.Errorf(call.Timeout, "the write was giv
 
 // fence refuses a call for good, so that the next of its client can run. Observed is as in a function.Outcome.
 func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64) {
-	d, now := g.admitted(changeKeys), s.Health.Time().UnixMilli()
+	d, now := g.admitted(changeKeys), s.Time.Now().UnixMilli()
 	if observed != 0 {
 		d.Reach(observed, now)
 	}
@@ -88,7 +88,7 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64)
 // addStops puts a write's Stops into a draft.
 func (s *Server) addStops(d draft, c *route.Call) {
 	if len(c.Order.Stops) > 0 && !mutant.On("a write stops nothing") {
-		d.Stop(c.Order.Stops, c.Player(), s.Health.Time().UnixMilli())
+		d.Stop(c.Order.Stops, c.Player(), s.Time.Now().UnixMilli())
 		c.Path |= call.Stopped
 	}
 }

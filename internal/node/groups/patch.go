@@ -35,9 +35,9 @@ func (s *Server) patch(g *group, c *route.Call, p *state.Patch) {
 	d := g.admitted(changeKeys)
 	s.feeder.Leap(g.Replica, d.Draft)
 	patched := service.Patched{Version: d.Header.Version + 1}
-	patched.Set, patched.Deleted = d.Patch(p, s.Health.Time().UnixMilli())
+	patched.Set, patched.Deleted = d.Patch(p, s.Time.Now().UnixMilli())
 	if prefix := s.Invoker.LocalKeys(g.Group, s.writerAfter(g, p)); prefix != "" && g.Header.Level == call.Causal && !mutant.On("a patch stamps nothing") {
-		d.StampChanges(prefix, s.Health.Time().UnixMilli())
+		d.StampChanges(prefix, s.Time.Now().UnixMilli())
 	}
 	if err := invoke.CheckSize(g.Group, &g.Header, &d.Header); err != nil {
 		s.Router.Answer(c, route.Refusal(call.TooLarge, "%s", err.Detail))

@@ -72,7 +72,7 @@ func (s *Server) beginShedding(g *group) {
 	if why != nil || !g.QuorumInReach() {
 		return
 	}
-	if planned := d.ShedCounts(s.Health.Time().UnixMilli()); planned {
+	if planned := d.ShedCounts(s.Time.Now().UnixMilli()); planned {
 		s.write(g, d, nil)
 	}
 }

@@ -24,10 +24,10 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	if request.Prefix == "" {
 		return goOn
 	}
-	now, doubt := s.Health.Time().UnixMilli(), s.Health.TimeDoubt()
+	now, doubt := s.Time.Now().UnixMilli(), s.Time.Doubt()
 	if doubt != "" {
 		now = 0 // a raised stamp needs no date, and a wrong one would lock its key
-	} else if s.Health.Generation() > 0 && !mutant.On("a stamp stays ahead after a jump") {
+	} else if s.Time.Generation() > 0 && !mutant.On("a stamp stays ahead after a jump") {
 		d.ForgiveJump(&request, run.Effects, s.Invoker.LatestID())
 	}
 	switch err := request.Stamp(d, run, now, s.Invoker.LatestID()); {

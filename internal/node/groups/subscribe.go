@@ -26,7 +26,7 @@ func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
 	if mutant.On("proof without confirmation") {
 		sub.Freshness = time.Duration(core.Committed)
 	} else if g.Header.Level == call.Bounded {
-		sub.Freshness = s.Health.MaxAge(sub.Freshness, c.Sent)
+		sub.Freshness = s.Time.MaxAge(sub.Freshness, c.Sent)
 	}
 	read := g.Read
 	if c.Lazy {

@@ -9,11 +9,11 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/sweep"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/keyspace"
-	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -22,7 +22,7 @@ import (
 
 // timeOf is the time at which a group's next call runs.
 func (s *Server) timeOf(g *group) time.Time {
-	clock := s.Health.Time()
+	clock := s.Time.Now()
 	now := clock
 	// A read comes before the slow write that it doesn't see, so it can't have a later time.
 	if g.running && g.Header.Level != call.Causal && g.runningAt.Before(now) && !mutant.On("a read's time passes that of a slow write") {
@@ -41,18 +41,18 @@ type clockDoubt struct {
 	dueInDoubt   bool // its due work waits for the outcome
 }
 
-const groupIsAhead liveness.Doubt = "the group has seen a later time; if that was wrong, run `tagalong time accept --back`"
+const groupIsAhead clustertime.Doubt = "the group has seen a later time; if that was wrong, run `tagalong time accept --back`"
 
 // doubtOf says why a group's own time keeps it from going by this node's. It goes back only if an operator has since accepted a jump.
-func (s *Server) doubtOf(g *group) liveness.Doubt {
+func (s *Server) doubtOf(g *group) clustertime.Doubt {
 	h := &g.Header
 	if h.Time == 0 || h.Level == call.Causal || g.Group.System() {
 		return ""
 	}
 	if h.TimeEra > s.timeEra() && !mutant.On("a node that has missed a jump serves the groups that have made it") {
-		return liveness.Unchecked
+		return clustertime.Unchecked
 	}
-	if !h.Ahead(s.Health.Time().UnixMilli()) {
+	if !h.Ahead(s.Time.Now().UnixMilli()) {
 		return ""
 	}
 	if h.TimeEra == s.timeEra() && h.TimeEra != lastEra && !mutant.On("a group goes back with no operator") {
@@ -60,7 +60,7 @@ func (s *Server) doubtOf(g *group) liveness.Doubt {
 	}
 	// If it names no era, its last owner may only have heard of a jump ahead sooner.
 	if !s.nobodyKeeps(g) {
-		return liveness.Unchecked
+		return clustertime.Unchecked
 	}
 	return ""
 }
@@ -70,11 +70,11 @@ func (s *Server) nobodyKeeps(g *group) bool {
 	if g.doubtedTime != g.Header.Time {
 		g.doubtedTime, g.doubtedSince = g.Header.Time, s.Now()
 	}
-	return s.Health.NobodyKeeps(time.UnixMilli(g.Header.LeastClock()), g.doubtedSince)
+	return s.Time.NobodyKeeps(time.UnixMilli(g.Header.LeastClock()), g.doubtedSince)
 }
 
 // timeEra stops at the last that a header can name.
-func (s *Server) timeEra() uint16 { return uint16(min(s.Health.Generation(), lastEra-1)) + 1 }
+func (s *Server) timeEra() uint16 { return uint16(min(s.Time.Generation(), lastEra-1)) + 1 }
 
 const lastEra = math.MaxUint16
 
@@ -82,7 +82,7 @@ const lastEra = math.MaxUint16
 func (s *Server) stampTime(g *group, d *state.Draft) {
 	switch {
 	case d.Header.Time == g.Header.Time:
-	case !d.Reached && (!s.Health.TimeKnown() || g.Header.TimeEra > s.timeEra()):
+	case !d.Reached && (!s.Time.Known() || g.Header.TimeEra > s.timeEra()):
 		d.Header.Time = g.Header.Time
 	default:
 		d.Header.TimeEra = s.timeEra()
@@ -91,11 +91,11 @@ func (s *Server) stampTime(g *group, d *state.Draft) {
 
 // awaitTime is the invoker's check of the time, for a call that stores a date with no run.
 func (s *Server) awaitTime(g *group, c *route.Call) verdict {
-	if doubt := cmp.Or(s.Health.TimeDoubt(), s.doubtOf(g)); doubt != "" {
+	if doubt := cmp.Or(s.Time.Doubt(), s.doubtOf(g)); doubt != "" {
 		s.Router.Answer(c, s.Invoker.Untimely(doubt))
 		return stop
 	}
-	if !s.Health.BorneOut(c.Entry, c.Sent, c.Arrived) {
+	if !s.Time.BorneOut(c.Entry, c.Sent, c.Arrived) {
 		s.wait(g, c, forClock)
 		return stop
 	}
@@ -116,9 +116,9 @@ func dated(serve operation) operation {
 // besideEnds is for those whose writes depend on which keys have ended. A group that has seen a later time is a sign that this node was frozen.
 func besideEnds(serve operation) operation {
 	return func(s *Server, g *group, c *route.Call) {
-		if g.Header.Ahead(s.Health.Time().UnixMilli()) && !s.nobodyKeeps(g) {
+		if g.Header.Ahead(s.Time.Now().UnixMilli()) && !s.nobodyKeeps(g) {
 			s.wait(g, c, forClock)
-		} else if s.Health.TimeKnown() || !s.Health.MayHavePassed(g.Header.Wake) {
+		} else if s.Time.Known() || !s.Time.MayHavePassed(g.Header.Wake) {
 			serve(s, g, c)
 		} else if v := s.awaitTime(g, c); v == goOn {
 			serve(s, g, c)
@@ -146,7 +146,7 @@ func (s *Server) try(g *group, job *invoke.Job) (function.Outcome, bool) {
 
 // keepTime stores the time that a run without effects has observed, so that its answer holds at any later owner.
 func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int64) verdict {
-	clock := s.Health.Time().UnixMilli()
+	clock := s.Time.Now().UnixMilli()
 	linearizable := g.Header.Level == call.Strict || g.Header.Level == call.Bounded && job.Write
 	// The sites that this session goes on to must find the same keys ended.
 	showsEnds := g.Header.Level == call.Causal && job.MeetsEnds && g.QuorumInReach() && !mutant.On("a causal owner ends a key by its clock alone")
@@ -191,14 +191,14 @@ func (s *Server) noteTime(r *core.Replica) {
 	if r.Header.Wake == 0 || r.Header.Time == 0 {
 		return
 	}
-	if now := s.Health.Time().UnixMilli(); now > s.rewinder.latest+state.ClockSlack {
+	if now := s.Time.Now().UnixMilli(); now > s.rewinder.latest+state.ClockSlack {
 		s.setLatest(now)
 	}
 }
 
 func (s *Server) tickRewinder() {
-	now := s.Health.Time().UnixMilli()
-	if s.rewinder.rewinding || now >= s.rewinder.latest-state.ClockSlack || !s.Health.TimeKnown() {
+	now := s.Time.Now().UnixMilli()
+	if s.rewinder.rewinding || now >= s.rewinder.latest-state.ClockSlack || !s.Time.Known() {
 		return
 	}
 	s.rewinder.rewinding = true

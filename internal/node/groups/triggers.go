@@ -79,7 +79,7 @@ func (s requestTrigger) spend(d draft, c *route.Call, _ *invoke.Job) { s.addStop
 
 func (s requestTrigger) finish(g *group, c *route.Call, d draft, job *invoke.Job, result []byte) {
 	if c.ID != "" {
-		d.Forget(s.Health.Time().UnixMilli())
+		d.Forget(s.Time.Now().UnixMilli())
 		d.Record(c.ID, state.Record{
 			Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Result: result,
 			Node: s.Self, Epoch: d.Header.Epoch, Version: d.Header.Version, FunctionVersion: job.Version,
@@ -106,7 +106,7 @@ func (s requestTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome f
 type messageTrigger struct{ *Server }
 
 func (s messageTrigger) screen(g *group, c *route.Call, _ time.Time) verdict {
-	if state.MessagesHeld(g.Keys(), s.Health.Time().UnixMilli()) { // the sender's next wake sends it again
+	if state.MessagesHeld(g.Keys(), s.Time.Now().UnixMilli()) { // the sender's next wake sends it again
 		s.Router.Answer(c, route.Refusal(call.Overloaded, "the messages of %q are held", g.Group))
 		return stop
 	}
@@ -130,7 +130,7 @@ func (s messageTrigger) checkSpent(g *group, c *route.Call, job *invoke.Job) ver
 func (s messageTrigger) checkRun(g *group, c *route.Call) verdict { return s.checkFeed(g, c) }
 
 func (s messageTrigger) spend(d draft, c *route.Call, _ *invoke.Job) {
-	d.FixOutcome(state.Group(c.Caller.ID), c.OutboxMessage.Number, false, s.Health.Time().UnixMilli())
+	d.FixOutcome(state.Group(c.Caller.ID), c.OutboxMessage.Number, false, s.Time.Now().UnixMilli())
 }
 
 func (s messageTrigger) finish(g *group, c *route.Call, d draft, _ *invoke.Job, _ []byte) {
@@ -145,7 +145,7 @@ func (s messageTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome f
 func (s messageTrigger) bounce(g *group, c *route.Call, bounce *state.Bounce) {
 	d := g.admitted(changeKeys)
 	if !mutant.On("bounce is not recorded") {
-		d.FixBounce(state.Group(c.Caller.ID), c.OutboxMessage.Number, bounce, s.Health.Time().UnixMilli())
+		d.FixBounce(state.Group(c.Caller.ID), c.OutboxMessage.Number, bounce, s.Time.Now().UnixMilli())
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Result = outcomeOf(c, bounce) })
 }
@@ -181,7 +181,7 @@ func (s timerTrigger) finish(g *group, c *route.Call, d draft, job *invoke.Job, 
 func (s timerTrigger) fail(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome) {
 	d := g.admitted(changeKeys)
 	timer, _ := state.TimerNamed(d, c.Caller.ID)
-	failure := d.FailTimer(timer, failures.Cause(outcome.Err), job.Deployed, s.Health.Time().UnixMilli())
+	failure := d.FailTimer(timer, failures.Cause(outcome.Err), job.Deployed, s.Time.Now().UnixMilli())
 	s.Failures.Report(g.Group, timer.Method, fmt.Sprintf("the timer %q", timer.Name), failure)
 	s.commit(g, c, d, nil)
 	if job.Deployed < s.VersionOf(g.Group) {

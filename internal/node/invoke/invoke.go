@@ -8,8 +8,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/index"
-	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/route"
@@ -55,7 +55,7 @@ type Job struct {
 	Alone bool
 
 	// Doubt, unless empty, says why Now may be wrong, whatever the node knows when the run ends.
-	Doubt liveness.Doubt
+	Doubt clustertime.Doubt
 	// Dropped, unless nil, answers a run that needed the time in vain. That says nothing of the call.
 	Dropped *route.Answer
 	// Unwitnessed says that a write was dropped only for now. Its call should be marked Dated, and wait while it AwaitsWitnesses.
@@ -77,7 +77,7 @@ type Job struct {
 
 // Ended is the time at the end of a job's run, less any step forward that the clock took during it.
 func (iv *Invoker) Ended(job *Job) time.Time {
-	now := iv.Health.Time()
+	now := iv.Time.Now()
 	if steady := job.Now.Add(iv.Now() - job.began); !job.Now.IsZero() && steady.Before(now) {
 		return steady
 	}
@@ -186,11 +186,11 @@ func (iv *Invoker) Release(job *Job) { *job, iv.spare = Job{}, job }
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	iv.Runs++
 	if job.Now.IsZero() {
-		job.Now = iv.Health.Time()
+		job.Now = iv.Time.Now()
 	}
 	job.State, job.Seed = &job.values, iv.Rand.Uint64()
 	job.values = state.Values{Keys: keys, Now: job.Now.UnixMilli()}
-	job.began, job.generation = iv.Now(), iv.Health.Generation()
+	job.began, job.generation = iv.Now(), iv.Time.Generation()
 	if job.native != nil {
 		iv.NativeRuns++
 		outcome := job.native(&job.Invocation)

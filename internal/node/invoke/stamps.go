@@ -27,5 +27,5 @@ func (iv *Invoker) RequestOf(c *route.Call, job *Job) state.Request {
 
 // LatestID is the latest date that an ID may have now, if it is to stamp a key. While the time lags, a caller may go by the clocks.
 func (iv *Invoker) LatestID() int64 {
-	return iv.Health.Time().Add(mutant.Zero("a right clock's ID is too far ahead of a time that lags", iv.Health.Lag())).UnixMilli() + state.MaxStampLead
+	return iv.Time.Now().Add(mutant.Zero("a right clock's ID is too far ahead of a time that lags", iv.Time.Lag())).UnixMilli() + state.MaxStampLead
 }

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
-	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -34,23 +34,23 @@ type timing struct {
 	held       *function.Outcome // of a run within the turn that awaits witnesses
 }
 
-const callerIsAhead liveness.Doubt = "it is cut off, and the caller's time is over 10 s ahead of its own"
+const callerIsAhead clustertime.Doubt = "it is cut off, and the caller's time is over 10 s ahead of its own"
 
 // Untimely answers a call that needs the time at a node that doubts it.
-func (iv *Invoker) Untimely(doubt liveness.Doubt) *route.Answer {
+func (iv *Invoker) Untimely(doubt clustertime.Doubt) *route.Answer {
 	a := route.NotNow(call.NoQuorum, "the call needs the time, and %s can't tell it: %s", iv.Links.Name(iv.Self), doubt)
-	if doubt == liveness.NeedsOperator {
+	if doubt == clustertime.NeedsOperator {
 		a.Outcome = route.Final
 	}
 	return a
 }
 
 // timeDoubt says why the node's time won't do for a job just now, if it won't.
-func (iv *Invoker) timeDoubt(job *Job) liveness.Doubt {
+func (iv *Invoker) timeDoubt(job *Job) clustertime.Doubt {
 	if job.Alone {
-		return iv.Health.TimeDoubtAlone()
+		return iv.Time.DoubtAlone()
 	}
-	return iv.Health.TimeDoubt()
+	return iv.Time.Doubt()
 }
 
 // gate drops an outcome if it must, and then sets the job's Dropped. It reports false if it can't tell yet.
@@ -63,28 +63,28 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 		return true
 	}
 	doubt := cmp.Or(iv.timeDoubt(job), job.Doubt)
-	if job.generation != iv.Health.Generation() && !mutant.On("a run outlasts an accepted jump") {
-		doubt = cmp.Or(doubt, liveness.Unchecked)
+	if job.generation != iv.Time.Generation() && !mutant.On("a run outlasts an accepted jump") {
+		doubt = cmp.Or(doubt, clustertime.Unchecked)
 	}
 	switch {
 	case doubt != "":
-		if !observed && !iv.Health.MayHavePassed(job.wake) {
+		if !observed && !iv.Time.MayHavePassed(job.wake) {
 			return true
 		}
 	case !observed && !job.beginsLife():
 		return true
-	case job.Write && iv.Health.Time().Round(0).Sub(job.Now)-(iv.Now()-job.began) > leap && !mutant.On("a run outlasts a leap of the time"):
-		doubt = liveness.Unchecked
+	case job.Write && iv.Time.Now().Round(0).Sub(job.Now)-(iv.Now()-job.began) > leap && !mutant.On("a run outlasts a leap of the time"):
+		doubt = clustertime.Unchecked
 	case iv.witnessed(job):
 		return true
-	case !iv.Health.LacksWitnesses(job.arrived):
+	case !iv.Time.LacksWitnesses(job.arrived):
 		if !job.yields || !job.Write || mutant.On("a write keeps its group's turn while it awaits witnesses") {
 			return false
 		}
-		doubt, job.Unwitnessed = liveness.Unchecked, true
+		doubt, job.Unwitnessed = clustertime.Unchecked, true
 	case !job.Alone:
-		doubt = liveness.Unchecked
-	case iv.Health.FarAhead(job.sent, job.arrived) && !mutant.On("a cut-off site goes on however far its caller is ahead"):
+		doubt = clustertime.Unchecked
+	case iv.Time.FarAhead(job.sent, job.arrived) && !mutant.On("a cut-off site goes on however far its caller is ahead"):
 		doubt = callerIsAhead
 	default: // a site that is cut off goes on
 		return true
@@ -100,14 +100,14 @@ func (job *Job) beginsLife() bool {
 
 // witnessed needs no peers for a read, unless its caller is ahead: it stores no end. A cut-off site may have none, and makes do with its caller.
 func (iv *Invoker) witnessed(job *Job) bool {
-	caller := iv.Health.CompareClock(job.sent, job.arrived)
-	return caller <= 0 && !job.Write || caller == 0 && job.Alone || iv.Health.BorneOut(job.entry, job.sent, job.arrived) ||
+	caller := iv.Time.CompareClock(job.sent, job.arrived)
+	return caller <= 0 && !job.Write || caller == 0 && job.Alone || iv.Time.BorneOut(job.entry, job.sent, job.arrived) ||
 		mutant.On("a run needs no witness of its time")
 }
 
 // AwaitsWitnesses reports whether it is too soon to run a write again that was Unwitnessed.
 func (iv *Invoker) AwaitsWitnesses(c *route.Call) bool {
-	return c.Dated && !iv.Health.BorneOut(c.Entry, c.Sent, c.Arrived) && !iv.Health.LacksWitnesses(c.Arrived)
+	return c.Dated && !iv.Time.BorneOut(c.Entry, c.Sent, c.Arrived) && !iv.Time.LacksWitnesses(c.Arrived)
 }
 
 // Follows reports whether a client has ordered a call after another.

@@ -42,7 +42,7 @@ func (l *Lane) openDoor(limits Limits) {
 func (d *door) Now() time.Duration { return d.lane.Now() }
 
 // Time implements intake.Node.
-func (d *door) Time() time.Time { return d.lane.Health.Time() }
+func (d *door) Time() time.Time { return d.lane.Time.Now() }
 
 // Settle implements intake.Node.
 func (d *door) Settle() {

@@ -89,17 +89,17 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	if req.ID != "" {
 		c.ID = state.ParseRequestID(req.ID)
 	} else {
-		c.ID = state.NewRequestID(l.Health.Time().UnixMilli(), l.Rand)
+		c.ID = state.NewRequestID(l.Time.Now().UnixMilli(), l.Rand)
 	}
 	c.Causal.Raise = req.Raise && req.Caller.Kind != call.Player && l.Links.Version() >= version.Fourth
 	// A later version of the function may have run a read's ID as a write.
 	c.UsedID = req.Resumed || req.ID != "" && !req.FreshID
 	// All of this node's clocks may have stood still, and only a caller's that doesn't lag would show that.
-	caller := l.Health.CompareClock(req.Sent.UnixMilli(), began)
+	caller := l.Time.CompareClock(req.Sent.UnixMilli(), began)
 	lags := caller < 0 && !mutant.On("a caller's clock counts however it lags")
 	// A write that carries a time has this node as its witness.
-	if !writes || caller > 0 || !lags && (l.Health.TimeDoubtAlone() == "" || mutant.On("an entry in doubt is a witness")) {
-		c.Sent = max(req.Sent.UnixMilli(), l.Health.Time().UnixMilli())
+	if !writes || caller > 0 || !lags && (l.Time.DoubtAlone() == "" || mutant.On("an entry in doubt is a witness")) {
+		c.Sent = max(req.Sent.UnixMilli(), l.Time.Now().UnixMilli())
 	}
 	lags = lags && !req.Sent.IsZero() && (!req.Watch || req.After == 0) // a watch keeps the time of its first read
 	c.Latest = c.UsedID || !writes && (lags || req.Sent.IsZero() && !mutant.On("a read with no time trusts the node's clock"))

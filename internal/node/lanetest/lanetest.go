@@ -55,7 +55,7 @@ func WithLanes(t *testing.T, lanes int) *Node {
 	}
 	n.Mesh, n.View, n.world = m, *n.Views[0], w
 	n.Planner = placement.NewPlanner(placement.Static, m.Self, mesh.Network{Links: m.Links, Detector: m.Health})
-	m.Health.Geography, m.Health.OnVerdict = n.Planner, func(member.ID, bool) {}
+	m.Health.Geography, m.Time.Geography, m.Health.OnVerdict = n.Planner, n.Planner, func(member.ID, bool) {}
 	m.Guard.Incarnation, m.Guard.ShortcutWrites = 1, func(member.ID) []rollback.UnconfirmedWrite { return nil }
 	n.View.Links.Overtaken = n.run
 	m.Links.Learn("b", "")

@@ -1,4 +1,4 @@
-// Package liveness judges which peers are up, how slow they are, and what time it is.
+// Package liveness judges which peers are up, and how slow they are. Its probes also carry the cluster's time.
 // Its verdicts only steer, and may be wrong.
 package liveness
 
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/turn"
 )
@@ -28,12 +29,6 @@ type Detector struct {
 	Regional  bool
 	Geography Geography
 	OnVerdict func(peer member.ID, up bool)
-	// OnWitness hears that View.BorneOut may have changed.
-	OnWitness func()
-	// AcceptsJumps has the clocks believed after a stop of any length.
-	AcceptsJumps bool
-	// Draining reports whether a node is being emptied, or has been.
-	Draining func(member.ID) bool
 	// Partner reports whether a peer is worth measuring though it is no neighbour.
 	Partner func(member.ID) bool
 	// Allowance is the time that the most urgent function's calls have. Zero stands for the usual.
@@ -43,9 +38,9 @@ type Detector struct {
 
 	turns *turn.Turns
 	links *frames.Links
+	time  *clustertime.Keeper
 	self  member.ID
 	health
-	clock
 	peers frames.Peers[peer]
 }
 
@@ -58,20 +53,17 @@ type peer struct {
 }
 
 // New starts to watch. The caller sets the Geography and the callbacks before the turn ends.
-func New(t *turn.Turns, links *frames.Links) *Detector {
-	d := &Detector{turns: t, links: links, self: links.Self, OnWitness: func() {}, Draining: func(member.ID) bool { return false }}
+func New(t *turn.Turns, links *frames.Links, keeper *clustertime.Keeper) *Detector {
+	d := &Detector{turns: t, links: links, time: keeper, self: links.Self}
 	d.ByCause = Tally{map[string]uint64{}, map[string]uint64{}}
 	d.peers.New = func(id member.ID) *peer { return &peer{id: id} }
 	d.startHealth()
-	d.openClock()
 	frames.Handle(d.links.Inbox, d.onGoodbye)
 	return d
 }
 
-// Tick does the timed work, and reports whether lazy work is now due.
-func (d *Detector) Tick() (lazyDue bool) {
-	d.tickHealth()
-	d.tickClock()
+// LazyDue reports whether lazy work is due at this tick.
+func (d *Detector) LazyDue() bool {
 	return d.ticks%uint64(turn.LazyDelay/turn.Tick) == 0 || d.Resting()
 }
 

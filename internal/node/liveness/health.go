@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
@@ -81,27 +81,27 @@ type liveness struct {
 type ping struct {
 	sent time.Duration
 	// A peer that has long been silent is told the time, since it may have been frozen (version 7).
-	telling
+	clustertime.Telling
 }
 
 func (*ping) Kind() wire.Kind { return wire.Ping }
 func (p *ping) Code(c *wire.Coder) {
-	if wire.Int(c, &p.sent); wire.More(c, p.sure) {
-		p.telling.Code(c)
+	if wire.Int(c, &p.sent); wire.More(c, p.Sure()) {
+		p.Telling.Code(c)
 	}
 }
 
 type pong struct {
 	sent time.Duration
 	cold bool // see Mesh.Cold
-	telling
+	clustertime.Telling
 }
 
 func (*pong) Kind() wire.Kind { return wire.Pong }
 func (p *pong) Code(c *wire.Coder) {
 	wire.Int(c, &p.sent)
 	wire.Flags(c, &p.cold)
-	p.telling.Code(c)
+	p.Telling.Code(c)
 }
 
 func (d *Detector) startHealth() {
@@ -109,8 +109,9 @@ func (d *Detector) startHealth() {
 	d.lastHeard, d.announced = d.turns.Now(), true
 	d.backAt = d.turns.Now() - settling
 	frames.Handle(d.links.Inbox, func(from frames.Sender, p *ping) {
-		if d.overhearTime(from.ID, p.telling); d.DiskStall() == 0 && !d.PlaysDead {
-			d.links.Send(from.ID, &pong{p.sent, d.Cold, d.tellTime()})
+		d.time.Overhear(from.ID, p.Telling)
+		if d.DiskStall() == 0 && !d.PlaysDead {
+			d.links.Send(from.ID, &pong{p.sent, d.Cold, d.time.Tell()})
 		}
 	})
 	frames.Handle(d.links.Inbox, d.onPong)
@@ -227,6 +228,17 @@ func (d *Detector) Probe(id member.ID) {
 	}
 }
 
+// ProbeAtOnce is Probe, and asks again if the last question has already left.
+func (d *Detector) ProbeAtOnce(id member.ID) {
+	d.Probe(id)
+	if p := d.peer(id); p.pingedAt < d.turns.Now() {
+		d.ping(p)
+	}
+}
+
+// Ping asks a peer once, and begins no verdict.
+func (d *Detector) Ping(id member.ID) { d.links.Send(id, &ping{sent: d.turns.Now()}) }
+
 // check is Probe for a peer that has already been silent for long. Any frame from it makes this an ordinary probe again.
 func (d *Detector) check(p *peer, cause suspicion) {
 	if d.Probe(p.id); !p.probed || p.answer.at != 0 {
@@ -271,8 +283,8 @@ func (d *Detector) Judge() time.Duration {
 func (d *Detector) ping(p *peer) {
 	p.pingedAt = d.turns.Now()
 	probe := &ping{sent: p.pingedAt}
-	if p.down && p.pingedAt-p.changedAt > tolerance && !mutant.On("a probe of a silent peer tells no time") {
-		probe.telling = d.tellTime()
+	if p.down {
+		probe.Telling = d.time.TellSilent(p.pingedAt - p.changedAt)
 	}
 	d.links.Send(p.id, probe)
 }
@@ -282,9 +294,7 @@ func (d *Detector) heardFrom(p *peer) {
 	d.noteContact()
 	p.heard, p.warned, p.answer, d.lastHeard = now, false, deadline{}, now
 	if d.isolated {
-		if d.IsolatedFor() > driftsIn && !mutant.On("a node that was cut off trusts its time") {
-			d.checkTime()
-		}
+		d.time.BackInTouch(d.IsolatedFor())
 		d.isolated = false
 		d.cameBack(now)
 	}
@@ -302,7 +312,7 @@ func (d *Detector) onPong(from frames.Sender, reply *pong) {
 	took := now - reply.sent
 	timely := took >= 0 && took < lateLimit
 	if timely {
-		d.hearTime(p.id, reply.telling, reply.sent)
+		d.time.Hear(p.id, reply.Telling, reply.sent)
 	}
 	// Witnesses answer so often that the worst of their delays would put every verdict off.
 	if timely && reply.sent >= max(d.backAt, p.changedAt) && reply.sent <= p.pingedAt && !p.down {
@@ -349,7 +359,8 @@ func (d *Detector) cameBack(now time.Duration) {
 // Missed reports whether this node is cut off, or has returned from an outage in this very turn.
 func (d *Detector) Missed() bool { return d.isolated || d.backAt == d.turns.Now() }
 
-func (d *Detector) tickHealth() {
+// Tick does the timed work.
+func (d *Detector) Tick() {
 	now, due := d.turns.Now(), d.tickAt
 	late := now - due - d.turns.Pace
 	if late > LongAbsence {

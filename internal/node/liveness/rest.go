@@ -48,7 +48,7 @@ func (d *Detector) startRest() {
 
 // Resting reports whether the node has had no work for a while.
 func (d *Detector) Resting() bool {
-	return d.turns.Now()-d.workedAt > restAfter && d.ticks > startTicks && d.TimeKnown()
+	return d.turns.Now()-d.workedAt > restAfter && d.ticks > startTicks && d.time.Known()
 }
 
 // Unneeded is Resting, but for a node that has had no work only because it was away.
@@ -62,6 +62,9 @@ func (d *Detector) stir() {
 	}
 	d.workedAt = d.turns.Now()
 }
+
+// ExpectIdleSync keeps the next sync from passing for work.
+func (d *Detector) ExpectIdleSync() { d.syncs++ }
 
 // NextTick says when Tick is due. Calls is any count that rises as the node takes or runs users' calls.
 // The platform's own reads are no work, since regionals poll the root for ever.

@@ -36,29 +36,16 @@ type opinions interface {
 	Diverting(member.ID) bool
 	DivertedLately(member.ID) bool
 	Shunned(member.ID) bool
-
-	Generation() uint64
-	Lag() time.Duration
-	TimeKnown() bool
-	TimeDoubt() Doubt
-	TimeDoubtAlone() Doubt
-	AwaitsTime() bool
 }
 
 // A View is a lane's access to the Detector. What the lane suspects and measures waits here until it is merged.
 type View struct {
 	opinions
 	detector *Detector
-	pauses   pauses
-	reached  highWater
 	excused  time.Duration
 
-	probed, followed     []member.ID
-	answers              []answerTime
-	wantsPoll, urgesPoll bool
-	wantsWitnesses       bool
-	wantsNearest         bool
-	outvotedCaller       bool
+	probed, followed []member.ID
+	answers          []answerTime
 }
 
 type answerTime struct {
@@ -67,11 +54,7 @@ type answerTime struct {
 }
 
 // NewView makes a lane's view.
-func (d *Detector) NewView() *View {
-	v := &View{opinions: d, detector: d}
-	v.watchClocks()
-	return v
-}
+func (d *Detector) NewView() *View { return &View{opinions: d, detector: d} }
 
 // Merge acts on what a lane has found.
 func (d *Detector) Merge(v *View) {
@@ -88,19 +71,7 @@ func (d *Detector) Merge(v *View) {
 	for _, a := range v.answers {
 		d.noteAnswer(a.from, a.took)
 	}
-	if v.outvotedCaller {
-		v.outvotedCaller, d.witnesses.outvotedAt = false, d.turns.Now()
-	}
-	if v.wantsNearest {
-		v.wantsNearest = false
-		d.askNearest()
-	}
-	if v.wantsWitnesses {
-		v.wantsWitnesses = false
-		d.askWitnesses()
-	}
-	d.polls.wanted, d.polls.urgent = d.polls.wanted || v.wantsPoll, d.polls.urgent || v.urgesPoll
-	v.probed, v.followed, v.answers, v.wantsPoll, v.urgesPoll = v.probed[:0], v.followed[:0], v.answers[:0], false, false
+	v.probed, v.followed, v.answers = v.probed[:0], v.followed[:0], v.answers[:0]
 }
 
 // Probe has the node find out whether a peer is up.
@@ -112,12 +83,6 @@ func (v *View) Follow(id member.ID) { v.followed = append(v.followed, id) }
 // NoteAnswer hears how long a peer has kept a call waiting.
 func (v *View) NoteAnswer(id member.ID, took time.Duration) {
 	v.answers = append(v.answers, answerTime{id, took})
-}
-
-// Time is the cluster's time, as this node knows it.
-func (v *View) Time() time.Time {
-	d := v.detector
-	return d.raise(&v.reached, d.notBelow(d.reached, d.corrected(d.turns.Clock.Wall())))
 }
 
 // Regional reports whether this node is one.

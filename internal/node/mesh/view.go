@@ -7,7 +7,7 @@ import (
 
 // NewView makes a lane's view. The caller sets its port's Overtaken.
 func (m *Mesh) NewView() shared.View {
-	v := shared.View{Agenda: m.NewAgenda(), Self: m.Self, Links: m.Links.NewPort(), Health: m.Health.NewView(), Guard: m.Guard.NewView()}
+	v := shared.View{Agenda: m.NewAgenda(), Self: m.Self, Links: m.Links.NewPort(), Health: m.Health.NewView(), Time: m.Time.NewView(), Guard: m.Guard.NewView()}
 	v.Links.Admit = v.Guard.Admits
 	return v
 }
@@ -19,6 +19,7 @@ func (m *Mesh) Merge(views ...*shared.View) {
 	}
 	for _, v := range views {
 		m.Health.Merge(v.Health)
+		m.Time.Merge(v.Time)
 		m.Links.Merge(v.Links)
 		m.Turns.Merge(v.Agenda)
 	}

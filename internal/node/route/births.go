@@ -22,7 +22,7 @@ func (e *pendingCall) presumeNewborn() bool {
 		return false
 	}
 	first, at, _ := e.router.Places.FirstEntry(e.call.Group)
-	if first == nil || e.router.Health.Time().Sub(time.Unix(at, 0)).Abs() > youth {
+	if first == nil || e.router.Time.Now().Sub(time.Unix(at, 0)).Abs() > youth {
 		return false
 	}
 	if e.route = (session.Route{Voters: first.Nodes()}); e.mayBear() {

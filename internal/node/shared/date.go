@@ -4,5 +4,5 @@ import "tagalong/internal/session"
 
 // Date is the cluster's time, as a session token holds it.
 func (v *View) Date() session.Date {
-	return session.Date{Generation: v.Health.Generation(), Milli: v.Health.Time().UnixMilli()}
+	return session.Date{Generation: v.Time.Generation(), Milli: v.Time.Now().UnixMilli()}
 }

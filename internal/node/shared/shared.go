@@ -3,6 +3,7 @@ package shared
 
 import (
 	"tagalong/internal/member"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/rollback"
@@ -15,5 +16,6 @@ type View struct {
 	Self   member.ID
 	Links  *frames.Port
 	Health *liveness.View
+	Time   *clustertime.View
 	Guard  *rollback.View
 }

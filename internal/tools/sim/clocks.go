@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
-	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/clustertime"
 	"tagalong/internal/service"
 )
 
@@ -85,7 +85,7 @@ func (w *world) answerDoubts() {
 			if m.Kind != member.Regional || m.process == nil || ask(m.process, (*node.Node).SureOfTime) {
 				continue
 			}
-			if ask(m.process, (*node.Node).Status).TimeDoubt == string(liveness.NeedsOperator) {
+			if ask(m.process, (*node.Node).Status).TimeDoubt == string(clustertime.NeedsOperator) {
 				w.demand("accepting the clocks", (*node.Node).AcceptClocks)
 			}
 			return m.Name + " doubts its time"

@@ -6,7 +6,7 @@
 
 **Cause.** An even number of clocks has two in the middle. An edge took the earlier, and a regional its own. The slow half then looked like holdouts against a jump ahead, so the others followed it.
 
-**Fix.** Three rules, in `liveness/clock.go`.
+**Fix.** Three rules, in `clustertime/keeper.go`.
 
 | rule | without it |
 | --- | --- |

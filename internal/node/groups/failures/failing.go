@@ -105,7 +105,7 @@ func (f *List) Groups(from string, limit int) (groups []service.FailingGroup) {
 // Tick has the work that failed under an earlier version tried again.
 func (f *List) Tick() {
 	const checksAtOnce = 64
-	if !f.Health.TimeKnown() || f.Now() < f.checkAt || mutant.On("deploy retries nothing") {
+	if !f.Time.Known() || f.Now() < f.checkAt || mutant.On("deploy retries nothing") {
 		return
 	}
 	deployments := f.deployments
@@ -173,7 +173,7 @@ func (f *List) retryOutdated(name state.Group) {
 		found = outdated(failed)
 		return !found
 	})
-	if !found && !state.RetriesArePutOff(r.Keys(), f.Health.Time().UnixMilli()) {
+	if !found && !state.RetriesArePutOff(r.Keys(), f.Time.Now().UnixMilli()) {
 		return
 	}
 	f.checks++

@@ -40,7 +40,7 @@ func (b *backfill) tick(now time.Duration) {
 		}
 		b.begun, b.goOnAt = nil, now+shipEvery
 	}
-	if b.due && !b.sweeping && now >= b.dueAt && b.Health.TimeKnown() && !b.Health.Isolated() && !mutant.On("a feed waits for a group's next write") {
+	if b.due && !b.sweeping && now >= b.dueAt && b.Time.Known() && !b.Health.Isolated() && !mutant.On("a feed waits for a group's next write") {
 		b.due, b.sweeping = false, true
 		b.sweeper.Begin(b.pass())
 	}

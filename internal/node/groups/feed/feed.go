@@ -116,7 +116,7 @@ func (f *Feeder) Tick() {
 		f.shipAll()
 		f.noteShipping()
 	}
-	if f.afterStart != nil && f.Health.TimeKnown() && !f.Health.Isolated() {
+	if f.afterStart != nil && f.Time.Known() && !f.Health.Isolated() {
 		f.afterStart()
 		f.afterStart = nil
 	}

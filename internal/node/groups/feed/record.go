@@ -36,7 +36,7 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	if !feeds && *b == (state.Backlog{}) {
 		return
 	}
-	g, w := f.group(r), recording{f, d, f.Health.Time().UnixMilli()}
+	g, w := f.group(r), recording{f, d, f.Time.Now().UnixMilli()}
 	// The write that dropped some may have been lost, so a wake always looks.
 	if g.dropped < g.shipped || d.Cause.Method == state.ExpireMethod {
 		d.Dequeue(g.shipped)
@@ -112,7 +112,7 @@ func (f *Feeder) Leap(r *core.Replica, d *state.Draft) {
 // leap leaves alone a group that this cluster's feed already follows.
 func (f *Feeder) leap(d *state.Draft) {
 	if f.Catalog.Barrier() != 0 && !d.Header.Backlog.Whole && len(d.Steps) == 0 {
-		d.Leap(f.Health.Time().UnixMilli())
+		d.Leap(f.Time.Now().UnixMilli())
 	}
 }
 
@@ -209,7 +209,7 @@ func (f *Feeder) goOn(name state.Group) {
 	f.owner.WhenIdle(r, func() {
 		switch {
 		case !r.Owns() || !owesCopy(&r.Header) || !f.Feeds(r):
-		case !r.QuorumInReach() || !f.Health.TimeKnown():
+		case !r.QuorumInReach() || !f.Time.Known():
 			f.group(r).wait()
 		default:
 			f.owner.Change(r, func(d *state.Draft) {

@@ -16,7 +16,7 @@ const shortlyMillis = 10_000
 var shippedKey = keyspace.Clock.Key("shipped")
 
 func (f *Feeder) noteShipping() {
-	f.Outside(func() { f.Disk.Set(shippedKey, binary.AppendVarint(nil, f.Health.Time().UnixMilli())) }) // the key is all lanes'
+	f.Outside(func() { f.Disk.Set(shippedKey, binary.AppendVarint(nil, f.Time.Now().UnixMilli())) }) // the key is all lanes'
 }
 
 // leftovers gives the pass over those groups, or nil if the disk has never shipped.

@@ -50,7 +50,7 @@ func (t *tender) present() extent {
 
 func (t *tender) isDue() bool {
 	e := t.present()
-	return !t.busy && t.Now() >= t.restUntil && (t.failed || e.needsTending(t.Health.Time().UnixMilli()))
+	return !t.busy && t.Now() >= t.restUntil && (t.failed || e.needsTending(t.Time.Now().UnixMilli()))
 }
 
 func isShard(r *core.Replica) bool { return r.Group.System() && r.Group.Public().Function == Function }

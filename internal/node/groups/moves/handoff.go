@@ -73,7 +73,7 @@ func (mv *Mover) Arrived(r *core.Replica, move state.Move, note []byte) {
 // justTaken gives the takeover by which this node has just won the group, if it has.
 func (mv *Mover) justTaken(g *Group) (state.Move, bool) {
 	move, taken := g.Header.Takeover()
-	return move, taken && mv.Health.Time().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery
+	return move, taken && mv.Time.Now().Sub(time.UnixMilli(move.At)).Abs() < sampleEvery
 }
 
 // sampleTakeover notes a takeover, unless one was noted lately: an outage brings thousands.

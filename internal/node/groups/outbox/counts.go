@@ -20,7 +20,7 @@ const (
 
 // Tidy does one step of a pass that forgets a group's idle counts. The group's next wake goes on with a pass that stops.
 func (o *Outbox) Tidy(g *Group) {
-	now := o.Health.Time().UnixMilli()
+	now := o.Time.Now().UnixMilli()
 	if g.tidying || !state.TidyIsDue(g.Keys(), now) || !o.rootIsFresh() {
 		return
 	}
@@ -61,7 +61,7 @@ func recalling(sender, receiver state.Group, through uint64) *route.Call {
 
 func (o *Outbox) concludeTidying(g *Group, step *state.Tidying) {
 	deleted := g.Header.Deleted
-	o.owner.ChangeCounts(g.Replica, func(d *state.Draft) { d.Tidy(step, o.Health.Time().UnixMilli()) }, func(ok bool) {
+	o.owner.ChangeCounts(g.Replica, func(d *state.Draft) { d.Tidy(step, o.Time.Now().UnixMilli()) }, func(ok bool) {
 		if ok && !o.owner.Busy(g.Replica) && g.Header.Deleted == deleted {
 			o.Tidy(g)
 		}

@@ -17,7 +17,7 @@ func (o *Outbox) MarkUnposted(d *state.Draft) {
 			return false
 		}
 		name, shaped := minted.Parse(to)
-		held := shaped && name.Ends != 0 && state.MessagesHeld(d, o.Health.Time().UnixMilli())
+		held := shaped && name.Ends != 0 && state.MessagesHeld(d, o.Time.Now().UnixMilli())
 		return held && !mutant.On("a held message counts as posted") || o.Catalog.Spent(to)
 	})
 }

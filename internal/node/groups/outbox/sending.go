@@ -52,7 +52,7 @@ func (o *Outbox) search(g *Group) {
 		if to == "" {
 			g.lastReceiver = ""
 		}
-		if to == first || looks == 0 && state.MessagesHeld(g.Keys(), o.Health.Time().UnixMilli()) {
+		if to == first || looks == 0 && state.MessagesHeld(g.Keys(), o.Time.Now().UnixMilli()) {
 			return
 		}
 		if g.lastReceiver = to; looks == 0 {
@@ -254,7 +254,7 @@ func (o *Outbox) conclude(g *Group, p *posting, progress state.Progress) {
 }
 
 func (o *Outbox) noteOutcomes(g *Group, d *state.Draft, p *posting, progress state.Progress) {
-	now, last := o.Health.Time().UnixMilli(), p.batch[progress.Last].OutboxMessage
+	now, last := o.Time.Now().UnixMilli(), p.batch[progress.Last].OutboxMessage
 	if failure := d.ConcludeBatch(p.batch, progress, now); failure != nil {
 		o.failures.ReportMessage(g.Group, last, failure)
 		if failure.Version < o.VersionOf(last.To) { // a deploy has overtaken the answer

@@ -1,4 +1,4 @@
-package liveness
+package clustertime
 
 import (
 	"cmp"
@@ -19,77 +19,77 @@ const (
 
 // JudgeClock follows a start. A clock that is known to be ahead can't show how long the stop took, until it has been set back.
 // ByUptime is the cluster's time as the machine has counted it on from an earlier run, or zero after a boot.
-func (d *Detector) JudgeClock(byUptime time.Time, uptime time.Duration) {
-	if !byUptime.IsZero() && d.dateOf(byUptime) >= d.floor-spread {
-		d.byUptime = d.dateOf(byUptime)
+func (k *Keeper) JudgeClock(byUptime time.Time, uptime time.Duration) {
+	if !byUptime.IsZero() && k.dateOf(byUptime) >= k.floor-spread {
+		k.byUptime = k.dateOf(byUptime)
 	}
-	d.judgeBoot(uptime)
-	ahead := d.stored.clockAhead
+	k.judgeBoot(uptime)
+	ahead := k.stored.clockAhead
 	switch {
-	case !d.Regional:
-	case d.mayLag() && !mutant.On("clocks that the time was catching up with have no vote"):
-	case d.byUptime != 0 && !mutant.On("a clock may outrun the uptime in a restart"):
-		d.ceiling = d.byUptime + spread + tolerance
-	case ahead > spread && d.wall()-ahead >= d.floor-spread && !mutant.On("a clock that was ahead before a stop dates it"):
-		d.ceiling = d.wall() - ahead + spread
+	case !k.Regional:
+	case k.mayLag() && !mutant.On("clocks that the time was catching up with have no vote"):
+	case k.byUptime != 0 && !mutant.On("a clock may outrun the uptime in a restart"):
+		k.ceiling = k.byUptime + spread + tolerance
+	case ahead > spread && k.wall()-ahead >= k.floor-spread && !mutant.On("a clock that was ahead before a stop dates it"):
+		k.ceiling = k.wall() - ahead + spread
 	}
 }
 
 // LastRunsTime is what the time would be if the node's last run had gone on, or zero if that isn't known.
 func (v *View) LastRunsTime() time.Time {
-	if d := v.detector; d.byUptime != 0 {
-		return d.timeAt(d.byUptime)
+	if k := v.keeper; k.byUptime != 0 {
+		return k.timeAt(k.byUptime)
 	}
 	return time.Time{}
 }
 
 // resume finds the time for a node that lacks it: from the nodes that have kept it, or else from the floors and the regionals' clocks.
-func (d *Detector) resume(heard census) {
+func (k *Keeper) resume(heard sample) {
 	floor := heard.latest()
 	if kept, ok := heard.keptTime(floor); ok {
-		if d.takeTime(kept); len(heard.only(isSure).only(isUnset).readings) == 0 {
-			d.trustClock()
+		if k.takeTime(kept); len(heard.only(isSure).only(isUnset).readings) == 0 {
+			k.trustClock()
 		}
 		return
 	}
-	floor = mutant.Zero("the time has no floor", max(floor, d.floor))
-	d.doubt = Unchecked
+	floor = mutant.Zero("the time has no floor", max(floor, k.floor))
+	k.doubt = Unchecked
 	complete := heard.complete || floor == 0 && len(heard.clocks()) == heard.regionals
-	founded := heard.regionals >= service.FewestClocks || d.stored.time != 0 || mutant.On("the founder's clock sets the time")
+	founded := heard.regionals >= service.FewestClocks || k.stored.time != 0 || mutant.On("the founder's clock sets the time")
 	if complete && floor != 0 && mutant.On("a node that hears too few regionals goes on from its floor") && !heard.hasMostClocks() {
-		d.takeTime(floor)
+		k.takeTime(floor)
 	}
 	if !complete || !founded || !heard.hasMostClocks() {
 		return
 	}
-	if clock, ok := d.clockAfterStop(heard, floor); !ok && floor == 0 {
-		d.doubt = ClocksDisagree
+	if clock, ok := k.clockAfterStop(heard, floor); !ok && floor == 0 {
+		k.doubt = ClocksDisagree
 	} else if !ok {
-		d.doubt = NeedsOperator
-	} else if d.Regional && floor != 0 {
-		d.goOn(heard, clock, floor)
-	} else if d.Regional && !d.leavesChoice(heard) {
-		d.takeTime(clock)
+		k.doubt = NeedsOperator
+	} else if k.Regional && floor != 0 {
+		k.goOn(heard, clock, floor)
+	} else if k.Regional && !k.leavesChoice(heard) {
+		k.takeTime(clock)
 	}
 }
 
-func (d *Detector) sinceCouldChoose() time.Duration {
-	d.couldChooseAt = cmp.Or(d.couldChooseAt, d.turns.Now())
-	return d.turns.Now() - d.couldChooseAt
+func (k *Keeper) sinceCouldChoose() time.Duration {
+	k.couldChooseAt = cmp.Or(k.couldChooseAt, k.turns.Now())
+	return k.turns.Now() - k.couldChooseAt
 }
 
 // leavesChoice reports whether a regional with a lower ID is to choose a new cluster's time. Two that have heard different clocks would choose different times.
 // That one may be out of most clocks' reach, so the wait has an end.
-func (d *Detector) leavesChoice(heard census) bool {
-	lower := slices.ContainsFunc(heard.readings, func(r reading) bool { return r.regional && r.node < d.self })
-	return lower && d.stored.time == 0 && d.sinceCouldChoose() < timeAwaited+pollTimeout
+func (k *Keeper) leavesChoice(heard sample) bool {
+	lower := slices.ContainsFunc(heard.readings, func(r reading) bool { return r.regional && r.node < k.self })
+	return lower && k.stored.time == 0 && k.sinceCouldChoose() < timeAwaited+pollTimeout
 }
 
 // clockAfterStop gives the latest time that most regionals' clocks have reached, and whether that can be believed.
-func (d *Detector) clockAfterStop(heard census, floor date) (_ date, ok bool) {
+func (k *Keeper) clockAfterStop(heard sample, floor date) (_ date, ok bool) {
 	clocks, needed, within := heard.clocks(), heard.regionals/2+1, spread
-	if floor == 0 && (d.generation == 0 || mutant.On("a jump is accepted by clocks that disagree")) || // the cluster is new
-		d.AcceptsJumps || mutant.On("clocks are believed after a stop of any length") {
+	if floor == 0 && (k.generation == 0 || mutant.On("a jump is accepted by clocks that disagree")) || // the cluster is new
+		k.AcceptsJumps || mutant.On("clocks are believed after a stop of any length") {
 		return clocks[len(clocks)-needed], true
 	}
 	if floor == 0 { // an operator has seen most clocks agree, but those need not be the ones that were heard
@@ -97,7 +97,7 @@ func (d *Detector) clockAfterStop(heard census, floor date) (_ date, ok bool) {
 	}
 	// The time may have been on its way back to right clocks.
 	least := floor - spread - mutant.Zero("clocks that the time was following have no vote", service.ClockReach)
-	most := max(floor+shortStop, d.carried+service.ClockReach)
+	most := max(floor+shortStop, k.carried+service.ClockReach)
 	all := len(clocks) == heard.regionals
 	clocks = heard.only(func(r reading) bool { return least <= r.clock && r.clock <= most && !r.fast }).clocks()
 	if all { // then every regional comes to the same end
@@ -121,14 +121,14 @@ func latestAgreed(clocks []date, needed int, within time.Duration) (_ date, ok b
 	return 0, false
 }
 
-func (d *Detector) takeTime(time date) {
-	d.date, d.furthest, d.sure, d.doubt, d.carried, d.ceiling = time, time, true, "", 0, 0
+func (k *Keeper) takeTime(time date) {
+	k.date, k.furthest, k.sure, k.doubt, k.carried, k.ceiling = time, time, true, "", 0, 0
 }
 
 // keptTime is that of the nodes which are sure of it. One that is below the floor has been frozen, unless most regionals are.
-func (c census) keptTime(floor date) (_ date, ok bool) {
-	sure := c.only(isSure)
-	if 2*len(sure.only(isRegional).readings) <= c.regionals {
+func (s sample) keptTime(floor date) (_ date, ok bool) {
+	sure := s.only(isSure)
+	if 2*len(sure.only(isRegional).readings) <= s.regionals {
 		sure = sure.only(func(r reading) bool { return r.time >= floor-spread })
 	}
 	if times := sure.only(isRegional).times(); len(times) > 0 && !mutant.On("a node that starts ignores the regionals' time") {

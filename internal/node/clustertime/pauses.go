@@ -1,4 +1,4 @@
-package liveness
+package clustertime
 
 import (
 	"time"
@@ -23,26 +23,26 @@ type pauses struct {
 
 // watchClocks reads the clocks, and notes whether the wall clock or the cluster's time has stepped forward since the last time.
 func (v *View) watchClocks() {
-	d, p, wall := v.detector, &v.pauses, v.detector.turns.Clock.Wall()
+	k, p, wall := v.keeper, &v.pauses, v.keeper.turns.Clock.Wall()
 	last := *p
-	p.own, p.corrected = d.dateOf(wall), d.dateOf(d.corrected(wall))
+	p.own, p.corrected = k.dateOf(wall), k.dateOf(k.corrected(wall))
 	if last.own != 0 && max(p.own-last.own, p.corrected-last.corrected) > leastPause {
-		p.lastAt = mutant.Zero("a step of the date is no sign of a pause", d.turns.Now())
+		p.lastAt = mutant.Zero("a step of the date is no sign of a pause", k.turns.Now())
 	}
 }
 
-// MaxAge says how old a proof may be by Now, if it must be no older in truth than bound.
+// MaxAge says how old a proof may be by the monotonic clock, if it must be no older in truth than bound.
 // Sent is a time, in Unix milliseconds, that another clock has already reached; or zero.
 func (v *View) MaxAge(bound time.Duration, sent int64) time.Duration {
 	v.watchClocks()
-	d, p, now := v.detector, &v.pauses, v.detector.turns.Now()
+	k, p, now := v.keeper, &v.pauses, v.keeper.turns.Now()
 	// While the cluster's time is ahead of the clocks, a caller may go by either.
-	earlier := min(p.corrected, max(p.own, d.regionalClock))
+	earlier := min(p.corrected, max(p.own, k.regionalClock))
 	if mutant.On("every caller goes by the cluster's time") {
 		earlier = p.corrected
 	}
 	age := bound - mutant.Zero("no margin for a slewed clock", bound/slowBy)
-	if here := d.timeAt(earlier).UnixMilli(); sent > here && !mutant.On("a call's time is no sign of a pause") {
+	if here := k.timeAt(earlier).UnixMilli(); sent > here && !mutant.On("a call's time is no sign of a pause") {
 		age -= time.Duration(min(sent-here, bound.Milliseconds())) * time.Millisecond
 	}
 	if p.lastAt != 0 {

@@ -1,4 +1,4 @@
-package liveness
+package clustertime
 
 import (
 	"time"
@@ -16,7 +16,7 @@ import (
 // witnessesLate is when a whole poll must decide in their place.
 const witnessesLate = 2 * turn.Tick
 
-// witnesses has the moments at which questions left, by Now.
+// witnesses has the moments at which questions left, by the monotonic clock.
 type witnesses struct {
 	askedAt          time.Duration
 	nearestAt        time.Duration // see askNearest
@@ -43,80 +43,78 @@ func (w *witnesses) borneAt() time.Duration {
 	return max(w.polledAt, min(w.edges.agreedAt, w.regionals.agreedAt))
 }
 
-func (d *Detector) bearsOut(r reading) bool { return r.sure && (r.time-d.date).Abs() <= spread }
+func (k *Keeper) bearsOut(r reading) bool { return r.sure && (r.time-k.date).Abs() <= spread }
 
 // askWitnesses asks a spare of each kind.
-func (d *Detector) askWitnesses() {
-	w, now := &d.witnesses, d.turns.Now()
+func (k *Keeper) askWitnesses() {
+	w, now := &k.witnesses, k.turns.Now()
 	unanswered := w.askedAt > w.borneAt()
 	if unanswered && now-w.askedAt < witnessesLate {
 		return
 	}
 	w.askedAt, w.edges.asked, w.regionals.asked = now, 0, 0
-	for _, id := range d.Geography.Neighbours() {
-		if kind := w.of(d.links.IsRegional(id)); kind.asked < 2 && d.Up(id) && d.Geography.Abroad(id) {
+	for _, id := range k.Geography.Neighbours() {
+		if kind := w.of(k.links.IsRegional(id)); kind.asked < 2 && k.Peers.Up(id) && k.Geography.Abroad(id) {
 			kind.asked++
-			if d.Probe(id); d.peer(id).pingedAt < now {
-				d.ping(d.peer(id))
-			}
+			k.Peers.ProbeAtOnce(id)
 		}
 	}
-	d.polls.urgent = d.polls.urgent || unanswered
+	k.polls.urgent = k.polls.urgent || unanswered
 }
 
 // askNearest asks one witness and a spare. Ordinary calls wait for this, so it begins no verdict, and waits for no earlier question.
-func (d *Detector) askNearest() {
-	d.witnesses.nearestAt = d.turns.Now()
+func (k *Keeper) askNearest() {
+	k.witnesses.nearestAt = k.turns.Now()
 	asked := 0
-	for _, id := range d.Geography.Neighbours() {
-		if asked < 2 && d.Up(id) && d.links.IsRegional(id) == d.Regional {
+	for _, id := range k.Geography.Neighbours() {
+		if asked < 2 && k.Peers.Up(id) && k.links.IsRegional(id) == k.Regional {
 			asked++
-			d.links.Send(id, &ping{sent: d.turns.Now()})
+			k.Peers.Ping(id)
 		}
 	}
 	if asked == 0 {
-		d.askWitnesses()
+		k.askWitnesses()
 	}
 }
 
-func (d *Detector) hearWitness(r reading, askedAt time.Duration) {
-	w := &d.witnesses
-	if w.secondedAt = max(w.secondedAt, askedAt); d.Geography.Abroad(r.node) {
+func (k *Keeper) hearWitness(r reading, askedAt time.Duration) {
+	w := &k.witnesses
+	if w.secondedAt = max(w.secondedAt, askedAt); k.Geography.Abroad(r.node) {
 		kind, other := w.of(r.regional), w.of(!r.regional)
 		if kind.agreedAt = max(kind.agreedAt, askedAt); other.asked == 0 || mutant.On("witnesses of one kind will do") { // none is in reach
 			other.agreedAt = max(other.agreedAt, min(askedAt, w.askedAt))
 		}
 	}
-	d.OnWitness()
+	k.OnWitness()
 }
 
 // BorneOut reports whether other nodes have agreed with this one's time since a call arrived. If not, it asks them.
 // A caller that is ahead is a sign of a freeze, so it then takes a whole poll. An entry passes on only a time that it agrees with.
 func (v *View) BorneOut(entry member.ID, sent int64, arrived time.Duration) bool {
-	d := v.detector
+	k := v.keeper
 	switch caller := v.CompareClock(sent, arrived); {
 	case caller > 0 && !mutant.On("two witnesses outweigh a caller that is ahead"):
-		v.urgesPoll = v.urgesPoll || d.polls.beganAt < arrived
-		borne := d.witnesses.polledAt >= arrived
+		v.urgesPoll = v.urgesPoll || k.polls.beganAt < arrived
+		borne := k.witnesses.polledAt >= arrived
 		v.outvotedCaller = v.outvotedCaller || borne
 		return borne
 	case caller != 0:
-	case entry != d.self && entry != 0, d.witnesses.secondedAt >= arrived, mutant.On("a caller's clock is witness enough"):
+	case entry != k.self && entry != 0, k.witnesses.secondedAt >= arrived, mutant.On("a caller's clock is witness enough"):
 		return true
-	case d.witnesses.nearestAt < arrived:
+	case k.witnesses.nearestAt < arrived:
 		v.wantsNearest = true
 		fallthrough
-	case d.turns.Now()-arrived < witnessesLate:
-		return d.witnesses.polledAt >= arrived
+	case k.turns.Now()-arrived < witnessesLate:
+		return k.witnesses.polledAt >= arrived
 	}
-	borne := d.witnesses.borneAt() >= arrived
+	borne := k.witnesses.borneAt() >= arrived
 	v.wantsWitnesses = v.wantsWitnesses || !borne
 	return borne
 }
 
 // LacksWitnesses reports whether there is no use in waiting for BorneOut.
 func (v *View) LacksWitnesses(since time.Duration) bool {
-	return v.detector.isolated || v.detector.polls.last.beganAt >= since
+	return v.keeper.Peers.Isolated() || v.keeper.polls.last.beganAt >= since
 }
 
 // CompareClock is positive if a caller's time, in Unix milliseconds, is well beyond what this node's was when the call arrived.
@@ -128,7 +126,7 @@ func (v *View) CompareClock(sent int64, arrived time.Duration) int {
 		return -1
 	case sent > here+spread.Milliseconds():
 		return 1
-	case sent < here-tolerance.Milliseconds() || v.detector.witnesses.dissentAt > v.detector.polls.last.beganAt:
+	case sent < here-tolerance.Milliseconds() || v.keeper.witnesses.dissentAt > v.keeper.polls.last.beganAt:
 		return -1
 	}
 	return 0
@@ -140,15 +138,15 @@ func (v *View) FarAhead(sent int64, arrived time.Duration) bool {
 }
 
 func (v *View) timeWhen(moment time.Duration) int64 {
-	return v.Time().Add(moment - v.detector.turns.Now()).UnixMilli()
+	return v.Now().Add(moment - v.keeper.turns.Now()).UnixMilli()
 }
 
 // CheckedAt gives a moment as of which the time has made up all that it had missed, or zero; and asks for a later one.
 // That takes a poll of the regionals, unless they are still silent well after a cut has ended.
 func (v *View) CheckedAt(cutUntil time.Duration) time.Duration {
-	d, last := v.detector, &v.detector.polls.last
-	v.wantsPoll, v.urgesPoll = true, v.urgesPoll || last.heardHalf || cutUntil < d.turns.Now()
-	if d.TimeKnown() && (last.heardHalf || last.beganAt > cutUntil+timeAwaited) {
+	k, last := v.keeper, &v.keeper.polls.last
+	v.wantsPoll, v.urgesPoll = true, v.urgesPoll || last.heardHalf || cutUntil < k.turns.Now()
+	if k.Known() && (last.heardHalf || last.beganAt > cutUntil+timeAwaited) {
 		return last.beganAt
 	}
 	return 0

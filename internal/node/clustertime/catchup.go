@@ -1,4 +1,4 @@
-package liveness
+package clustertime
 
 import (
 	"slices"
@@ -26,116 +26,116 @@ const (
 
 // lagsAfterFreeze reports whether frozen regionals must keep their old time once their dates are set, as after a boot.
 // They must if a node has written by it for a caller whose clock had run on, since its witnesses were frozen too.
-func (d *Detector) lagsAfterFreeze(heard census) bool {
+func (k *Keeper) lagsAfterFreeze(heard sample) bool {
 	written := slices.ContainsFunc(heard.readings, func(r reading) bool { return r.outvotedCaller })
-	return written && d.links.Version >= version.Fourth && !mutant.On("regionals that were frozen leap when their dates are set")
+	return written && k.links.Version >= version.Fourth && !mutant.On("regionals that were frozen leap when their dates are set")
 }
 
 // mayLag is true for a day after a stop that no monotonic clock has measured.
-func (d *Detector) mayLag() bool {
-	return d.resumedAt != 0 && d.sinceResumed() < catchUpLasts
+func (k *Keeper) mayLag() bool {
+	return k.resumedAt != 0 && k.sinceResumed() < catchUpLasts
 }
 
-func (d *Detector) sinceResumed() time.Duration {
-	return d.date - d.dateOf(time.UnixMilli(d.resumedAt))
+func (k *Keeper) sinceResumed() time.Duration {
+	return k.date - k.dateOf(time.UnixMilli(k.resumedAt))
 }
 
 // catchUp follows a regional's poll. Others is the time of most regionals, which it must not leave behind.
-func (d *Detector) catchUp(others date, sinceLast time.Duration) {
-	if d.sinceResumed() >= service.CatchUpAfter && d.date-others <= nudge && !mutant.On("the time never catches up") {
-		d.date += min(sinceLast, pollEvery) / service.CatchUpPace
+func (k *Keeper) catchUp(others date, sinceLast time.Duration) {
+	if k.sinceResumed() >= service.CatchUpAfter && k.date-others <= nudge && !mutant.On("the time never catches up") {
+		k.date += min(sinceLast, pollEvery) / service.CatchUpPace
 	}
 }
 
 // Lag is how far the cluster's time has yet to catch up with the regionals' clocks, after a stop of every machine.
-func (d *Detector) Lag() time.Duration {
-	if d.polls.clocks == 0 && d.mayLag() {
-		return d.stored.lag
+func (k *Keeper) Lag() time.Duration {
+	if k.polls.clocks == 0 && k.mayLag() {
+		return k.stored.lag
 	}
-	return max(d.lagBehind(d.polls.clocks), d.lagBehind(d.polls.allClocks))
+	return max(k.lagBehind(k.polls.clocks), k.lagBehind(k.polls.allClocks))
 }
 
-func (d *Detector) lagBehind(clocks date) time.Duration {
-	if lag := clocks - d.date; d.mayLag() && lag > nudge && lag <= shortStop+spread {
+func (k *Keeper) lagBehind(clocks date) time.Duration {
+	if lag := clocks - k.date; k.mayLag() && lag > nudge && lag <= shortStop+spread {
 		return lag
 	}
 	return 0
 }
 
 // hearLag is for an edge's poll.
-func (d *Detector) hearLag(heard census) {
+func (k *Keeper) hearLag(heard sample) {
 	regionals := heard.only(isSure).only(isRegional)
-	if d.Regional || len(regionals.readings) == 0 {
+	if k.Regional || len(regionals.readings) == 0 {
 		return
 	}
-	d.polls.allClocks = reachedByMost(regionals.only(func(r reading) bool { return r.lag > 0 }).sorted(func(r reading) date { return r.time + r.lag }))
+	k.polls.allClocks = reachedByMost(regionals.only(func(r reading) bool { return r.lag > 0 }).sorted(func(r reading) date { return r.time + r.lag }))
 }
 
 // hearOfStop has a node that ran through one check its time, which is now ahead of the cluster's.
 // It takes an edge's word only along with the time, and that can do no more than have the time catch up for a day.
-func (d *Detector) hearOfStop(t telling, regional bool) {
+func (k *Keeper) hearOfStop(t Telling, regional bool) {
 	switch at := min(t.resumedAt, t.time); {
-	case t.generation != d.generation || at <= d.resumedAt:
-	case !d.sure:
-		d.resumedAt = at
+	case t.generation != k.generation || at <= k.resumedAt:
+	case !k.sure:
+		k.resumedAt = at
 	case !regional:
-		d.polls.urgent = true
+		k.polls.urgent = true
 	default:
-		if d.resumedAt = at; !mutant.On("a node that ran through a stop stays sure of its time") {
-			d.checkTime()
+		if k.resumedAt = at; !mutant.On("a node that ran through a stop stays sure of its time") {
+			k.checkTime()
 		}
 	}
 }
 
 // passedOver is the latest date that a node may have which ran through the stop.
-func (d *Detector) passedOver() date {
+func (k *Keeper) passedOver() date {
 	switch {
-	case !d.mayLag() || mutant.On("a time that lags leaps to that of edges which return"):
-	case d.polls.clocksUnset:
-		return d.date + shortStop
-	case d.polls.allClocks != 0:
-		return d.polls.allClocks + spread
-	case d.Lag() > 0:
-		return d.date + d.Lag() + spread
+	case !k.mayLag() || mutant.On("a time that lags leaps to that of edges which return"):
+	case k.polls.clocksUnset:
+		return k.date + shortStop
+	case k.polls.allClocks != 0:
+		return k.polls.allClocks + spread
+	case k.Lag() > 0:
+		return k.date + k.Lag() + spread
 	}
 	return 0
 }
 
 // goOn takes the time after a stop of all. Clock is what most regionals' show.
-func (d *Detector) goOn(heard census, clock, floor date) {
+func (k *Keeper) goOn(heard sample, clock, floor date) {
 	measured := heard.only(func(r reading) bool { return r.measured }).clocks()
 	reached := floor
 	if len(measured) > 0 && !mutant.On("a restart of every process leaves a lag") {
 		reached = max(floor, measured[len(measured)-1])
 	}
 	switch {
-	case d.AcceptsJumps || d.links.Version < version.Fourth || mutant.On("the clocks date a short stop"):
-		d.takeTime(max(clock, floor))
-	case clock-reached > service.ClockReach && d.awaitsEdges(heard):
+	case k.AcceptsJumps || k.links.Version < version.Fourth || mutant.On("the clocks date a short stop"):
+		k.takeTime(max(clock, floor))
+	case clock-reached > service.ClockReach && k.awaitsEdges(heard):
 	default:
-		if d.takeTime(max(min(clock, reached+spread), floor)); len(measured) == 0 || clock-d.date > spread {
-			d.resumedAt = d.timeAt(d.date).UnixMilli()
+		if k.takeTime(max(min(clock, reached+spread), floor)); len(measured) == 0 || clock-k.date > spread {
+			k.resumedAt = k.timeAt(k.date).UnixMilli()
 		}
 	}
 }
 
 // awaitsEdges is true for a while if most are silent. They may have kept the time, behind switches that are slower to boot.
-func (d *Detector) awaitsEdges(heard census) bool {
+func (k *Keeper) awaitsEdges(heard sample) bool {
 	asked := 0
-	for _, id := range d.polls.asked {
-		if !d.links.IsRegional(id) {
+	for _, id := range k.polls.asked {
+		if !k.links.IsRegional(id) {
 			asked++
 		}
 	}
 	silent := 2*len(heard.only(isEdge).readings) < asked
-	return silent && d.sinceCouldChoose() < edgesAwaited && !mutant.On("the regionals go on without the edges' word")
+	return silent && k.sinceCouldChoose() < edgesAwaited && !mutant.On("the regionals go on without the edges' word")
 }
 
 // judgeBoot notes a clock by which the machine was never off. It has no battery, and has gone on from a date that it had saved.
-func (d *Detector) judgeBoot(uptime time.Duration) {
-	off := d.wall() - d.stored.clockAhead - uptime - d.floor
-	if d.floor != 0 && d.byUptime == 0 && off <= floorEvery+spread {
-		d.unset = unsetClock{below: d.wall() - off + floorEvery + spread, until: d.turns.Now() + clockSetWithin - uptime}
+func (k *Keeper) judgeBoot(uptime time.Duration) {
+	off := k.wall() - k.stored.clockAhead - uptime - k.floor
+	if k.floor != 0 && k.byUptime == 0 && off <= floorEvery+spread {
+		k.unset = unsetClock{below: k.wall() - off + floorEvery + spread, until: k.turns.Now() + clockSetWithin - uptime}
 	}
 }
 
@@ -145,22 +145,22 @@ type unsetClock struct {
 	until time.Duration
 }
 
-func (d *Detector) clockIsUnset(clock date) bool {
-	return clock <= d.unset.below && d.turns.Now() < d.unset.until && !d.AcceptsJumps && d.links.Version >= version.Fourth &&
+func (k *Keeper) clockIsUnset(clock date) bool {
+	return clock <= k.unset.below && k.turns.Now() < k.unset.until && !k.AcceptsJumps && k.links.Version >= version.Fourth &&
 		!mutant.On("tokens go by clocks that missed the stop")
 }
 
 // trustClock is for a node that has been given a time which covers its own stop.
-func (d *Detector) trustClock() {
+func (k *Keeper) trustClock() {
 	if !mutant.On("a quick boot of some regionals stops the tokens") {
-		d.unset = unsetClock{}
+		k.unset = unsetClock{}
 	}
 }
 
 func isUnset(r reading) bool { return r.unset }
 
 // clocksAreUnset reports whether it would take such a clock to make up most of them.
-func (c census) clocksAreUnset() bool {
-	unset := len(c.only(isUnset).clocks())
-	return unset > 0 && 2*(len(c.clocks())-unset) <= c.regionals
+func (s sample) clocksAreUnset() bool {
+	unset := len(s.only(isUnset).clocks())
+	return unset > 0 && 2*(len(s.clocks())-unset) <= s.regionals
 }

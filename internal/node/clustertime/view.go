@@ -1,0 +1,56 @@
+package clustertime
+
+import "time"
+
+// opinions are the methods of a Keeper that change nothing.
+type opinions interface {
+	Generation() uint64
+	Lag() time.Duration
+	Known() bool
+	Doubt() Doubt
+	DoubtAlone() Doubt
+	Awaited() bool
+}
+
+// A View is a lane's access to the Keeper. The questions that the lane wants asked wait here until it is merged.
+type View struct {
+	opinions
+	keeper  *Keeper
+	pauses  pauses
+	reached highWater
+
+	wantsPoll, urgesPoll bool
+	wantsWitnesses       bool
+	wantsNearest         bool
+	outvotedCaller       bool
+}
+
+// NewView makes a lane's view.
+func (k *Keeper) NewView() *View {
+	v := &View{opinions: k, keeper: k}
+	v.watchClocks()
+	return v
+}
+
+// Merge asks what a lane wants to know.
+func (k *Keeper) Merge(v *View) {
+	if v.outvotedCaller {
+		v.outvotedCaller, k.witnesses.outvotedAt = false, k.turns.Now()
+	}
+	if v.wantsNearest {
+		v.wantsNearest = false
+		k.askNearest()
+	}
+	if v.wantsWitnesses {
+		v.wantsWitnesses = false
+		k.askWitnesses()
+	}
+	k.polls.wanted, k.polls.urgent = k.polls.wanted || v.wantsPoll, k.polls.urgent || v.urgesPoll
+	v.wantsPoll, v.urgesPoll = false, false
+}
+
+// Now is the cluster's time, as this node knows it.
+func (v *View) Now() time.Time {
+	k := v.keeper
+	return k.raise(&v.reached, k.notBelow(k.reached, k.corrected(k.turns.Clock.Wall())))
+}
