@@ -72,6 +72,6 @@ func Fence(part []byte, seen uint64) []byte {
 	if err != nil || state.OfFirstFormat(part) {
 		return part
 	}
-	a.Fenced, a.Seen = true, seen
+	a.Conditional, a.Seen = true, seen
 	return a.Bytes()
 }

@@ -47,12 +47,12 @@ type Clock interface {
 	Wall() time.Time
 }
 
-// Lane separates traffic that must not wait for each other.
-type Lane uint8
+// Priority separates traffic that must not wait for each other.
+type Priority uint8
 
 // Bulk yields to Prompt.
 const (
-	Prompt Lane = iota
+	Prompt Priority = iota
 	Bulk
 )
 
@@ -65,9 +65,9 @@ type Network interface {
 	// Learn gives a peer's address. A peer that has sent to this node can be answered without it.
 	Learn(peer, address string)
 	// Send never blocks, and doesn't keep frame.
-	Send(peer string, lane Lane, frame []byte)
+	Send(peer string, priority Priority, frame []byte)
 	// LostPackets reports whether Prompt frames to a peer have had to wait for a lost packet since this was last asked.
-	// The lanes don't wait for each other's.
+	// The priorities don't wait for each other's.
 	LostPackets(peer string) bool
 }
 

@@ -10,11 +10,11 @@ type Threads interface {
 	Lanes() int
 	// Disk gives a lane's way to the node's disk. It need be right only about the keys that no other lane writes, and outside the slots
 	// and the lists of work, about those that were written before the Fork.
-	Disk(lane int) Disk
+	Disk(priority int) Disk
 	// Runner gives a lane's way to the node's runner.
-	Runner(lane int) function.Runner
+	Runner(priority int) function.Runner
 	// Pays reports whether a Fork is worth its wake-ups, if it would take so many calls and messages off the turn's own thread.
 	Pays(events int) bool
 	// Fork runs a step of each lane, at once or in any order, and returns when all have ended.
-	Fork(step func(lane int))
+	Fork(step func(priority int))
 }

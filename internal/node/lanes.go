@@ -39,7 +39,7 @@ func (n *Node) openLanes(e env.Env) {
 		view.Links.Overtaken = n.Deliver
 	}
 	m := n.mesh
-	m.Time.OnWitness, m.Time.Draining, m.Time.AcceptsJumps = n.onWitness, n.isDraining, n.config.AcceptsJumps
+	m.Time.OnCorroboration, m.Time.Draining, m.Time.AcceptsJumps = n.onCorroboration, n.isDraining, n.config.AcceptsJumps
 	m.Health.OnVerdict, m.Links.OnGap, n.locator.OnSummons = n.onVerdict, n.onGap, n.onSummons
 	m.Guard.OnUnconfirmed, m.Guard.ShortcutWrites, m.BeforeSync = n.onUnconfirmed, n.shortcutWritesOn, append(m.BeforeSync, n.lanes[0].Table.StoreOwnWrites)
 	m.Merge(n.views...)

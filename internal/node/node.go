@@ -39,12 +39,12 @@ type Node struct {
 	locator *locate.Locator
 	catalog *catalog.Catalog
 
-	changedMembers []member.Member // since the last tick
-	calls, runs    uint64
-	startedAt      time.Duration
-	unexcusedBytes int // of this turn's frames
-	condemned      bool
-	seekingNews    bool
+	changedMembers   []member.Member // since the last tick
+	calls, runs      uint64
+	startedAt        time.Duration
+	unannouncedBytes int // of this turn's frames
+	condemned        bool
+	seekingNews      bool
 
 	clocksJumped, acceptingClocks bool
 

@@ -16,7 +16,7 @@ func (n *Node) feelPressure(now time.Duration) {
 	intake.Agree(queues)
 	for _, l := range n.lanes {
 		if m.Health.Upset() && !l.Intake.Overloaded() {
-			l.Intake.Excuse()
+			l.Intake.TolerateGrowth()
 		}
 		wait, overloaded = max(wait, l.Intake.Wait()), overloaded || l.Intake.Overloaded()
 	}

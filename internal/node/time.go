@@ -41,7 +41,7 @@ func (n *Node) isDraining(id member.ID) bool {
 	return m != nil && m.Standing == member.Draining
 }
 
-func (n *Node) onWitness() {
+func (n *Node) onCorroboration() {
 	for _, l := range n.lanes {
 		l.Invoker.ReviewHeld()
 	}

@@ -10,7 +10,7 @@ import (
 func (n *Node) Receive(from string, frame []byte) {
 	if !n.condemned {
 		n.mesh.Arrive()
-		n.excuseFrame(len(frame))
+		n.announceFrame(len(frame))
 		n.mesh.Links.Receive(from, frame)
 	}
 }
@@ -77,7 +77,7 @@ func (n *Node) fork(step func(*lane.Lane)) {
 
 // EndTurn finishes the turn's work, and says when the node next needs one.
 func (n *Node) EndTurn() (wakeAt time.Duration) {
-	n.unexcusedBytes = 0
+	n.unannouncedBytes = 0
 	n.mesh.Arrive()
 	defer n.mesh.Arrive()
 	now := n.mesh.Now()

@@ -47,13 +47,13 @@ func (s *Service) mostSurvive(voters []state.VoterID) bool {
 // unused reports whether a lapsed name of some first voters can have no group that the directory lacks.
 // Their word when the birthplace was dropped will do for their word now. If begun, a silent one may hold a beginning that can never commit.
 func (s *Service) unused(function string, first []state.VoterID, done func(unused, begun bool)) {
-	most, voters, fenced := s.mostSurvive(first), s.survivors(first), s.catalog.Fenced(first)
+	most, voters, depleted := s.mostSurvive(first), s.survivors(first), s.catalog.Depleted(first)
 	s.canvass(function, first, voters, func(answered func(state.VoterID) bool) {
 		if len(slices.DeleteFunc(voters, answered)) == 0 && (most || mutant.On("a minority's word shows that a name is unused")) {
 			done(true, false)
 			return
 		}
-		shut := fenced && (&state.Config{Voters: first}).Quorum(func(voter state.VoterID) bool { return answered(voter) || s.closedForGood(voter) })
+		shut := depleted && (&state.Config{Voters: first}).Quorum(func(voter state.VoterID) bool { return answered(voter) || s.closedForGood(voter) })
 		s.catalog.Cleared(first, func(cleared bool) { done(cleared || shut, !cleared && shut) })
 	})
 }

@@ -133,8 +133,8 @@ func (k *Catalog) outlastsALoss(voters []state.VoterID) bool {
 	return 2*left > len(voters)
 }
 
-// Fenced is true, for good, of first voters that have lost too many disks. One that holds nothing then votes only in a group that the directory has.
-func (k *Catalog) Fenced(voters []state.VoterID) bool {
+// Depleted is true, for good, of first voters that have lost too many disks. One that holds nothing then votes only in a group that the directory has.
+func (k *Catalog) Depleted(voters []state.VoterID) bool {
 	return !k.outlastsALoss(voters)
 }
 

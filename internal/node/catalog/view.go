@@ -40,7 +40,7 @@ type contents interface {
 	MayBearUnlisted(state.Group) bool
 	MintedBeforeThisRun(state.Group) bool
 	MayBeClosed() bool
-	Fenced([]state.VoterID) bool
+	Depleted([]state.VoterID) bool
 	Horizon() minted.Horizon
 	Spent(state.Group) bool
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // lagsAfterFreeze reports whether frozen regionals must keep their old time once their dates are set, as after a boot.
-// They must if a node has written by it for a caller whose clock had run on, since its witnesses were frozen too.
+// They must if a node has written by it for a caller whose clock had run on, since its corroborators were frozen too.
 func (k *Keeper) lagsAfterFreeze(heard sample) bool {
 	written := slices.ContainsFunc(heard.readings, func(r reading) bool { return r.outvotedCaller })
 	return written && k.links.Version >= version.Fourth && !mutant.On("regionals that were frozen leap when their dates are set")

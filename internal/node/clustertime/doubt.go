@@ -84,15 +84,15 @@ func (k *Keeper) checkTime() {
 
 // judgeTime follows a poll of a node that has the time.
 func (k *Keeper) judgeTime(heard sample, disputed bool) {
-	witnesses := heard.only(func(r reading) bool { return r.node != k.self && k.bearsOut(r) })
+	agreeing := heard.only(func(r reading) bool { return r.node != k.self && k.bearsOut(r) })
 	switch {
 	case disputed && !mutant.On("a node serves by a time that others dispute"):
 		if k.doubt == "" {
 			k.doubtedAt = k.turns.Now()
 		}
 		k.doubt = Disputed
-	case len(witnesses.readings) > 0 && k.polls.beganAt >= k.doubtedAt:
-		k.doubt, k.witnesses.polledAt = "", k.polls.beganAt
+	case len(agreeing.readings) > 0 && k.polls.beganAt >= k.doubtedAt:
+		k.doubt, k.corroboration.polledAt = "", k.polls.beganAt
 	}
 }
 

@@ -50,8 +50,8 @@ type Keeper struct {
 	Regional  bool
 	Peers     Peers
 	Geography Geography
-	// OnWitness hears that View.BorneOut may have changed.
-	OnWitness func()
+	// OnCorroboration hears that View.BorneOut may have changed.
+	OnCorroboration func()
 	// AcceptsJumps has the clocks believed after a stop of any length.
 	AcceptsJumps bool
 	// Draining reports whether a node is being emptied, or has been.
@@ -78,7 +78,7 @@ type Keeper struct {
 
 	furthest      date // since it took the time
 	reached       highWater
-	witnesses     witnesses
+	corroboration corroboration
 	couldChooseAt time.Duration // the time, since it last lacked that; or zero
 	tickedAt      time.Duration
 	tickedWall    date
@@ -95,7 +95,7 @@ type highWater struct {
 
 // New goes on from the disk's floor. The caller sets the Peers and the Geography before the turn ends.
 func New(t *turn.Turns, links *frames.Links) *Keeper {
-	k := &Keeper{turns: t, links: links, self: links.Self, OnWitness: func() {}, Draining: func(member.ID) bool { return false }}
+	k := &Keeper{turns: t, links: links, self: links.Self, OnCorroboration: func() {}, Draining: func(member.ID) bool { return false }}
 	k.loadFloor()
 	k.tickedAt, k.tickedWall = k.turns.Now(), k.wall()
 	k.date = k.tickedWall

@@ -92,7 +92,7 @@ func (k *Keeper) ownReading() reading {
 	}
 	r.fast = k.ceiling != 0 && r.clock > k.ceiling
 	r.measured = !k.sure && (k.carried != 0 || k.byUptime != 0 && k.furthest == 0 && r.clock <= k.byUptime+spread+tolerance)
-	r.outvotedCaller = k.witnesses.outvotedAt != 0 && k.turns.Now()-k.witnesses.outvotedAt < shortStop
+	r.outvotedCaller = k.corroboration.outvotedAt != 0 && k.turns.Now()-k.corroboration.outvotedAt < shortStop
 	r.unset = k.Regional && k.clockIsUnset(r.clock)
 	return r
 }
@@ -134,13 +134,13 @@ func (k *Keeper) Overhear(from member.ID, t Telling) {
 	}
 }
 
-// hearDissent starts a poll. One edge can't put the node in doubt, but until then no caller's clock passes for a witness.
+// hearDissent starts a poll. One edge can't put the node in doubt, but until then no caller's clock passes for a corroborator.
 func (k *Keeper) hearDissent(r reading) {
 	if r.regional {
 		k.polls.last.latest = max(k.polls.last.latest, r.time)
 		k.checkTime()
 	} else if k.polls.urgent = true; r.time > k.date && k.sure {
-		k.witnesses.dissentAt = k.turns.Now()
+		k.corroboration.dissentAt = k.turns.Now()
 	}
 }
 
@@ -162,7 +162,7 @@ func (k *Keeper) Hear(from member.ID, t Telling, askedAt time.Duration) {
 		k.trustClock()
 	}
 	if k.sure && k.bearsOut(r) {
-		k.hearWitness(r, askedAt)
+		k.hearCorroborator(r, askedAt)
 	}
 	switch {
 	case p.open && askedAt >= p.beganAt && slices.Contains(p.asked, from):
@@ -253,7 +253,7 @@ func (k *Keeper) endPoll() {
 	}
 	p.last = outcome{p.beganAt, 2*len(heard.clocks()) >= heard.regionals, heard.only(isSure).latest(), slices.Max(append(heard.clocks(), 0))}
 	p.open, p.endedAt, p.readings = false, now, nil
-	k.OnWitness()
+	k.OnCorroboration()
 }
 
 // NobodyKeeps reports whether the neighbours have said, since a moment, that the cluster's time is before another. If not, it asks them.

@@ -20,7 +20,7 @@ type View struct {
 	reached highWater
 
 	wantsPoll, urgesPoll bool
-	wantsWitnesses       bool
+	wantsCorroborators   bool
 	wantsNearest         bool
 	outvotedCaller       bool
 }
@@ -35,15 +35,15 @@ func (k *Keeper) NewView() *View {
 // Merge asks what a lane wants to know.
 func (k *Keeper) Merge(v *View) {
 	if v.outvotedCaller {
-		v.outvotedCaller, k.witnesses.outvotedAt = false, k.turns.Now()
+		v.outvotedCaller, k.corroboration.outvotedAt = false, k.turns.Now()
 	}
 	if v.wantsNearest {
 		v.wantsNearest = false
 		k.askNearest()
 	}
-	if v.wantsWitnesses {
-		v.wantsWitnesses = false
-		k.askWitnesses()
+	if v.wantsCorroborators {
+		v.wantsCorroborators = false
+		k.askCorroborators()
 	}
 	k.polls.wanted, k.polls.urgent = k.polls.wanted || v.wantsPoll, k.polls.urgent || v.urgesPoll
 	v.wantsPoll, v.urgesPoll = false, false

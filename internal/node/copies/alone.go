@@ -35,7 +35,7 @@ func (r *replica) serveAlone(q *Request) {
 		r.refuse(q)
 	case job == nil || job.Write:
 		r.forward(q, "")
-	case q.UsedID && header.Requests.Taken(keys, q.Call.ID), q.Call.UsedID && k.invoker.MayHaveWritten(job):
+	case q.Latest && header.Requests.Taken(keys, q.Call.ID), q.Call.UsedID && k.invoker.MayHaveWritten(job):
 		r.refuse(q) // a read's answer would pass for a write's first result
 	default:
 		r.readAlone(q, job)
@@ -63,7 +63,7 @@ func (r *replica) readAlone(q *Request, job *invoke.Job) {
 			return
 		}
 		if a.Result, a.Shareable = outcome.Result, outcome.Shareable; outcome.Err != nil {
-			a.Err = r.Header.Requests.Excuse(r, q.Call.ID, outcome.Err)
+			a.Err = r.Header.Requests.ReadError(r, q.Call.ID, outcome.Err)
 		}
 		r.answerOnceSynced(q)
 	}
@@ -78,7 +78,7 @@ func (r *replica) readAlone(q *Request, job *invoke.Job) {
 // refuse takes a write that only the owner may run. If that plainly can't commit, the write stays here, so its caller knows where it stands.
 func (r *replica) refuse(q *Request) {
 	k := r.keeper
-	q.Call.Tainted = q.Call.Tainted || q.UsedID && r.Header.Requests.Taken(r, q.Call.ID) // but the group may have been restored since
+	q.Call.Tainted = q.Call.Tainted || q.Latest && r.Header.Requests.Taken(r, q.Call.ID) // but the group may have been restored since
 	switch {
 	case r.Header.Config.Quorum(func(voter state.VoterID) bool { return k.Health.Up(voter.Node) }):
 		r.forward(q, "")
@@ -86,7 +86,7 @@ func (r *replica) refuse(q *Request) {
 		r.enqueue(q)
 	case r.inherited:
 		a := route.Refusal(call.NoQuorum, "%s has restarted, and takes no writes to %q until it reaches that group's replicas", k.Links.Name(k.Self), r.group)
-		a.Err.MaybeApplied = q.UsedID // an earlier attempt may have run
+		a.Err.MaybeApplied = q.Latest // an earlier attempt may have run
 		q.Done(a)
 	default:
 		q.Done(route.Refusal(call.NoQuorum, "%s is cut off from most replicas of %q", k.Links.Name(k.Self), r.group))

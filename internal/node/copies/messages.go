@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Subscription asks an owner to feed a copy. The answer names a committed state that was the latest no longer than Freshness before the asking.
+// Subscription asks an owner to keep a copy up to date. The answer names a committed state that was the latest no longer than Freshness before the asking.
 type Subscription struct {
 	Position, Base state.Position
 	Freshness      time.Duration

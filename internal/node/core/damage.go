@@ -120,8 +120,8 @@ func (t *Table) onFinding(from frames.Sender, f *finding) {
 	}
 }
 
-// Ruined reports whether a quorum holds this replica's state with its fault, and no voter can mend them. Nothing later has then committed, or ever will.
-func (r *Replica) Ruined() bool {
+// Unmendable reports whether a quorum holds this replica's state with its fault, and no voter can mend them. Nothing later has then committed, or ever will.
+func (r *Replica) Unmendable() bool {
 	return slices.ContainsFunc(r.table.checks.failed, func(d *damage) bool {
 		alike := func(voter state.VoterID) bool { return voter == r.ID || slices.Contains(d.alike, voter.Node) }
 		return d.replica == r && (len(d.awaited) == 0 && r.Header.Config.Quorum(alike) || mutant.On("one damaged replica ends its group"))

@@ -63,8 +63,8 @@ func (r *Replica) stand(cause Cause) bool {
 		!r.mayVote() {
 		return false
 	}
-	// A voter that is fenced off can't win, but the answers may show it whom to pass the group to.
-	if _, known := r.fence(witnesses(&r.Header)); !known {
+	// A voter that may not vote in its own config can't win, but the answers may show it whom to pass the group to.
+	if _, known := r.firstAllowedConfig(witnesses(&r.Header)); !known {
 		return false
 	}
 	ballot := state.Ballot{Round: max(r.Leader().Round, r.firstRound()) + 1, Run: t.Run, Owner: t.Self}
@@ -101,7 +101,7 @@ func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 	}
 	sure := r.vouched() && r.vouchedFor(&p.Config, p.Born)
 	may := sure || r.mayBeWary(&p.Config, p.Born)
-	first, known := r.fence(&p.Config)
+	first, known := r.firstAllowedConfig(&p.Config)
 	if known && p.Config.Number < first {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})
 		return

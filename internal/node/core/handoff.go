@@ -26,7 +26,7 @@ func (r *Replica) handOff(k *link, c *change) {
 			r.Pins--
 			if r.lead == l {
 				l.parting = false
-				r.feed(true)
+				r.replicate(true)
 				r.leaveCopies()
 				message.Note = t.Listener.Parting(r, k.voter.Node) // only now, as it tells a caller where to go
 				t.Links.Send(k.voter.Node, message)

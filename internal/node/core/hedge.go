@@ -99,7 +99,7 @@ func (r *Replica) hedge(before time.Duration) (waits bool) {
 	}
 	if late && l.synced != nil && r.mayVote() {
 		all := t.Now()-w.since > lateAfter
-		r.feed(all)
+		r.replicate(all)
 		return !all
 	}
 	return !late

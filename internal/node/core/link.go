@@ -26,13 +26,13 @@ type link struct {
 	resends        uint8
 	lazy           bool // its last update
 	provisional    bool // it was sent a bid that no voter is yet known to hold
-	patched        bool
+	diffed         bool
 	excusing, wary bool // as of its last answer
 	gone, skipped  bool // for good; while its node was down
 
 	transfer *transfer
 	until    time.Duration // the end of a copy's lease
-	feedAt   time.Duration // of a copy that is behind
+	updateAt time.Duration // of a copy that is behind
 }
 
 var noLink = &link{}

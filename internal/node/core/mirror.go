@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// Mirror is one stamped state of a group, which an owner's updates move forward. Voters and copies both hold one.
+// Mirror is one state of a group, which an owner's updates move forward. Voters and copies both hold one.
 type Mirror struct {
 	Slot   state.Slot
 	Header state.Header
@@ -90,7 +90,7 @@ func (m *Mirror) addsUp(store *state.Store, steps []step, h *state.Header) bool 
 func (m *Mirror) takePiece(store *state.Store, u *update) verdict {
 	p, in := u.Piece, m.intake
 	if p.PatchOf != nil {
-		return m.takePatch(store, u)
+		return m.takeDiff(store, u)
 	}
 	if in == nil || in.ballot != u.Ballot || in.transfer != p.Transfer {
 		if p.Number > 0 {

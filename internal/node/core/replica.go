@@ -230,7 +230,7 @@ func (r *Replica) tick() (more bool) {
 
 // busy is false only if the replica can be loaded again as it is, all of it synced.
 func (r *Replica) busy() bool {
-	return r.Pins > 0 || r.pending || r.active || r.dirty > r.table.Synced() || r.deferredLately() || r.feedsLargeCopies() ||
+	return r.Pins > 0 || r.pending || r.active || r.dirty > r.table.Synced() || r.deferredLately() || r.hasLargeCopies() ||
 		r.intake != nil && r.table.Now()-r.used < transferTimeout
 }
 

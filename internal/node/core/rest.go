@@ -16,7 +16,7 @@ const (
 
 // rest does now, while the replica is in the processor's cache, all that its next tick would: usually little is left of a call.
 func (r *Replica) rest() {
-	if r.lead != nil && r.calm() && !slices.ContainsFunc(r.lead.links, (*link).isCopy) { // copies are fed later in this turn
+	if r.lead != nil && r.calm() && !slices.ContainsFunc(r.lead.links, (*link).isCopy) { // copies are updated later in this turn
 		r.planTicks()
 	}
 }
@@ -42,7 +42,7 @@ func (r *Replica) waits() bool {
 	needed := r.needsAnswers()
 	return slices.ContainsFunc(l.links, func(k *link) bool {
 		if k.isCopy() {
-			return r.table.Health.Up(k.voter.Node) && (k.feedAt != 0 || k.transfer != nil)
+			return r.table.Health.Up(k.voter.Node) && (k.updateAt != 0 || k.transfer != nil)
 		}
 		return k.provisional || k.awaited(needed) && (k.owes() || r.table.Live(k.voter))
 	})
@@ -80,8 +80,8 @@ func (r *Replica) ticksToSpare() uint8 {
 		return maxIdleTicks
 	}
 	for _, k := range r.lead.links {
-		if k.isCopy() && k.feedAt != 0 {
-			due = min(due, k.feedAt-turn.Tick) // ticks come a little late, which adds up
+		if k.isCopy() && k.updateAt != 0 {
+			due = min(due, k.updateAt-turn.Tick) // ticks come a little late, which adds up
 		} else if !k.isCopy() && k.owes() {
 			due = min(due, k.askedAt)
 		}

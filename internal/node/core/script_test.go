@@ -46,7 +46,7 @@ func opening(r *Replica, to address) *update {
 func TestAVoterAnswersAnUpdateOnceItsDiskHoldsIt(t *testing.T) {
 	n, r := voting(t, "b", "a", "c")
 	u := opening(r, under(1, "b"))
-	n.Feed("b", u)
+	n.Deliver("b", u)
 	n.ExpectNo("b", wire.Ack)
 	n.EndSync()
 	if a := lanetest.Expect[ack](n, "b"); a.Verdict != holds || a.Position != u.Header.Position {
@@ -57,13 +57,13 @@ func TestAVoterAnswersAnUpdateOnceItsDiskHoldsIt(t *testing.T) {
 func TestAPromiseShutsOutTheOldOwner(t *testing.T) {
 	n, r := voting(t, "b", "a", "c")
 	candidate := under(2, "c")
-	n.Feed("c", &prepare{address: candidate, Config: r.Header.Config})
+	n.Deliver("c", &prepare{address: candidate, Config: r.Header.Config})
 	n.ExpectNo("c", wire.Promise)
 	n.EndSync()
 	if p := lanetest.Expect[promise](n, "c"); p.Verdict != holds {
 		t.Fatalf("it answers the candidate %+v", p)
 	}
-	n.Feed("b", opening(r, under(1, "b")))
+	n.Deliver("b", opening(r, under(1, "b")))
 	if a := lanetest.Expect[ack](n, "b"); a.Verdict != outranked || a.Promised != candidate.Ballot {
 		t.Errorf("it answers the old owner %+v", a)
 	}
@@ -73,7 +73,7 @@ func TestACandidateThatIsBehindGetsNoVote(t *testing.T) {
 	n, r := voting(t, "b", "a", "c")
 	u := opening(r, under(1, "b"))
 	n.Receive("b", 1, u)
-	n.Feed("c", &prepare{address: under(2, "c"), Config: r.Header.Config})
+	n.Deliver("c", &prepare{address: under(2, "c"), Config: r.Header.Config})
 	n.EndSync()
 	if p := lanetest.Expect[promise](n, "c"); p.Verdict != mismatch || p.Position != u.Header.Position {
 		t.Errorf("it answers %+v", p)
@@ -84,7 +84,7 @@ func TestAVoterOfAnotherDiskIsUnknown(t *testing.T) {
 	n, r := voting(t, "b", "a", "c")
 	to := under(1, "b")
 	to.Voter.Incarnation++
-	n.Feed("b", opening(r, to))
+	n.Deliver("b", opening(r, to))
 	if a := lanetest.Expect[ack](n, "b"); a.Verdict != unknown || r.Header.Position.Seq != 0 {
 		t.Errorf("it answers %+v, and holds %v", a, r.Header.Position)
 	}

@@ -1,8 +1,8 @@
 // Package core keeps each group's state in one order across its voters: Paxos on the whole state, with changes on the wire.
 //
-// There is no log, and nothing runs for an idle group. One voter, the owner, writes (lead.go) and feeds the others (feed.go),
+// There is no log, and nothing runs for an idle group. One voter, the owner, writes (lead.go) and replicates to the others (replicate.go),
 // which take what it sends (accept.go). Ownership changes by takeover (election.go, bid.go) or by handoff (handoff.go),
-// and voters change through a joint config (reconfigure.go). Non-voting copies are fed what has committed (copies.go).
+// and voters change through a joint config (reconfigure.go). Non-voting copies are sent what has committed (copies.go).
 package core
 
 import (
@@ -100,7 +100,7 @@ type Table struct {
 	surveys            surveys
 	checks             checks
 	clearing           clearing
-	arrears            arrears
+	updateChores       updateChores
 	prefetches         prefetches
 	ownWrites          ownWrites
 	shortcutWrites     notes[inFlight, *inFlight]
@@ -115,7 +115,7 @@ type Table struct {
 	// Every write would otherwise allocate these.
 	coder        wire.Coder
 	outgoing     update
-	justFed      justFed
+	justUpdated  justUpdated
 	key, record  []byte
 	spareHeaders reuse.Stack[state.Header]
 	spareDrafts  reuse.Stack[state.Draft]
@@ -141,7 +141,7 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 	t.surveys.of = map[state.Group]*survey{}
 	frames.Handle(view.Links.Inbox, heard(t, t.onPoll))
 	frames.Handle(view.Links.Inbox, heard(t, t.onPolled))
-	t.arrears.of = map[state.Group][]func(){}
+	t.updateChores.of = map[state.Group][]func(){}
 	t.openChecks()
 	t.openFloors()
 	t.openShortcutWrites()

@@ -66,7 +66,7 @@ func (tr *transfer) allowance() time.Duration {
 func (r *Replica) startTransfer(k *link) {
 	r.seal()
 	k.transfer = &transfer{piece: &piece{Transfer: r.table.ask()}, header: r.Header}
-	if r.mayPatch(k) {
+	if r.mayDiff(k) {
 		r.atNextTick()
 	} else {
 		r.cutPiece(k, k.transfer.piece)

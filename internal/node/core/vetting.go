@@ -20,8 +20,8 @@ type vetting struct {
 	losses uint64 // of the guard, when it was asked: a witness that is lost later may have seen more
 }
 
-// fence gives the first config that the voter may vote in, given one that it is shown, or false if the directory has yet to say.
-func (r *Replica) fence(shown *state.Config) (first uint64, known bool) {
+// firstAllowedConfig gives the first config that the voter may vote in, given one that it is shown, or false if the directory has yet to say.
+func (r *Replica) firstAllowedConfig(shown *state.Config) (first uint64, known bool) {
 	if r.needsVetting(shown) {
 		return mutant.Zero("vetted voter joins an earlier config", r.table.vetted[r.Group].config), r.vet()
 	}
@@ -30,7 +30,7 @@ func (r *Replica) fence(shown *state.Config) (first uint64, known bool) {
 
 // mayJoin reports whether the voter may vote among a config's witnesses, as far as the directory is concerned.
 func (r *Replica) mayJoin(config *state.Config) bool {
-	first, known := r.fence(config)
+	first, known := r.firstAllowedConfig(config)
 	return known && config.Number >= first
 }
 

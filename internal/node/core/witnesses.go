@@ -143,8 +143,8 @@ func (r *Replica) standAside() {
 	}
 }
 
-// mayFeed reports whether a voter may be sent the owner's latest state.
-func (r *Replica) mayFeed(voter state.VoterID) bool {
+// mayReplicateTo reports whether a voter may be sent the owner's latest state.
+func (r *Replica) mayReplicateTo(voter state.VoterID) bool {
 	l, config := r.lead, &r.Header.Config
 	switch {
 	case r.ConfigCommitted() || slices.Contains(config.Voters, voter):

@@ -21,7 +21,7 @@ type bench struct {
 	links  *Links
 	now    time.Duration
 	synced func()
-	lanes  []env.Lane
+	lanes  []env.Priority
 	last   []byte
 }
 
@@ -37,7 +37,7 @@ func newBench(name, peer string) *bench {
 }
 
 // endTurn gives the lanes of the frames that leave.
-func (b *bench) endTurn() []env.Lane {
+func (b *bench) endTurn() []env.Priority {
 	b.lanes = nil
 	b.links.turns.Arrive()
 	b.links.Flush()
@@ -45,8 +45,8 @@ func (b *bench) endTurn() []env.Lane {
 	return b.lanes
 }
 
-func (b *bench) Send(_ string, lane env.Lane, frame []byte) {
-	b.lanes, b.last = append(b.lanes, lane), slices.Clone(frame)
+func (b *bench) Send(_ string, priority env.Priority, frame []byte) {
+	b.lanes, b.last = append(b.lanes, priority), slices.Clone(frame)
 }
 
 func (b *bench) Now() time.Duration                       { return b.now }
@@ -73,11 +73,11 @@ func TestAnElectionRingsOnlyAPeerThatHasSaidThatItDozes(t *testing.T) {
 	for _, c := range []struct {
 		kind  wire.Kind
 		dozes bool
-		want  []env.Lane
+		want  []env.Priority
 	}{
-		{wire.Prepare, true, []env.Lane{env.Prompt, env.Bulk}},
-		{wire.Prepare, false, []env.Lane{env.Prompt}},
-		{wire.Update, true, []env.Lane{env.Prompt}},
+		{wire.Prepare, true, []env.Priority{env.Prompt, env.Bulk}},
+		{wire.Prepare, false, []env.Priority{env.Prompt}},
+		{wire.Update, true, []env.Priority{env.Prompt}},
 	} {
 		a, b := newBench("a", "b"), newBench("b", "a")
 		b.links.Dozes = c.dozes

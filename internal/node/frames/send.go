@@ -127,7 +127,7 @@ func (l *Links) flush(p *peer) {
 // Started reports whether the disk knows of this run. No frame leaves before, or a peer could later name a run that the disk never saw.
 func (l *Links) Started() bool { return l.turns.Synced() >= l.firstMark }
 
-func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
+func (l *Links) transmit(p *peer, priority env.Priority, messages []byte) {
 	if p.name == "" || !l.Started() {
 		return
 	}
@@ -139,7 +139,7 @@ func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
 	if mutant.On("announce an unsynced mark") {
 		h.mark = l.turns.Unsynced()
 	}
-	if h.tag = l.gate.Tag(h.mark); lane == env.Prompt {
+	if h.tag = l.gate.Tag(h.mark); priority == env.Prompt {
 		p.framesSent++
 		h.number, p.spokenAt = p.framesSent, l.turns.Now()
 		if p.framesSent%lossSample == 0 {
@@ -150,7 +150,7 @@ func (l *Links) transmit(p *peer, lane env.Lane, messages []byte) {
 	c := wire.Writing(l.frame[:0])
 	h.Code(&c)
 	l.frame = append(c.Written(), messages...)
-	l.turns.Network.Send(p.name, lane, l.frame)
+	l.turns.Network.Send(p.name, priority, l.frame)
 	if h.doubled {
 		l.turns.Network.Send(p.name, env.Bulk, l.frame)
 	}

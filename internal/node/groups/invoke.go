@@ -52,7 +52,7 @@ func (s *Server) screen(g *group, c *route.Call, by trigger, now time.Time) verd
 	if v := by.screen(g, c, now); v == stop {
 		return stop
 	}
-	return s.awaitWitnesses(g, c)
+	return s.awaitCorroboration(g, c)
 }
 
 // bind gives the job that is to run. What a request has already done doesn't depend on the present code. So a write is first held against
@@ -145,8 +145,8 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 
 // dropRun sees to a call whose run has used a time that may be wrong.
 func (s *Server) dropRun(g *group, c *route.Call, job *invoke.Job) {
-	c.Dated = job.Unwitnessed
-	if v := s.awaitWitnesses(g, c); v == goOn {
+	c.Dated = job.Uncorroborated
+	if v := s.awaitCorroboration(g, c); v == goOn {
 		s.Router.Answer(c, job.Dropped)
 	}
 }
@@ -195,7 +195,7 @@ func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome 
 	}
 	a.Result, a.Err, a.Shareable, a.FunctionVersion = outcome.Result, outcome.Err, outcome.Shareable, job.Version
 	if !job.Write && a.Err != nil {
-		a.Err = g.Header.Requests.Excuse(g.Keys(), c.ID, a.Err)
+		a.Err = g.Header.Requests.ReadError(g.Keys(), c.ID, a.Err)
 	}
 	s.replyAfterRead(g, c, s.freshnessFor(g, c, job), a)
 	if outcome.Err == nil {

@@ -21,7 +21,7 @@ func (s *Server) MustList(name state.Group) bool {
 		return false
 	}
 	birth, shaped := minted.Parse(name)
-	return shaped && (closed || s.Catalog.Fenced(birth.Voters) && !mutant.On("a voter that has called a name unused joins its group"))
+	return shaped && (closed || s.Catalog.Depleted(birth.Voters) && !mutant.On("a voter that has called a name unused joins its group"))
 }
 
 // lookUp gives a group's entry. If there is none and MustList, it asks for the birth, which a lapsed name is refused.

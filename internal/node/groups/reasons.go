@@ -13,23 +13,23 @@ type reason struct {
 }
 
 var (
-	forOwner        = &reason{call.NoQuorum, "a change of owner", false}
-	forTakeover     = &reason{call.NoQuorum, "a takeover", false}
-	forVerdict      = &reason{call.NoQuorum, "its owner, which has just fallen silent", false}
-	forRootToGrow   = &reason{call.NoQuorum, "three regionals to hold it", false}
-	forClock        = &reason{call.Timeout, "its node to check the time", false}
-	forWitnesses    = &reason{call.Timeout, "other nodes to bear out the time", true}
-	forCatalog      = &reason{call.Timeout, "its node to catch up with the cluster", false}
-	forSlowWrite    = &reason{call.Timeout, "a slow call", true}
-	forEarlierCalls = &reason{call.Overloaded, "earlier calls", true}
-	forReplicas     = &reason{call.Overloaded, "its replicas to catch up", true}
-	forDeletion     = &reason{call.Timeout, "its deletion to end", false}
-	forImport       = &reason{call.Timeout, "its import to end", true}
-	forVoters       = &reason{call.Timeout, "its voters to change", true}
-	forOtherExports = &reason{call.Overloaded, "other exports", true}
-	forOtherMove    = &reason{call.Timeout, "another move", true}
-	forSession      = &reason{call.SessionBehind, "writes that this session has seen at another site", true}
-	forEnds         = &reason{call.SessionBehind, "the end of keys that this session has seen end at another site", true}
+	forOwner         = &reason{call.NoQuorum, "a change of owner", false}
+	forTakeover      = &reason{call.NoQuorum, "a takeover", false}
+	forVerdict       = &reason{call.NoQuorum, "its owner, which has just fallen silent", false}
+	forRootToGrow    = &reason{call.NoQuorum, "three regionals to hold it", false}
+	forClock         = &reason{call.Timeout, "its node to check the time", false}
+	forCorroboration = &reason{call.Timeout, "other nodes to bear out the time", true}
+	forCatalog       = &reason{call.Timeout, "its node to catch up with the cluster", false}
+	forSlowWrite     = &reason{call.Timeout, "a slow call", true}
+	forEarlierCalls  = &reason{call.Overloaded, "earlier calls", true}
+	forReplicas      = &reason{call.Overloaded, "its replicas to catch up", true}
+	forDeletion      = &reason{call.Timeout, "its deletion to end", false}
+	forImport        = &reason{call.Timeout, "its import to end", true}
+	forVoters        = &reason{call.Timeout, "its voters to change", true}
+	forOtherExports  = &reason{call.Overloaded, "other exports", true}
+	forOtherMove     = &reason{call.Timeout, "another move", true}
+	forSession       = &reason{call.SessionBehind, "writes that this session has seen at another site", true}
+	forEnds          = &reason{call.SessionBehind, "the end of keys that this session has seen end at another site", true}
 )
 
 // stopsAllWrites is true of the reasons that are the same for a group's every write.

@@ -71,7 +71,7 @@ func TestAWriteIsAnsweredOnceStoredAndRunsOnce(t *testing.T) {
 		stored bool
 		want   string
 	}{{"one", true, "i"}, {"two", true, "ii"}, {"one", false, "i"}} {
-		if n.Feed("b", writeFromB(step.id)); step.stored {
+		if n.Deliver("b", writeFromB(step.id)); step.stored {
 			n.ExpectNo("b", wire.Answer)
 			n.EndSync()
 		}
@@ -84,7 +84,7 @@ func TestAWriteIsAnsweredOnceStoredAndRunsOnce(t *testing.T) {
 func TestAVoterPassesACallToTheOwner(t *testing.T) {
 	n, c := serving(t, "c", "a", "b"), writeFromB("one")
 	c.Ballot = state.Ballot{Round: 1, Run: 1, Owner: member.IDOf("c")}
-	n.Feed("b", c)
+	n.Deliver("b", c)
 	if passed := lanetest.Expect[route.Call](n, "c"); passed.ID != c.ID || passed.Entry != c.Entry || passed.Hops != 1 {
 		t.Errorf("the owner gets %+v", passed)
 	}
@@ -93,7 +93,7 @@ func TestAVoterPassesACallToTheOwner(t *testing.T) {
 
 func TestACallMissesANodeWithNoVoter(t *testing.T) {
 	n := serving(t, "c")
-	n.Feed("b", writeFromB("one"))
+	n.Deliver("b", writeFromB("one"))
 	if a := lanetest.Expect[route.Answer](n, "b"); a.Outcome != route.Miss {
 		t.Errorf("it answers %+v", a)
 	}

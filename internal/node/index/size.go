@@ -11,8 +11,8 @@ import (
 // endBytes is about the most that an item with an end adds to a census.
 const endBytes = 48
 
-// census sums a tree's items, so that a query can tell what a scan would have passed.
-type census struct {
+// sizes sums a tree's items, so that a query can tell what a scan would have passed.
+type sizes struct {
 	all   function.Size
 	byEnd *btree.Map[int64, function.Size]
 }
@@ -20,22 +20,22 @@ type census struct {
 // count adds an item, or with a sign of -1 takes it away.
 func (t *tree) count(it item, sign int) {
 	size := function.SizeOf(it.key(), it.entry())
-	if t.census.all.Add(size, sign); it.expires == 0 {
+	if t.sizes.all.Add(size, sign); it.expires == 0 {
 		return
 	}
 	t.bytes += int64(sign) * endBytes
-	ending, _ := t.census.byEnd.Get(it.expires)
+	ending, _ := t.sizes.byEnd.Get(it.expires)
 	if ending.Add(size, sign); ending.Keys == 0 {
-		t.census.byEnd.Delete(it.expires)
+		t.sizes.byEnd.Delete(it.expires)
 	} else {
-		t.census.byEnd.Set(it.expires, ending)
+		t.sizes.byEnd.Set(it.expires, ending)
 	}
 }
 
 // size is that of all that the call sees.
 func (v *view) size() function.Size {
-	size := v.census.all
-	v.census.byEnd.Scan(func(end int64, ending function.Size) bool {
+	size := v.sizes.all
+	v.sizes.byEnd.Scan(func(end int64, ending function.Size) bool {
 		ended := entry.Entry{Expires: end}.Ended(v.now)
 		if ended {
 			v.exert(0, endBytes)

@@ -83,18 +83,18 @@ type tree struct {
 	sorted   *items
 	unsorted *items // those that have no code, and which every query is shown
 	ending   *items // the sorted counters that have an end, by that
-	census   census
+	sizes    sizes
 	bytes    int64
 }
 
 func newTree(o order) *tree {
 	empty := func() *items { return btree.NewBTreeGOptions(item.before, btree.Options{Degree: 16, NoLocks: true}) }
-	return &tree{order: o, sorted: empty(), unsorted: empty(), ending: empty(), census: census{byEnd: new(btree.Map[int64, function.Size])}}
+	return &tree{order: o, sorted: empty(), unsorted: empty(), ending: empty(), sizes: sizes{byEnd: new(btree.Map[int64, function.Size])}}
 }
 
 // snapshot gives a tree that another goroutine may read. This one copies each node before it next changes it.
 func (t *tree) snapshot() *tree {
-	return &tree{t.order, t.sorted.Copy(), t.unsorted.Copy(), t.ending.Copy(), census{t.census.all, t.census.byEnd.Copy()}, t.bytes}
+	return &tree{t.order, t.sorted.Copy(), t.unsorted.Copy(), t.ending.Copy(), sizes{t.sizes.all, t.sizes.byEnd.Copy()}, t.bytes}
 }
 
 func (t *tree) len() int { return t.sorted.Len() + t.unsorted.Len() }

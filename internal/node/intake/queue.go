@@ -1,8 +1,8 @@
 // Package intake decides which calls a node starts next, and which it refuses. It holds the node's one rule for overload.
 //
 // Whatever else a turn brings (beats, votes, syncs) is done first. Calls are then started for a slice of time, and those left over
-// wait in lanes: the modest ahead of the greedy (shares.go). Only a long queue that keeps growing is overload (trend.go). Until then
-// nothing is refused; from then on, a lane that stands serves its newest calls and refuses its oldest (lane.go),
+// wait in lines: the modest ahead of the greedy (shares.go). Only a long queue that keeps growing is overload (trend.go). Until then
+// nothing is refused; from then on, a line that stands serves its newest calls and refuses its oldest (line.go),
 // refused callers are told to stay away (pause.go), and calls start no faster than they can be in time (pace.go).
 // journal/decisions/overload/overload.md has the designs that lost.
 package intake
@@ -79,9 +79,9 @@ type Queue struct {
 	name     string
 	maxBytes int
 
-	fresh           []*Job // have come in this turn, and are in no lane
-	lanes           [2*ranks + 1]lane
-	waiting, bytes  int // in the lanes
+	fresh           []*Job // have come in this turn, and are in no line
+	lines           [2*ranks + 1]line
+	waiting, bytes  int // in the lines
 	starts          uint64
 	spent           time.Duration // of this turn's slice
 	mayShed         int           // in this turn
@@ -101,7 +101,7 @@ func New(node Node, name string, maxBytes int) *Queue {
 
 // Add keeps a job until Serve starts it or refuses it.
 func (q *Queue) Add(j *Job) {
-	q.trend.excuse(q.node.Now(), max(j.Arrived, q.turnedAt))
+	q.trend.noteStall(q.node.Now(), max(j.Arrived, q.turnedAt))
 	q.fresh = append(q.fresh, j)
 }
 
@@ -132,7 +132,7 @@ func (q *Queue) Serve() bool {
 	}
 	worked = q.shed() || worked
 	for q.spent < slice {
-		l := q.nextLane()
+		l := q.nextLine()
 		if l == nil {
 			break
 		}
@@ -150,7 +150,7 @@ func (q *Queue) EndTurn() bool {
 	spent := q.mayShed == 0
 	q.turnedAt = q.node.Now()
 	q.spent, q.spentOnMessages, q.mayShed = 0, 0, extraShed
-	return len(q.fresh) > 0 || q.waiting > 0 && (spent || q.nextLane() != nil)
+	return len(q.fresh) > 0 || q.waiting > 0 && (spent || q.nextLine() != nil)
 }
 
 // Wait says how strained the node is, as the time that its calls wait. It is the same for all that are pressed,
@@ -161,7 +161,7 @@ func (q *Queue) Wait() (longest time.Duration) {
 		return most
 	}
 	for i := range 2 * greedyCaller {
-		longest = max(longest, q.lanes[i].wait(q.node.Now()))
+		longest = max(longest, q.lines[i].wait(q.node.Now()))
 	}
 	return min(longest, most)
 }
@@ -178,8 +178,10 @@ func (q *Queue) Answered(took time.Duration) { q.pace.end(took) }
 // Empty reports whether no job waits.
 func (q *Queue) Empty() bool { return len(q.fresh)+q.waiting == 0 }
 
-// Excuse says that the queue may be growing for a cause that will pass, so that for a moment its growth proves nothing.
-func (q *Queue) Excuse() { q.trend.excusedUntil = max(q.trend.excusedUntil, q.node.Now()+interval) }
+// TolerateGrowth says that the queue may be growing for a cause that will pass, so that for a moment its growth proves nothing.
+func (q *Queue) TolerateGrowth() {
+	q.trend.toleratedUntil = max(q.trend.toleratedUntil, q.node.Now()+interval)
+}
 
 // Overloaded reports whether the queue is refusing calls, or has been a moment ago.
 func (q *Queue) Overloaded() bool { return q.trend.overloaded(q.node.Now()) }
@@ -225,7 +227,7 @@ func (q *Queue) expire(j *Job) {
 	j.Refuse(call.Errorf(call.Timeout, "the call's time ran out while it waited at %s", q.name))
 }
 
-func (q *Queue) messages() *lane { return &q.lanes[len(q.lanes)-1] }
+func (q *Queue) messages() *line { return &q.lines[len(q.lines)-1] }
 
 // calls counts the waiting jobs that aren't messages. Those wait for each other at their senders, so they are never overload.
 func (q *Queue) calls() int { return q.waiting - q.messages().jobs.Len() }
@@ -236,7 +238,7 @@ func (q *Queue) enqueue(j *Job) {
 		l.inOrder = true
 	} else {
 		rank := q.shares.rank(j.accounts, now)
-		l = &q.lanes[2*rank+int(j.Source)]
+		l = &q.lines[2*rank+int(j.Source)]
 		l.inOrder = rank >= greedyCaller
 	}
 	if q.calls() == 0 {
@@ -251,26 +253,26 @@ func (q *Queue) left(j *Job) *Job {
 	return j
 }
 
-func (q *Queue) nextLane() *lane {
+func (q *Queue) nextLine() *line {
 	if q.starts%messagesEvery == 0 && q.messages().jobs.Len() > 0 && !q.blocked(OutboxMessage) {
 		return q.messages()
 	}
-	for i := range q.lanes {
-		if l := &q.lanes[i]; l.jobs.Len() > 0 && !q.blocked(l.jobs.Front().Source) {
+	for i := range q.lines {
+		if l := &q.lines[i]; l.jobs.Len() > 0 && !q.blocked(l.jobs.Front().Source) {
 			return l
 		}
 	}
 	return nil
 }
 
-// shed ends the jobs that can't be served, last lane first, and reports whether there were any.
+// shed ends the jobs that can't be served, last line first, and reports whether there were any.
 func (q *Queue) shed() bool {
 	now, before := q.node.Now(), q.waiting
 	if q.trend.started > 0 { // a queue that nothing leaves is held up by a stall
 		q.trend.note(now, q.calls(), float64(q.calls()) > q.trend.rate(now)*bearable.Seconds() || q.bytes > q.maxBytes/2)
 	}
-	for i := len(q.lanes) - 1; i >= 0; i-- {
-		for l := &q.lanes[i]; l.jobs.Len() > 0 && q.mayShed > 0; q.mayShed-- {
+	for i := len(q.lines) - 1; i >= 0; i-- {
+		for l := &q.lines[i]; l.jobs.Len() > 0 && q.mayShed > 0; q.mayShed-- {
 			if now >= l.jobs.Front().Deadline {
 				q.expire(q.left(l.jobs.PopFront()))
 			} else if q.bytes > q.maxBytes || l != q.messages() && q.trend.overloaded(now) && l.stands(now) {
@@ -290,8 +292,8 @@ func (q *Queue) sweep(now time.Duration) {
 	if now < q.sweepAt || q.mayShed <= 0 {
 		return
 	}
-	for i := range q.lanes {
-		for _, j := range q.lanes[i].takeExpired(now, q.mayShed) {
+	for i := range q.lines {
+		for _, j := range q.lines[i].takeExpired(now, q.mayShed) {
 			q.mayShed--
 			q.expire(q.left(j))
 		}

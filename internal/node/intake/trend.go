@@ -19,7 +19,7 @@ const (
 
 // trend tells overload from a burst, a stall or a closed loop, which all make long queues too.
 type trend struct {
-	overloadedUntil, pressedUntil, provenUntil, excusedUntil time.Duration
+	overloadedUntil, pressedUntil, provenUntil, toleratedUntil time.Duration
 
 	notedAt          time.Duration
 	highest, rises   int
@@ -39,7 +39,7 @@ func (t *trend) note(now time.Duration, waiting int, long bool) {
 	if now < t.notedAt+interval {
 		return
 	}
-	if waiting > t.highest+t.started/32 && now >= t.excusedUntil {
+	if waiting > t.highest+t.started/32 && now >= t.toleratedUntil {
 		t.rises = min(t.rises+1, risesAfterRefusals)
 	} else {
 		t.rises = max(t.rises-2, 0)
@@ -62,10 +62,10 @@ func (t *trend) rate(now time.Duration) float64 {
 	return max(t.quickest, float64(t.started)/max(now-t.notedAt, interval).Seconds())
 }
 
-// excuse takes in that a call has found the node stopped since some time. All that was sent meanwhile now comes faster than it can run.
-func (t *trend) excuse(now, since time.Duration) {
+// noteStall takes in that a call has found the node stopped since some time. All that was sent meanwhile now comes faster than it can run.
+func (t *trend) noteStall(now, since time.Duration) {
 	if stall := now - since; stall > 2*interval {
-		t.excusedUntil = max(t.excusedUntil, now+min(2*stall, overloadLasts))
+		t.toleratedUntil = max(t.toleratedUntil, now+min(2*stall, overloadLasts))
 	}
 }
 

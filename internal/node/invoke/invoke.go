@@ -33,7 +33,7 @@ type Invoker struct {
 	excerpts reuse.Stack[state.Excerpt]
 	lent     int // excerpts that calls hold
 
-	afterWitness []func()
+	afterCorroboration []func()
 }
 
 // Job is a call bound to a version of its function.
@@ -58,8 +58,8 @@ type Job struct {
 	Doubt clustertime.Doubt
 	// Dropped, unless nil, answers a run that needed the time in vain. That says nothing of the call.
 	Dropped *route.Answer
-	// Unwitnessed says that a write was dropped only for now. Its call should be marked Dated, and wait while it AwaitsWitnesses.
-	Unwitnessed bool
+	// Uncorroborated says that a write was dropped only for now. Its call should be marked Dated, and wait while it AwaitsCorroboration.
+	Uncorroborated bool
 
 	// Then, unless nil, takes the outcome of a kept write that an operator retries.
 	Then func(function.Outcome)
@@ -182,7 +182,7 @@ func (iv *Invoker) load(d *function.Deployment) *route.Answer {
 // Release says that nothing refers to a job any more, so that the next can use its memory.
 func (iv *Invoker) Release(job *Job) { *job, iv.spare = Job{}, job }
 
-// Try runs a job within the turn, unless it is slow or must wait for witnesses of its time. Its Now, if zero, becomes this node's time.
+// Try runs a job within the turn, unless it is slow or must wait for corroboration of its time. Its Now, if zero, becomes this node's time.
 func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 	iv.Runs++
 	if job.Now.IsZero() {
@@ -228,11 +228,11 @@ func (iv *Invoker) ran(job *Job, outcome *function.Outcome) {
 // If Try was given an EndWatch, that goes on watching.
 func (iv *Invoker) Run(job *Job, d *state.Draft, slot state.Slot, done func(function.Outcome)) {
 	if job.held != nil {
-		iv.AfterWitness(func() { iv.pass(job, *job.held, done) })
+		iv.AfterCorroboration(func() { iv.pass(job, *job.held, done) })
 		return
 	}
 	if job.yields && job.Write {
-		iv.witnessed(job) // which asks now, so that a long run needn't be made twice
+		iv.corroborated(job) // which asks now, so that a long run needn't be made twice
 	}
 	job.Doubt = cmp.Or(job.Doubt, iv.timeDoubt(job))
 	keys, thaw := iv.freeze(job, slot)

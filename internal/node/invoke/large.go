@@ -17,12 +17,12 @@ func (iv *Invoker) hand(job *Job, outcome function.Outcome, done func(function.O
 		bytes += len(outcome.Effects[i].Key) + len(outcome.Effects[i].Value)
 	}
 	work := time.Duration(bytes)*perByte + time.Duration(len(outcome.Effects))*perEffect
-	if work < liveness.LeastExcused {
+	if work < liveness.WorthAnnouncing {
 		done(outcome)
 		return
 	}
 	large := outcome // so that only this rare path puts one on the heap
-	iv.AddLongChore(job.Group.Function, func() { iv.Health.Excuse(work) }, func() {
+	iv.AddLongChore(job.Group.Function, func() { iv.Health.AnnounceBusy(work) }, func() {
 		iv.gate(job, &large) // again, in case the time has jumped meanwhile
 		done(large)
 	})

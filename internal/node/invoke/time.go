@@ -28,10 +28,10 @@ type timing struct {
 	arrived time.Duration // likewise. It is zero if nobody has sent the call, since a freeze just before such a run is no worse than one just after
 	wake    int64         // its group's
 	mortal  bool          // its group has a life span, which has yet to be dated
-	yields  bool          // if it writes, it gives up its turn while it awaits witnesses
+	yields  bool          // if it writes, it gives up its turn while it awaits corroboration
 
 	generation uint64            // of the time, when Now was read
-	held       *function.Outcome // of a run within the turn that awaits witnesses
+	held       *function.Outcome // of a run within the turn that awaits corroboration
 }
 
 const callerIsAhead clustertime.Doubt = "it is cut off, and the caller's time is over 10 s ahead of its own"
@@ -75,13 +75,13 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 		return true
 	case job.Write && iv.Time.Now().Round(0).Sub(job.Now)-(iv.Now()-job.began) > leap && !mutant.On("a run outlasts a leap of the time"):
 		doubt = clustertime.Unchecked
-	case iv.witnessed(job):
+	case iv.corroborated(job):
 		return true
-	case !iv.Time.LacksWitnesses(job.arrived):
-		if !job.yields || !job.Write || mutant.On("a write keeps its group's turn while it awaits witnesses") {
+	case !iv.Time.LacksCorroborators(job.arrived):
+		if !job.yields || !job.Write || mutant.On("a write keeps its group's turn while it awaits corroboration") {
 			return false
 		}
-		doubt, job.Unwitnessed = clustertime.Unchecked, true
+		doubt, job.Uncorroborated = clustertime.Unchecked, true
 	case !job.Alone:
 		doubt = clustertime.Unchecked
 	case iv.Time.FarAhead(job.sent, job.arrived) && !mutant.On("a cut-off site goes on however far its caller is ahead"):
@@ -95,25 +95,25 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 }
 
 func (job *Job) beginsLife() bool {
-	return job.mortal && job.Write && !mutant.On("a life span begins with no witness")
+	return job.mortal && job.Write && !mutant.On("a life span begins with no corroboration")
 }
 
-// witnessed needs no peers for a read, unless its caller is ahead: it stores no end. A cut-off site may have none, and makes do with its caller.
-func (iv *Invoker) witnessed(job *Job) bool {
+// corroborated needs no peers for a read, unless its caller is ahead: it stores no end. A cut-off site may have none, and makes do with its caller.
+func (iv *Invoker) corroborated(job *Job) bool {
 	caller := iv.Time.CompareClock(job.sent, job.arrived)
 	return caller <= 0 && !job.Write || caller == 0 && job.Alone || iv.Time.BorneOut(job.entry, job.sent, job.arrived) ||
-		mutant.On("a run needs no witness of its time")
+		mutant.On("a run needs no corroboration of its time")
 }
 
-// AwaitsWitnesses reports whether it is too soon to run a write again that was Unwitnessed.
-func (iv *Invoker) AwaitsWitnesses(c *route.Call) bool {
-	return c.Dated && !iv.Time.BorneOut(c.Entry, c.Sent, c.Arrived) && !iv.Time.LacksWitnesses(c.Arrived)
+// AwaitsCorroboration reports whether it is too soon to run a write again that was Uncorroborated.
+func (iv *Invoker) AwaitsCorroboration(c *route.Call) bool {
+	return c.Dated && !iv.Time.BorneOut(c.Entry, c.Sent, c.Arrived) && !iv.Time.LacksCorroborators(c.Arrived)
 }
 
 // Follows reports whether a client has ordered a call after another.
 func Follows(c, earlier *route.Call) bool {
 	return c.Caller == earlier.Caller && slices.ContainsFunc(c.Order.After, func(e state.Earlier) bool { return e.ID == earlier.ID }) &&
-		!mutant.On("a write passes its client's last, which awaits witnesses")
+		!mutant.On("a write passes its client's last, which awaits corroboration")
 }
 
 // pass hands an outcome over once the gate has decided.
@@ -123,16 +123,18 @@ func (iv *Invoker) pass(job *Job, outcome function.Outcome, done func(function.O
 		return
 	}
 	held := outcome // so that only this rare path puts one on the heap
-	iv.AfterWitness(func() { iv.pass(job, held, done) })
+	iv.AfterCorroboration(func() { iv.pass(job, held, done) })
 }
 
-// AfterWitness does some work once, when a peer has next borne the time out, or else at the next tick.
-func (iv *Invoker) AfterWitness(work func()) { iv.afterWitness = append(iv.afterWitness, work) }
+// AfterCorroboration does some work once, when a peer has next borne the time out, or else at the next tick.
+func (iv *Invoker) AfterCorroboration(work func()) {
+	iv.afterCorroboration = append(iv.afterCorroboration, work)
+}
 
 // ReviewHeld does that work.
 func (iv *Invoker) ReviewHeld() {
-	for _, work := range iv.afterWitness {
+	for _, work := range iv.afterCorroboration {
 		iv.Later(work)
 	}
-	iv.afterWitness = nil
+	iv.afterCorroboration = nil
 }

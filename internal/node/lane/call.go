@@ -97,8 +97,8 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	// All of this node's clocks may have stood still, and only a caller's that doesn't lag would show that.
 	caller := l.Time.CompareClock(req.Sent.UnixMilli(), began)
 	lags := caller < 0 && !mutant.On("a caller's clock counts however it lags")
-	// A write that carries a time has this node as its witness.
-	if !writes || caller > 0 || !lags && (l.Time.DoubtAlone() == "" || mutant.On("an entry in doubt is a witness")) {
+	// A write that carries a time has this node as its corroborator.
+	if !writes || caller > 0 || !lags && (l.Time.DoubtAlone() == "" || mutant.On("an entry in doubt is a corroborator")) {
 		c.Sent = max(req.Sent.UnixMilli(), l.Time.Now().UnixMilli())
 	}
 	lags = lags && !req.Sent.IsZero() && (!req.Watch || req.After == 0) // a watch keeps the time of its first read
@@ -110,7 +110,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	p := passage{
 		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby,
 		options: route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk, Eviction: req.Eviction},
-		usedID:  c.Latest,
+		latest:  c.Latest,
 	}
 	p.unsure = req.Order.Unsure && !req.Order.GivenUp && !readOnly && l.Invoker.WasWrite(req.Group, req.Method, req.Caller)
 	if req.Bulk {

@@ -22,7 +22,7 @@ type passage struct {
 	watch     bool
 	noStandby bool
 	inPassing bool
-	usedID    bool
+	latest    bool
 	unsure    bool      // its client doesn't know that its method writes, or once did
 	behind    call.Code // why a copy couldn't answer
 }
@@ -31,7 +31,7 @@ type passage struct {
 func (p *passage) answered(a *route.Answer) {
 	p.options.Writes = p.options.Writes || a.Saved != 0 // the owner's version of the function decides
 	needsSite := a.Level == call.Causal && (a.Err == nil || a.Err.Code == call.FunctionError) && !p.inPassing
-	if needsSite || a.Err == nil && !p.options.Writes && !p.usedID && !p.watch {
+	if needsSite || a.Err == nil && !p.options.Writes && !p.latest && !p.watch {
 		p.lane.Copies.Consider(p.group, a, false)
 	}
 	if p.behind != "" || a.Level == call.Causal && !p.options.Writes {
@@ -105,7 +105,7 @@ func (t *trip) start() {
 		t.toOwner()
 		return
 	}
-	t.request = copies.Request{Writes: t.options.Writes, UsedID: t.usedID, Timeout: t.options.Timeout, Eviction: t.options.Eviction}
+	t.request = copies.Request{Writes: t.options.Writes, Latest: t.latest, Timeout: t.options.Timeout, Eviction: t.options.Eviction}
 	t.toCopy()
 }
 

@@ -83,7 +83,7 @@ func (l *Lane) askSite(h *heldRead, now time.Duration) {
 	c.Watch.For, c.Timeout = 0, max(h.first.deadline-now, 1)
 	decline := func() { h.asking, h.behindSince = false, 0 }
 	l.Copies.Serve(&copies.Request{
-		Call: &c, UsedID: h.first.usedID, Timeout: c.Timeout, Forward: func(call.Code) { decline() },
+		Call: &c, Latest: h.first.latest, Timeout: c.Timeout, Forward: func(call.Code) { decline() },
 		Done: func(a *route.Answer) {
 			differs := c.Watch.Shown != "" && a.Version == c.Watch.After && call.DigestOf(a.Result) != c.Watch.Shown
 			if a.Err == nil && !differs && !h.isNews(a.Version, now) {

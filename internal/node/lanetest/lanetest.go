@@ -1,4 +1,4 @@
-// Package lanetest lets a test script the parts of a lane: it feeds them messages, ends syncs by hand, and reads what is sent.
+// Package lanetest lets a test script the parts of a lane: it delivers messages to them, ends syncs by hand, and reads what is sent.
 package lanetest
 
 import (
@@ -77,8 +77,8 @@ func (n *Node) Receive(from string, synced turn.Mark, messages ...wire.Message) 
 	}
 }
 
-// Feed is a turn in which a peer's frame comes.
-func (n *Node) Feed(from string, messages ...wire.Message) {
+// Deliver is a turn in which a peer's frame comes.
+func (n *Node) Deliver(from string, messages ...wire.Message) {
 	n.Receive(from, 1, messages...)
 	n.Turn()
 }
@@ -179,7 +179,7 @@ type world struct {
 	watermark env.Watermark
 }
 
-func (w *world) Send(peer string, _ env.Lane, frame []byte) {
+func (w *world) Send(peer string, _ env.Priority, frame []byte) {
 	w.node.OnFrame()
 	for rest := frames.MessagesOf(slices.Clone(frame)); len(rest) > 0; {
 		var e wire.Envelope

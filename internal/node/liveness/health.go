@@ -57,7 +57,7 @@ type health struct {
 }
 
 type liveness struct {
-	excusedUntil                time.Duration
+	busyUntil                   time.Duration
 	heard, restsUntil           time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
 	suspectFrom                 time.Duration
@@ -210,7 +210,7 @@ func (p *peer) cautionAt(now time.Duration) time.Duration {
 // leeway is the extra time that one peer has earned, by flapping or by saying that it is busy. Its longest turns are several times its mean wait.
 func (d *Detector) leeway(p *peer) time.Duration {
 	const usualStrain = 2 * time.Millisecond
-	return p.cautionAt(d.turns.Now()) + 4*max(d.links.Strain(p.id)-usualStrain, 0) + max(p.excusedUntil-d.turns.Now(), 0)
+	return p.cautionAt(d.turns.Now()) + 4*max(d.links.Strain(p.id)-usualStrain, 0) + max(p.busyUntil-d.turns.Now(), 0)
 }
 
 // Probe starts to find out whether a peer is up. It bears as long a silence as a watcher would, or any long turn that it met would be an outage.
@@ -314,7 +314,7 @@ func (d *Detector) onPong(from frames.Sender, reply *pong) {
 	if timely {
 		d.time.Hear(p.id, reply.Telling, reply.sent)
 	}
-	// Witnesses answer so often that the worst of their delays would put every verdict off.
+	// Corroborators answer so often that the worst of their delays would put every verdict off.
 	if timely && reply.sent >= max(d.backAt, p.changedAt) && reply.sent <= p.pingedAt && !p.down {
 		d.noteLateness(p.id, took-d.RoundTrip(p.id))
 		d.Geography.Observe(p.id, took)

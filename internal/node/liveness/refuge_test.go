@@ -62,9 +62,9 @@ func (e *slowEdge) pass(d time.Duration) {
 	n, health := e.node, e.node.Mesh.Health
 	e.standby.yours, e.third.yours = unappraised, unappraised
 	for range d / turn.Tick {
-		n.Feed("b", &e.standby, liveness.Pong())
-		n.Feed("c", &e.third, liveness.Pong())
-		n.Feed("d", &appraisal{yours: e.tardiness}, liveness.Pong())
+		n.Deliver("b", &e.standby, liveness.Pong())
+		n.Deliver("c", &e.third, liveness.Pong())
+		n.Deliver("d", &appraisal{yours: e.tardiness}, liveness.Pong())
 		e.ticks++
 		health.NextTick(10 * e.ticks)
 		if health.ConsiderDiverting(e.queue, e.refuses); e.stalls() {

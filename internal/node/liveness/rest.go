@@ -18,7 +18,7 @@ const (
 )
 
 type rest struct {
-	excuses
+	busySpell
 	calls, syncs     uint64
 	workedAt, wokeAt time.Duration
 	restedAt         time.Duration // when it last said so
@@ -39,7 +39,7 @@ func (d *Detector) startRest() {
 	d.workedAt, d.tickAt = d.turns.Now(), d.turns.Now()
 	frames.HandleInPlace(d.links.Inbox, func(from frames.Sender, r *resting) {
 		if r.busyFor > 0 {
-			d.onExcuse(from.ID, r.busyFor)
+			d.onBusy(from.ID, r.busyFor)
 		} else {
 			d.peer(from.ID).restsUntil = d.turns.Now() + restLasts
 		}

@@ -21,7 +21,7 @@ func TestASilentPeerIsDownIfAnotherSpeaks(t *testing.T) {
 	}
 	for range 20 {
 		n.Pass(turn.Tick)
-		n.Feed("c")
+		n.Deliver("c")
 	}
 	if health.Up(b) || !health.Up(c) || health.Isolated() || health.Lost(b) {
 		t.Errorf("down: %v, isolated: %v, lost: %v", health.Down(), health.Isolated(), health.Lost(b))
@@ -35,7 +35,7 @@ func TestANodeThatHearsNobodyBlamesItself(t *testing.T) {
 	if n.Pass(time.Second); !health.Isolated() || health.Verdicts() != 0 {
 		t.Fatalf("isolated: %v, down: %v", health.Isolated(), health.Down())
 	}
-	if n.Feed("c"); health.Isolated() || !health.Up(b) {
+	if n.Deliver("c"); health.Isolated() || !health.Up(b) {
 		t.Errorf("after a frame, isolated: %v, down: %v", health.Isolated(), health.Down())
 	}
 }
@@ -58,7 +58,7 @@ func TestAPeerIsOutOnlyOnceItsVerdictHasOutlastedAStall(t *testing.T) {
 	n := lanetest.New(t)
 	health := n.View.Health
 	for health.Probe(b); health.Up(b); n.Pass(turn.Tick) {
-		n.Feed("c")
+		n.Deliver("c")
 	}
 	if out := health.Out(); len(out) > 0 {
 		t.Errorf("%v are out at once", out)

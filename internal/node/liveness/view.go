@@ -42,7 +42,7 @@ type opinions interface {
 type View struct {
 	opinions
 	detector *Detector
-	excused  time.Duration
+	busyFor  time.Duration
 
 	probed, followed []member.ID
 	answers          []answerTime
@@ -58,9 +58,9 @@ func (d *Detector) NewView() *View { return &View{opinions: d, detector: d} }
 
 // Merge acts on what a lane has found.
 func (d *Detector) Merge(v *View) {
-	if v.excused > 0 {
-		d.Excuse(v.excused)
-		v.excused = 0
+	if v.busyFor > 0 {
+		d.AnnounceBusy(v.busyFor)
+		v.busyFor = 0
 	}
 	for _, id := range v.probed {
 		d.Probe(id)

@@ -1,7 +1,7 @@
 // Package locate finds a group, or all the groups of a player, without leaving the edges.
 //
 // Every node holds a lossy table of the owners in its borough (table.go), which is its metro unless that is very large. Owners report to a regional,
-// which tells the borough's other regionals, and each edge follows the log of one of them (feed.go). All of it is in memory, and only ever a hint.
+// which tells the borough's other regionals, and each edge follows the log of one of them (log.go). All of it is in memory, and only ever a hint.
 package locate
 
 import (

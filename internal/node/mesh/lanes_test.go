@@ -36,7 +36,7 @@ func (*audit) Kind() wire.Kind { return wire.Audit }
 
 func TestAMessageGoesToItsBucketsLaneOrElseToAll(t *testing.T) {
 	n, heard := listening(t)
-	n.Feed("b", forLane(4), forLane(2), &audit{}, forLane(1))
+	n.Deliver("b", forLane(4), forLane(2), &audit{}, forLane(1))
 	if want := [3][]uint64{{100}, {4, 100, 1}, {2, 100}}; !reflect.DeepEqual(*heard, want) {
 		t.Errorf("the lanes heard %v", *heard)
 	}
@@ -57,7 +57,7 @@ func TestAMessageUnderAnotherBucketIsMalformed(t *testing.T) {
 
 func TestStoredCountCoversWhatCameBeforeInEveryLane(t *testing.T) {
 	n, _ := listening(t)
-	n.Feed("b", forLane(2), lanetest.Blank(wire.Introduce))
+	n.Deliver("b", forLane(2), lanetest.Blank(wire.Introduce))
 	n.EndSync()
 	if vouches := n.Take("b", wire.Vouch); len(vouches) != 1 || !bytes.Contains(vouches[0], []byte(unconfirmed.Group)) {
 		t.Errorf("b is told %q", vouches)

@@ -54,7 +54,7 @@ func TestStoredCountCoversTheMessagesThatCameBefore(t *testing.T) {
 	n := lanetest.New(t)
 	frames.Handle(n.View.Links.Inbox, func(frames.Sender, *update) { n.View.Guard.KeepUnconfirmed(unconfirmed, 9) })
 	n.Receive("b", 1, &update{})
-	n.Feed("b", lanetest.Blank(wire.Introduce))
+	n.Deliver("b", lanetest.Blank(wire.Introduce))
 	n.EndSync()
 	if vouches := n.Take("b", wire.Vouch); len(vouches) != 1 || !bytes.Contains(vouches[0], []byte(unconfirmed.Group)) {
 		t.Errorf("b is told %q", vouches)
@@ -65,7 +65,7 @@ func TestAMalformedMessageEndsOnlyItsFrame(t *testing.T) {
 	n, sum := lanetest.New(t), uint64(0)
 	frames.Handle(n.View.Links.Inbox, func(_ frames.Sender, u *update) { sum += u.number })
 	n.Receive("b", 1, &update{1}, lanetest.Blank(wire.Update), &update{10}, lanetest.Blank(wire.Introduce), &update{100})
-	n.Feed("b", &update{1000})
+	n.Deliver("b", &update{1000})
 	if introduced := n.Mesh.Links.Messages()["introduce"]; sum != 1001 || introduced != 0 {
 		t.Errorf("it handled updates that add up to %d, and %d introductions", sum, introduced)
 	}

@@ -65,7 +65,7 @@ type Attempt struct {
 	Arrived      time.Duration
 	Run          Run            // if it is Timed
 	Held         bool           // the entry has been told to wait
-	Dated        bool           // a run of this write has used the time, and had no witness of it
+	Dated        bool           // a run of this write has used the time, and had no corroboration
 	SameAt       state.Position // of a watch: the last state that was found to give Shown
 	RerunAt      time.Duration  // of a watch: when it runs again, in case the time alone has changed its result
 	SkippedTicks int64          // of a timer

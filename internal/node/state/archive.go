@@ -49,10 +49,10 @@ type Archive struct {
 	Mortal bool
 	// Unheard names a node that may hold saved causal writes which the archive lacks.
 	Unheard string
-	// Fenced has an import refused if the group has had another since its version was Seen. It needs version.Third.
-	Fenced bool
-	Seen   uint64
-	Keys   []Change
+	// Conditional has an import refused if the group has had another since its version was Seen. It needs version.Third.
+	Conditional bool
+	Seen        uint64
+	Keys        []Change
 }
 
 // Span places a part in its archive. From is empty in the first part, and Next in the last.
@@ -88,7 +88,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Optional(c, &a.Home)
 	var keep, owes bool // of the fifth release
 	lacking, named, lists, migrated := a.Unheard != "", a.Source != "", len(a.Owed) > 0, len(a.Migrations) > 0
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Fenced, &a.Lasting, &a.undone, &a.Mortal, &a.migrate, &keep, &owes, &lists, &a.Answered, &migrated); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Conditional, &a.Lasting, &a.undone, &a.Mortal, &a.migrate, &keep, &owes, &lists, &a.Answered, &migrated); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {
@@ -101,7 +101,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	if lists {
 		a.Owed.Code(c)
 	}
-	if a.Fenced {
+	if a.Conditional {
 		wire.Uint(c, &a.Seen)
 	}
 	if migrated {

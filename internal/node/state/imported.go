@@ -21,7 +21,7 @@ func (d *Draft) NoteImport() { d.set(importedKey, binary.AppendUvarint(nil, d.He
 
 // Overtaken reports whether the group has had an import that the archive's sender hadn't seen.
 func (a *Archive) Overtaken(keys Keys) bool {
-	return a.Fenced && LastImport(keys) > a.Seen
+	return a.Conditional && LastImport(keys) > a.Seen
 }
 
 // undoneBy reports whether an import, as LastImport gives it, has taken back a request's effects. Only nodes repeat the IDs that they mint.

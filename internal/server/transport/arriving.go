@@ -20,7 +20,7 @@ func (n *Network) reserve(c *conn, bytes int) (release func(), ok bool) {
 	if bytes < largeFrameBytes {
 		return func() {}, true
 	}
-	room, weight := n.arriving[c.lane], min(int64(bytes), arrivingQueues*n.cfg.QueueBytes)
+	room, weight := n.arriving[c.priority], min(int64(bytes), arrivingQueues*n.cfg.QueueBytes)
 	if !room.TryAcquire(weight) {
 		if n.complaints.allow() {
 			n.cfg.Log.Warn("dropped a large frame, since others fill the room for them", "peer", c.holder.Name, "bytes", bytes)

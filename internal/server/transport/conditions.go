@@ -37,7 +37,7 @@ func (c *Conditions) roundTrip(peer string) time.Duration {
 // path times the frames of one connection. They cross the real socket at once and wait at the receiver, counting from when they
 // were sent or, between machines, from when they reached its kernel. So a frame needs no wake-up before it is due, as on a real link.
 type path struct {
-	lane      env.Lane
+	priority  env.Priority
 	oneWay    time.Duration
 	beat      beat
 	sameClock bool
@@ -71,7 +71,7 @@ func (n *Network) pathFrom(c *conn) *path {
 	local, remote := c.socket.LocalAddr().(*net.TCPAddr).IP, c.socket.RemoteAddr().(*net.TCPAddr).IP
 	p := &path{
 		socket:    c.socket,
-		lane:      c.lane,
+		priority:  c.priority,
 		oneWay:    conditions.roundTrip(c.holder.Name) / 2,
 		beat:      n.beat,
 		sameClock: !conditions.apart && (remote.IsLoopback() || remote.Equal(local)),
@@ -99,7 +99,7 @@ func (p *path) arrival(h header) (at time.Duration, arrives bool) {
 	} else {
 		at -= p.socket.Waited(time.Now()) // of the newest frame that has been read, so none comes early
 	}
-	queued, arrives := p.downlink.pass(at, p.lane, h.length)
+	queued, arrives := p.downlink.pass(at, p.priority, h.length)
 	if !arrives {
 		return 0, false
 	}
@@ -114,7 +114,7 @@ type pipe struct {
 	nanosPerByte float64
 
 	mu     sync.Mutex
-	freeAt [lanes]time.Duration
+	freeAt [priorities]time.Duration
 }
 
 const (
@@ -131,7 +131,7 @@ func newPipe(mbit float64) *pipe {
 }
 
 // pass says how long a frame takes to get through, or that the queue is full.
-func (p *pipe) pass(now time.Duration, lane env.Lane, length int) (takes time.Duration, fits bool) {
+func (p *pipe) pass(now time.Duration, priority env.Priority, length int) (takes time.Duration, fits bool) {
 	if p == nil {
 		return 0, true
 	}
@@ -139,12 +139,12 @@ func (p *pipe) pass(now time.Duration, lane env.Lane, length int) (takes time.Du
 	onWire := time.Duration(p.nanosPerByte * float64(length+packetOverheadBytes*(1+length/packetBytes)))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.freeAt[lane]-now > maxPipeQueue {
+	if p.freeAt[priority]-now > maxPipeQueue {
 		return 0, false
 	}
 	bulkBusy := p.freeAt[env.Bulk] > max(now, p.freeAt[env.Prompt])
 	p.freeAt[env.Bulk] = max(p.freeAt[env.Bulk], now) + onWire
-	if lane == env.Bulk {
+	if priority == env.Bulk {
 		return p.freeAt[env.Bulk] - now, true
 	}
 	p.freeAt[env.Prompt] = max(p.freeAt[env.Prompt], now) + onWire

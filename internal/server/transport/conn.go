@@ -18,7 +18,7 @@ type conn struct {
 	tls      *tls.Conn
 	socket   *eager.Conn
 	holder   pki.Holder
-	lane     env.Lane
+	priority env.Priority
 	version  version.Cluster // the latest that both releases have
 	dialed   bool
 	openedAt time.Duration
@@ -46,7 +46,7 @@ func (c *conn) close() {
 // serve reads a connection until it ends, or has the loop do so. All the frames that the socket holds share one turn.
 func (n *Network) serve(c *conn, adopted func()) {
 	c.openedAt, c.path = loop.Now(), n.pathFrom(c)
-	c.socket.Open(eager.Options{Unsent: func(bytes int64) { n.unsent[c.lane].Add(bytes) }, Direct: c.lane == env.Prompt, BeforeWait: n.cfg.Loop.Flush})
+	c.socket.Open(eager.Options{Unsent: func(bytes int64) { n.unsent[c.priority].Add(bytes) }, Direct: c.priority == env.Prompt, BeforeWait: n.cfg.Loop.Flush})
 	c.reader = reader{network: n, conn: c, polled: c.detach()}
 	// This can't be left to a turn, as there may be none. A peer would go on sending to a socket that nobody reads.
 	c.unwatch = context.AfterFunc(n.ctx, c.socket.Abort)

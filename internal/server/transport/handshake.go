@@ -71,9 +71,9 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	}
 	rationed := &rationedConn{Conn: socket}
 	if dialed != nil {
-		c.tls = tls.Client(socket, dialConfig(id, protocols(dialed.lane, n.cfg.History), check))
+		c.tls = tls.Client(socket, dialConfig(id, protocols(dialed.priority, n.cfg.History), check))
 	} else {
-		c.tls = tls.Server(rationed, n.withStrangers(tcp, tlsConfig(id, n.acceptedProtocols(laneProtocols(n.cfg.History)), check)))
+		c.tls = tls.Server(rationed, n.withStrangers(tcp, tlsConfig(id, n.acceptedProtocols(peerProtocols(n.cfg.History)), check)))
 	}
 	if err := c.tls.Handshake(); err != nil {
 		return nil, err
@@ -90,11 +90,11 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 		n.cfg.ServeSalvage(c.tls)
 		_ = tcp.Close()
 	}
-	lane := laneOf(protocol)
-	if lane < 0 {
+	priority := priorityOf(protocol)
+	if priority < 0 {
 		return nil, nil
 	}
-	if c.lane, c.version = env.Lane(lane), versionOf(protocol); !keep() {
+	if c.priority, c.version = env.Priority(priority), versionOf(protocol); !keep() {
 		return nil, net.ErrClosed
 	}
 	return c, nil

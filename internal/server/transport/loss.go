@@ -2,7 +2,7 @@ package transport
 
 import "tagalong/internal/env"
 
-// LostPackets reports whether the prompt lane to a peer has lost any since this was last asked.
+// LostPackets reports whether the prompt connection to a peer has lost any since this was last asked.
 func (n *Network) LostPackets(name string) bool {
 	c := n.peer(name).links[env.Prompt].conn
 	if c == nil {

@@ -1,6 +1,6 @@
 // Package transport carries frames between nodes over mutually authenticated TLS.
 //
-// A pair of nodes has one connection for each lane, opened by whichever first has something to send, and used both ways.
+// A pair of nodes has one connection for each priority, opened by whichever first has something to send, and used both ways.
 // Frames sent in a turn leave at its end, in one write per connection that never blocks. What can't be sent is dropped.
 package transport
 
@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	lanes = 2
+	priorities = 2
 	// idleAfter is how long a connection may carry nothing before it is closed. It is generous, because a call that
 	// finds no connection pays two more round trips.
 	idleAfter = 15 * time.Minute
@@ -41,7 +41,7 @@ type Credentials interface {
 type Config struct {
 	Name        string
 	Credentials Credentials
-	// History must be the same at both ends of a lane. It is empty until a loss has been accepted.
+	// History must be the same at both ends of a connection. It is empty until a loss has been accepted.
 	History string
 	Loop    *loop.Loop
 	// Receive is called within a turn, and may keep frame.
@@ -54,7 +54,7 @@ type Config struct {
 	ServeRequest func(net.Conn)
 	// ServeSalvage, which must be set if that is, talks to a member that has called DialWithSalvage.
 	ServeSalvage func(net.Conn)
-	// QueueBytes bounds the frames that wait, in each lane and direction. One frame may exceed it.
+	// QueueBytes bounds the frames that wait, at each priority and direction. One frame may exceed it.
 	QueueBytes int64
 	Conditions Conditions
 	Log        *slog.Logger
@@ -69,9 +69,9 @@ type Network struct {
 	uplink      *pipe
 	downlink    *pipe
 	beat        beat
-	inbox       [lanes]*semaphore.Weighted // bytes received and not yet delivered
-	arriving    [lanes]*semaphore.Weighted // bytes of large frames, from their headers on
-	unsent      [lanes]atomic.Int64        // bytes that wait for a dial or a full socket
+	inbox       [priorities]*semaphore.Weighted // bytes received and not yet delivered
+	arriving    [priorities]*semaphore.Weighted // bytes of large frames, from their headers on
+	unsent      [priorities]atomic.Int64        // bytes that wait for a dial or a full socket
 	passedOver  passedOver
 	handshakes  handshakes
 	complaints  complaints
@@ -88,17 +88,17 @@ type Network struct {
 type peer struct {
 	name, address  string
 	cutTo, cutFrom *byte
-	links          [lanes]link
+	links          [priorities]link
 	down           bool
 	regional       bool // by the certificate that its last frame came under
 	downAt         time.Duration
 	sent, received atomic.Uint64
 }
 
-// link is the way to one peer in one lane.
+// link is the way to one peer at one priority.
 type link struct {
 	peer     *peer
-	lane     env.Lane
+	priority env.Priority
 	conn     *conn
 	chosenAt time.Duration
 	out      []byte // frames of this turn or, during a dial, of earlier ones too
@@ -126,8 +126,8 @@ func New(cfg Config) (*Network, error) {
 			return nil, err
 		}
 	}
-	for lane := range n.inbox {
-		n.inbox[lane], n.arriving[lane] = semaphore.NewWeighted(cfg.QueueBytes), semaphore.NewWeighted(arrivingQueues*cfg.QueueBytes)
+	for priority := range n.inbox {
+		n.inbox[priority], n.arriving[priority] = semaphore.NewWeighted(cfg.QueueBytes), semaphore.NewWeighted(arrivingQueues*cfg.QueueBytes)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.closeIdle()
@@ -144,8 +144,8 @@ func (n *Network) Learn(name, address string) { n.peer(name).address = address }
 func (n *Network) Regional(name string) bool { return n.peers[name] != nil && n.peers[name].regional }
 
 // Send queues a frame for the end of the turn.
-func (n *Network) Send(name string, lane env.Lane, frame []byte) {
-	l := &n.peer(name).links[lane]
+func (n *Network) Send(name string, priority env.Priority, frame []byte) {
+	l := &n.peer(name).links[priority]
 	if len(frame) > env.MaxFrameBytes {
 		n.cfg.Log.Error("dropped a frame that is over the limit", "peer", name, "bytes", len(frame))
 		return
@@ -157,7 +157,7 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 	if n.cfg.Conditions.slows() {
 		h.sentAt = loop.Now()
 		var fits bool
-		if h.queued, fits = n.uplink.pass(h.sentAt, lane, len(frame)); !fits {
+		if h.queued, fits = n.uplink.pass(h.sentAt, priority, len(frame)); !fits {
 			return
 		}
 	}
@@ -168,11 +168,11 @@ func (n *Network) Send(name string, lane env.Lane, frame []byte) {
 	if l.trailing += int64(headerBytes + len(frame)); len(frame) >= keptBufferBytes {
 		l.trailing = 0
 	}
-	n.unsent[lane].Add(int64(headerBytes + len(frame)))
+	n.unsent[priority].Add(int64(headerBytes + len(frame)))
 	l.peer.sent.Add(uint64(headerBytes + len(frame)))
 }
 
-// hasRoom gives a link half the lane's budget at most, and a small share even when stopped peers hold all of it.
+// hasRoom gives a link half its priority's budget at most, and a small share even when stopped peers hold all of it.
 // One frame may pass that. Large frames mustn't cost the small ones behind them their room: they carry votes, beats and refusals.
 func (n *Network) hasRoom(l *link, behind, bytes int) bool {
 	waiting := int64(len(l.out) + behind)
@@ -182,7 +182,7 @@ func (n *Network) hasRoom(l *link, behind, bytes int) bool {
 	fits := func(waiting, unsent int64) bool {
 		return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && unsent < n.cfg.QueueBytes
 	}
-	unsent, ahead := n.unsent[l.lane].Load()+int64(behind), max(0, waiting-l.trailing)
+	unsent, ahead := n.unsent[l.priority].Load()+int64(behind), max(0, waiting-l.trailing)
 	return fits(waiting, unsent) || bytes < keptBufferBytes && fits(waiting-ahead, unsent-ahead)
 }
 
@@ -219,7 +219,7 @@ func (n *Network) startDial(l *link) {
 }
 
 func (n *Network) empty(l *link) {
-	n.unsent[l.lane].Add(-int64(len(l.out)))
+	n.unsent[l.priority].Add(-int64(len(l.out)))
 	l.out = reuse(l.out)
 }
 
@@ -234,8 +234,8 @@ func (n *Network) peer(name string) *peer {
 	p := n.peers[name]
 	if p == nil {
 		p = &peer{name: name, cutTo: n.switchboard.cell(n.cfg.Name, name), cutFrom: n.switchboard.cell(name, n.cfg.Name)}
-		for lane := range p.links {
-			p.links[lane] = link{peer: p, lane: env.Lane(lane)}
+		for priority := range p.links {
+			p.links[priority] = link{peer: p, priority: env.Priority(priority)}
 		}
 		n.peersMu.Lock()
 		n.peers[name] = p
@@ -247,7 +247,7 @@ func (n *Network) peer(name string) *peer {
 // adopt makes a new connection its link's way out. The earlier one may be to a run of the peer that vanished
 // without a word, so the newer wins; but of two dials that crossed, both ends keep the same one.
 func (n *Network) adopt(c *conn) {
-	c.link = &n.peer(c.holder.Name).links[c.lane]
+	c.link = &n.peer(c.holder.Name).links[c.priority]
 	c.used = true
 	n.conns[c] = struct{}{}
 	old := c.link.conn

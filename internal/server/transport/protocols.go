@@ -10,31 +10,31 @@ import (
 	"tagalong/internal/version"
 )
 
-// ALPN agrees on a connection's lane, on a cluster version that both releases know, and on their history.
-var lanePrefixes = []string{env.Prompt: "tagalong/", env.Bulk: "tagalong-bulk/"}
+// ALPN agrees on a connection's priority, on a cluster version that both releases know, and on their history.
+var priorityPrefixes = []string{env.Prompt: "tagalong/", env.Bulk: "tagalong-bulk/"}
 
 const historyMark = "+"
 
-// protocols names a lane at each version of this release, the latest first.
-func protocols(lane env.Lane, history string) (names []string) {
+// protocols names a priority at each version of this release, the latest first.
+func protocols(priority env.Priority, history string) (names []string) {
 	for r := version.Supported(); r.Latest >= r.Oldest; r.Latest-- {
-		names = append(names, strings.TrimSuffix(fmt.Sprint(lanePrefixes[lane], r.Latest, historyMark, history), historyMark))
+		names = append(names, strings.TrimSuffix(fmt.Sprint(priorityPrefixes[priority], r.Latest, historyMark, history), historyMark))
 	}
 	return names
 }
 
-func laneProtocols(history string) []string {
+func peerProtocols(history string) []string {
 	return slices.Concat(protocols(env.Prompt, history), protocols(env.Bulk, history))
 }
 
-func laneOf(protocol string) int {
-	return slices.IndexFunc(lanePrefixes, func(prefix string) bool { return strings.HasPrefix(protocol, prefix) })
+func priorityOf(protocol string) int {
+	return slices.IndexFunc(priorityPrefixes, func(prefix string) bool { return strings.HasPrefix(protocol, prefix) })
 }
 
-// checkOffer fails for a node that offers a lane only in another history, or at versions which this release lacks.
+// checkOffer fails for a node that offers a priority only in another history, or at versions which this release lacks.
 func checkOffer(offered []string, history string) error {
-	own := laneProtocols(history)
-	if len(offered) == 0 || laneOf(offered[0]) < 0 || slices.ContainsFunc(offered, func(p string) bool { return slices.Contains(own, p) }) {
+	own := peerProtocols(history)
+	if len(offered) == 0 || priorityOf(offered[0]) < 0 || slices.ContainsFunc(offered, func(p string) bool { return slices.Contains(own, p) }) {
 		return nil
 	}
 	if _, peers, _ := strings.Cut(offered[0], historyMark); peers != history {
@@ -58,6 +58,6 @@ func (n *Network) Outdated(v version.Cluster) (names []string) {
 // versionOf reads one of laneProtocols.
 func versionOf(protocol string) version.Cluster {
 	protocol, _, _ = strings.Cut(protocol, historyMark)
-	v, _ := strconv.Atoi(strings.TrimPrefix(protocol, lanePrefixes[laneOf(protocol)]))
+	v, _ := strconv.Atoi(strings.TrimPrefix(protocol, priorityPrefixes[priorityOf(protocol)]))
 	return version.Cluster(v)
 }

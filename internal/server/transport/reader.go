@@ -31,7 +31,7 @@ type reader struct {
 
 // detach readies a connection for poll, if that would help. Bulk needs a reader that can wait for room.
 func (c *conn) detach() bool {
-	return c.lane == env.Prompt && c.socket.Detach() == nil
+	return c.priority == env.Prompt && c.socket.Detach() == nil
 }
 
 // poll has the loop read a detached connection as its data comes. It is called in a turn.
@@ -108,7 +108,7 @@ func (r *reader) skip(bytes int) error {
 // A polled reader can't wait for room. Its frame goes without, and it reads no more until that is delivered.
 func (r *reader) queue() error {
 	n, c := r.network, r.conn
-	inbox, weight := n.inbox[c.lane], min(int64(len(r.frame)+frameOverheadBytes), n.cfg.QueueBytes)
+	inbox, weight := n.inbox[c.priority], min(int64(len(r.frame)+frameOverheadBytes), n.cfg.QueueBytes)
 	switch {
 	case inbox.TryAcquire(weight):
 	case r.polled:
@@ -175,7 +175,7 @@ func (r *reader) deliver(weight int64) func() {
 func (d *delivery) run() {
 	n, c, frame := d.reader.network, d.reader.conn, d.frame
 	d.release()
-	if n.inbox[c.lane].Release(d.weight); d.weight == 0 {
+	if n.inbox[c.priority].Release(d.weight); d.weight == 0 {
 		n.cfg.Loop.Queue(d.reader.proceed)
 	}
 	*d = delivery{event: d.event}

@@ -40,11 +40,11 @@ func (n *Network) DialRegional(ctx context.Context, name, address string) (net.C
 }
 
 // acceptedProtocols are those for which a peer shows its certificate.
-func (n *Network) acceptedProtocols(lanes []string) []string {
+func (n *Network) acceptedProtocols(peers []string) []string {
 	if n.cfg.ServeRequest == nil {
-		return lanes
+		return peers
 	}
-	return append(lanes[:len(lanes):len(lanes)], requestProtocol, salvageProtocol)
+	return append(peers[:len(peers):len(peers)], requestProtocol, salvageProtocol)
 }
 
 func (n *Network) serveRequest(c *conn) {

@@ -186,7 +186,7 @@ func TestFramesOfEverySizeArriveWholeAndInOrder(t *testing.T) {
 	a, b := pair(t, func(c *Config) { c.QueueBytes = 128 << 20 })
 	source := rand.NewChaCha8([32]byte{1})
 	r := rand.New(source)
-	for _, lane := range []env.Lane{env.Prompt, env.Bulk} {
+	for _, priority := range []env.Priority{env.Prompt, env.Bulk} {
 		var frames [][]byte
 		for i := range 300 {
 			frame := make([]byte, r.IntN(1<<r.IntN(19)))
@@ -199,14 +199,14 @@ func TestFramesOfEverySizeArriveWholeAndInOrder(t *testing.T) {
 		for batch := range slices.Chunk(frames, 7) {
 			a.inTurn(func() {
 				for _, frame := range batch {
-					a.Send("b", lane, frame)
+					a.Send("b", priority, frame)
 				}
 			})
 		}
 		for _, frame := range frames {
 			b.expect("a", string(frame))
 		}
-		a.until("nothing is counted as unsent", func() bool { return a.unsent[lane].Load() == 0 })
+		a.until("nothing is counted as unsent", func() bool { return a.unsent[priority].Load() == 0 })
 	}
 }
 
@@ -302,13 +302,13 @@ func TestAPeerWithoutTheClustersCertificateGetsNothing(t *testing.T) {
 	withoutKey := genuine
 	withoutKey.Key = stranger.Key
 	cases := map[string]*tls.Config{
-		"no certificate":          {NextProtos: laneProtocols("")},
-		"another cluster's":       {NextProtos: laneProtocols(""), Certificates: []tls.Certificate{stranger.TLS()}},
-		"ours, without its key":   {NextProtos: laneProtocols(""), Certificates: []tls.Certificate{withoutKey.TLS()}},
+		"no certificate":          {NextProtos: peerProtocols("")},
+		"another cluster's":       {NextProtos: peerProtocols(""), Certificates: []tls.Certificate{stranger.TLS()}},
+		"ours, without its key":   {NextProtos: peerProtocols(""), Certificates: []tls.Certificate{withoutKey.TLS()}},
 		"an unknown wire version": {NextProtos: []string{"tagalong/0"}, Certificates: []tls.Certificate{genuine.TLS()}},
 		"no wire version":         {Certificates: []tls.Certificate{genuine.TLS()}},
 		"a joiner":                {NextProtos: []string{joinProtocol}},
-		"a joiner, on a lane too": {NextProtos: []string{joinProtocol, laneProtocols("")[0]}},
+		"a joiner, as a peer too": {NextProtos: []string{joinProtocol, peerProtocols("")[0]}},
 	}
 	for name, config := range cases {
 		t.Run(name, func(t *testing.T) {

@@ -39,7 +39,7 @@ func (n *Network) writeHanded(conns []*conn) {
 				n.cfg.Loop.Queue(func() { n.drop(c) })
 				n.cfg.Loop.Wake()
 			}
-			n.unsent[c.lane].Add(-int64(len(frames)))
+			n.unsent[c.priority].Add(-int64(len(frames)))
 		})
 	}
 }

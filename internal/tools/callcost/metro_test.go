@@ -136,7 +136,7 @@ func (m *machine) Learn(_, _ string)       {}
 func (m *machine) LostPackets(string) bool { return false }
 
 // Send allocates the frame that its receiver keeps, as the transport does.
-func (m *machine) Send(peer string, _ env.Lane, frame []byte) {
+func (m *machine) Send(peer string, _ env.Priority, frame []byte) {
 	m.frames++
 	m.frameBytes += int64(len(frame))
 	to := m.byName[peer]

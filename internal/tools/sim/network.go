@@ -86,7 +86,7 @@ func (p *process) PassedOver(since uint64) ([]string, uint64) {
 const fullFrameBytes = 256 << 10
 
 // Send is part of env.Network.
-func (p *process) Send(peer string, lane env.Lane, frame []byte) {
+func (p *process) Send(peer string, priority env.Priority, frame []byte) {
 	p.mustBeInTurn()
 	w, to := p.world, p.byName[peer]
 	if len(frame) > env.MaxFrameBytes {
@@ -99,7 +99,7 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	}
 	p.bytesSent += int64(len(frame))
 	content, luck := kindsOf(wire.Update), 1.0
-	if lane == env.Prompt {
+	if priority == env.Prompt {
 		if content = p.queued[peer]; len(frame) <= fullFrameBytes { // a full one may leave some of a lane's output behind
 			p.queued[peer] = 0
 		}
@@ -127,7 +127,7 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 	}
 	for range copies {
 		frame := bytes.Clone(frame)
-		transit := w.transit(p.machine, to, lane, len(frame))
+		transit := w.transit(p.machine, to, priority, len(frame))
 		if w.chance(min(luck*w.net.delay, 0.6)) {
 			transit += between(w.rand, time.Millisecond, w.net.longestDelay)
 		}
@@ -144,17 +144,17 @@ func (p *process) Send(peer string, lane env.Lane, frame []byte) {
 			})
 		}
 		if w.net.streams != nil {
-			w.sendOnStream(streamID{p.machine, to, lane}, len(frame), arrive)
+			w.sendOnStream(streamID{p.machine, to, priority}, len(frame), arrive)
 		} else {
 			w.after(transit, arrive)
 		}
 	}
 }
 
-func (w *world) transit(from, to *machine, lane env.Lane, size int) time.Duration {
+func (w *world) transit(from, to *machine, priority env.Priority, size int) time.Duration {
 	const perByte = 8 * time.Nanosecond // 1 Gbit/s
 	d := (w.city.RoundTrip(from.Profile, to.Profile)+w.upTo(w.city.Jitter()))/2 + time.Duration(size)*perByte
-	if lane == env.Bulk {
+	if priority == env.Bulk {
 		d += w.upTo(d)
 	}
 	if w.net.lag != nil {

@@ -16,7 +16,7 @@ type streams struct {
 
 type streamID struct {
 	from, to *machine
-	lane     env.Lane
+	lane     env.Priority
 }
 
 type stream struct {

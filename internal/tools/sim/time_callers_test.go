@@ -86,7 +86,7 @@ var _ = timeStories.tell(
 
 	story{"a write awaits witnesses at an owner, beside another caller's", strict, func(s *stage) {
 		s.passesUnwitnessed(s.owner, invoking(newAuction(s).name, "start", `{"lat":20000}`, ""))
-	}, []string{"a write keeps its group's turn while it awaits witnesses", "a write passes its client's last, which awaits witnesses"}},
+	}, []string{"a write keeps its group's turn while it awaits corroboration", "a write passes its client's last, which awaits corroboration"}},
 )
 
 // The site can't tell such a caller from one that is right, after a freeze.

@@ -95,7 +95,7 @@ var _ = timeStories.tell(
 		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, false)
 		s.after(s.upTo(100*ms), s.drop(anyone, s.owner, wire.Pong))
 		a.startsForGood(s.owner, pick(s.rand, time.Time{}, untold, epoch))
-	}, []string{"a run needs no witness of its time"}},
+	}, []string{"a run needs no corroboration of its time"}},
 
 	story{"an owner begins a slow write as it wakes from a freeze of all its clocks", strict, func(s *stage) {
 		a := newAuction(s)
@@ -116,7 +116,7 @@ var _ = timeStories.tell(
 		s.loseProbes(30*time.Second, frozen...)
 		s.freezeTogether(frozen)
 		a.startsForGood(s.owner, sent)
-	}, []string{"witnesses of one kind will do", "two witnesses outweigh a caller that is ahead"}},
+	}, []string{"corroborators of one kind will do", "two corroborators outweigh a caller that is ahead"}},
 
 	story{"an owner wakes from a freeze, is probed, and sets a key for a caller that lags by as much", strict, func(s *stage) {
 		a := newAuction(s)
@@ -134,7 +134,7 @@ var _ = timeStories.tell(
 		s.loseProbes(25*time.Second, s.owner)
 		s.freeze(s.owner, func() { s.pass(25 * time.Second) }, false)
 		a.startsForGood(s.owner, s.callerAhead(s.owner.skew))
-	}, []string{"a caller's clock is witness enough"}},
+	}, []string{"a caller's clock is corroboration enough"}},
 
 	story{"an owner wakes from a freeze with an entry that has noticed it, and sets a key for a caller that lags by as much", strict, func(s *stage) {
 		a := newAuction(s)
@@ -143,7 +143,7 @@ var _ = timeStories.tell(
 		s.freezeTogether([]*machine{s.owner, s.c})
 		s.c.skew = 0
 		a.startsForGood(s.c, s.callerAhead(s.owner.skew))
-	}, []string{"an entry in doubt is a witness"}},
+	}, []string{"an entry in doubt is a corroborator"}},
 
 	story{"a far site wakes from a freeze, and at once sets a key for a caller that lags by as much", causal, func(s *stage) {
 		sign := s.signAt(s.c)
@@ -185,7 +185,7 @@ var _ = timeStories.tell(
 		s.pass(10 * time.Second)
 		s.expect(s.a.Name, invoking(g, "count", `{"key":"n"}`, ""), `{"count":1}`)
 		s.mustEnd(g)
-	}, []string{"a life span begins with no witness"}},
+	}, []string{"a life span begins with no corroboration"}},
 
 	story{"a cut-off node wakes from a freeze with its date set", strict, func(s *stage) {
 		s.isolate(s.c)

@@ -9,7 +9,7 @@
 **First fix.** A peer that has found a node silent for a second tells the time in its own probes (version 7), and sends one as soon as it hears from the node.
 A regional's word puts the node in doubt. An edge's makes every caller's time count as none until a poll has ended. So the window is a round trip or two, and none if a probe is waiting as the node wakes.
 
-**Second fix** (`clustertime/witness.go`). Every write that uses the time needs another node's clock too, read after the call came. A forwarded write has its entry's, at no cost, unless that entry is in doubt. For any other the node asks its two nearest peers, and goes on when one agrees. A [cut-off site](cut-off-site-falls-behind.md) has none to ask.
+**Second fix** (`clustertime/corroboration.go`). Every write that uses the time needs another node's clock too, read after the call came. A forwarded write has its entry's, at no cost, unless that entry is in doubt. For any other the node asks its two nearest peers, and goes on when one agrees. A [cut-off site](cut-off-site-falls-behind.md) has none to ask.
 
 **Cost.** Such a write waits for the shortest round trip, and runs twice. These are single runs of 20 s at 700 calls/s, on four cores of a shared machine. Every update of presence uses the time.
 

@@ -13,7 +13,7 @@ A date is stored or acted on only by a time that other clocks bear out. A node i
 | --- | --- |
 | The gate (`invoke/time.go`) | In doubt, a run is dropped if it has observed the time, or if its group may have work due. That is no failure of a timer or a message. Imports, patches, holds, migrations and deploys that lower a bound ask before they begin |
 | Doubt (`clustertime/doubt.go`) | It begins at a start, at a step of the date ahead, after 8 s of pause or isolation, and when a regional tells another time. A poll that finds no dispute ends it |
-| Witnesses (`clustertime/witness.go`) | A freeze of all clocks leaves no sign. A write whose caller's time matches the node's needs [one more node's](../../bugs/time/lagging-caller-hides-a-freeze.md). A write with none, or one that lags, awaits an edge's and a regional's answers. A call that is ahead awaits a whole poll |
+| Witnesses (`clustertime/corroboration.go`) | A freeze of all clocks leaves no sign. A write whose caller's time matches the node's needs [one more node's](../../bugs/time/lagging-caller-hides-a-freeze.md). A write with none, or one that lags, awaits an edge's and a regional's answers. A call that is ahead awaits a whole poll |
 | No guess (`clustertime/resume.go`) | A node without the time counts from its floor. After a stop of all, most regionals' clocks must agree that it took ten minutes at most |
 | No way back | A node's time stands still where it would fall. A header names the era of its time, and goes back only in a later one (version 7) |
 | Leaps (`clustertime/steer.go`) | Without most regionals, a node leaps only to a time that it has never had. One that it has left may be that of nodes which were cut off while it slowed |

@@ -7,8 +7,8 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// deleteRuined ends a group that can have no owner again. The directory's entry stands in for the commit.
-func (s *Server) deleteRuined(g *group, c *route.Call) {
+// deleteUnmendable ends a group that can have no owner again. The directory's entry stands in for the commit.
+func (s *Server) deleteUnmendable(g *group, c *route.Call) {
 	if s.answerUnlessOperators(c) {
 		return
 	}
@@ -34,7 +34,7 @@ func (s *Server) deleteRuined(g *group, c *route.Call) {
 	s.Doubt(g.Replica) // a restore may have revived the group since
 }
 
-// needsOwnerToEnd names what others rely on, and a ruined group can't give them.
+// needsOwnerToEnd names what others rely on, and an unmendable group can't give them.
 func (s *Server) needsOwnerToEnd(g *group) string {
 	switch {
 	case !g.OnlyValuesDamaged() || !state.RemainsFit(g.Keys()):

@@ -17,9 +17,9 @@ const maxResends = 6 // for a voter that nothing waits on; the group's next call
 // maxUpdateBytes leaves a frame room for its other messages. Steps that take more go in slices, or as a snapshot.
 const maxUpdateBytes = env.MaxFrameBytes - 4<<20
 
-// feed sends each voter what it lacks. The nearest quorum gets it at once and the rest lazily, unless all is set.
+// replicate sends each voter what it lacks. The nearest quorum gets it at once and the rest lazily, unless all is set.
 // A read asks only the nearest quorum.
-func (r *Replica) feed(all bool) {
+func (r *Replica) replicate(all bool) {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	if l.provisional() {
 		return
@@ -32,7 +32,7 @@ func (r *Replica) feed(all bool) {
 	asking := l.wantAsk > l.confirmed && header.Position == r.Header.Position
 	asks, successor := quorumAsked{needed: needed}, t.Successor(config, t.Self)
 	for _, k := range l.links {
-		if k.isCopy() || k.gone || !r.mayFeed(k.voter) {
+		if k.isCopy() || k.gone || !r.mayReplicateTo(k.voter) {
 			continue
 		}
 		if !t.Live(k.voter) {
@@ -227,7 +227,7 @@ func (r *Replica) follow(k *link, a *ack) {
 		return
 	}
 	if k.isCopy() {
-		r.feedCopies()
+		r.updateCopies()
 	}
 	r.atEndOfTurn()
 }
@@ -287,8 +287,8 @@ func (r *Replica) resend() {
 	w := l.awaited()
 	keptWaiting := w != nil && now-w.since > max(turn.Tick/2, t.Health.Slack())
 	if (late || keptWaiting) && r.mayVote() {
-		r.feed(true)
-		r.feedCopies()
+		r.replicate(true)
+		r.updateCopies()
 		r.count()
 	}
 }

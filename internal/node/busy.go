@@ -9,12 +9,12 @@ import (
 // perFrameByte is several times what a quiet core takes, since a frame doesn't show how many keys it changes.
 const perFrameByte = 100 * time.Nanosecond
 
-// excuseFrame warns the peers before the node takes in a large write, or many frames in one turn.
-func (n *Node) excuseFrame(bytes int) {
-	n.unexcusedBytes += bytes
-	if work := time.Duration(n.unexcusedBytes) * perFrameByte; work >= liveness.LeastExcused {
-		n.unexcusedBytes = 0
-		n.mesh.Health.Excuse(work)
+// announceFrame warns the peers before the node takes in a large write, or many frames in one turn.
+func (n *Node) announceFrame(bytes int) {
+	n.unannouncedBytes += bytes
+	if work := time.Duration(n.unannouncedBytes) * perFrameByte; work >= liveness.WorthAnnouncing {
+		n.unannouncedBytes = 0
+		n.mesh.Health.AnnounceBusy(work)
 		if network, gathers := n.mesh.Network.(interface{ EndTurn() }); gathers {
 			network.EndTurn()
 		}

@@ -11,11 +11,11 @@ import (
 
 const (
 	heavyUpdateBytes = 4 << 10
-	maxArrearsBytes  = 8 << 20 // more are taken at once
+	maxPutOffBytes   = 8 << 20 // more are taken at once
 	keptUpdateBytes  = 1 << 10 // beside its changes
 )
 
-type arrears struct {
+type updateChores struct {
 	of    map[state.Group][]func()
 	queue []state.Group // oldest first. While there are any, a chore is under way
 	bytes int
@@ -23,7 +23,7 @@ type arrears struct {
 
 // putsOff reports whether it has kept an update for later. If not, the group's earlier ones have been taken.
 func (t *Table) putsOff(from frames.Sender, u *update) bool {
-	a := &t.arrears
+	a := &t.updateChores
 	if a.bytes == 0 && t.Health.Steady(t.Self) {
 		return false
 	}
@@ -31,13 +31,13 @@ func (t *Table) putsOff(from frames.Sender, u *update) bool {
 	if u.Piece != nil {
 		size += state.Size(u.Piece.Changes)
 	}
-	if canWait := u.Lazy && !u.Bare || size >= heavyUpdateBytes; !canWait || a.bytes >= t.Part(maxArrearsBytes) || t.Health.Steady(t.Self) {
-		t.takeArrears(group)
+	if canWait := u.Lazy && !u.Bare || size >= heavyUpdateBytes; !canWait || a.bytes >= t.Part(maxPutOffBytes) || t.Health.Steady(t.Self) {
+		t.takePutOff(group)
 		return false
 	}
 	if a.of[group] == nil {
 		if len(a.queue) == 0 {
-			t.AddChore("", t.takeOldestArrears)
+			t.AddChore("", t.takeOldestPutOff)
 		}
 		a.queue = append(a.queue, group)
 	}
@@ -50,14 +50,14 @@ func (t *Table) putsOff(from frames.Sender, u *update) bool {
 	return true
 }
 
-func (t *Table) takeOldestArrears() (more bool) {
-	t.takeArrears(turn.Shift(&t.arrears.queue))
-	return len(t.arrears.queue) > 0
+func (t *Table) takeOldestPutOff() (more bool) {
+	t.takePutOff(turn.Shift(&t.updateChores.queue))
+	return len(t.updateChores.queue) > 0
 }
 
-func (t *Table) takeArrears(group state.Group) {
-	updates := t.arrears.of[group]
-	delete(t.arrears.of, group)
+func (t *Table) takePutOff(group state.Group) {
+	updates := t.updateChores.of[group]
+	delete(t.updateChores.of, group)
 	for _, take := range updates {
 		take()
 	}

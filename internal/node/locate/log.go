@@ -64,7 +64,7 @@ func (m *news) Code(c *wire.Coder) {
 	wire.Bytes(c, &m.Page.Buckets)
 }
 
-// follower is a node's place in its regional's feed. A regional follows another only until it has copied its table.
+// follower is a node's place in its regional's log. A regional follows another only until it has copied its table.
 type follower struct {
 	source member.ID
 	has    cursor

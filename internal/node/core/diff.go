@@ -13,7 +13,7 @@ import (
 )
 
 // A voter that holds writes which never committed is on a fork, and no step leads back from there. But if its history and the owner's
-// both reach back to where they parted, the two states differ only in the keys of those steps. A patch is a last piece with just those.
+// both reach back to where they parted, the two states differ only in the keys of those steps. A diff is a last piece with just those.
 //
 // So a snapshot for a voter that may be on a fork begins with an empty piece. That deposes the voter, which then lists its latest steps.
 
@@ -43,9 +43,9 @@ func (s *touched) Code(c *wire.Coder) {
 	wire.Each(c, &s.Keys, wire.String)
 }
 
-// mayPatch is true once in a ballot, since a voter can't fork again and a patch that fails must be followed by a snapshot.
-func (r *Replica) mayPatch(k *link) bool {
-	if !r.remembered() || k.isCopy() || k.patched || k.base == (state.Position{}) {
+// mayDiff is true once in a ballot, since a voter can't fork again and a diff that fails must be followed by a snapshot.
+func (r *Replica) mayDiff(k *link) bool {
+	if !r.remembered() || k.isCopy() || k.diffed || k.base == (state.Position{}) {
 		return false
 	}
 	_, from, _ := r.trace(k.base.Seq, r.worthSending(k))
@@ -79,12 +79,12 @@ func (t *Table) onLastSteps(from frames.Sender, m *lastSteps) {
 		return
 	}
 	k := r.lead.link(m.Voter)
-	if k.patched || k.transfer == nil || k.transfer.piece.Transfer != m.Transfer {
+	if k.diffed || k.transfer == nil || k.transfer.piece.Transfer != m.Transfer {
 		return
 	}
 	r.seal()
-	if tr := r.cutPatch(k, m); tr != nil {
-		k.patched, k.transfer = true, tr
+	if tr := r.cutDiff(k, m); tr != nil {
+		k.diffed, k.transfer = true, tr
 		t.countCopied("patch", true, tr)
 		r.atEndOfTurn()
 	}
@@ -113,9 +113,9 @@ func (r *Replica) sinceParting(theirs []touched, limit int) (own []slot, keys ma
 	return nil, nil, false
 }
 
-// cutPatch gives a patch, or nil. A long one ends at a checkpoint, from which the voter is caught up in slices.
+// cutDiff gives a diff, or nil. A long one ends at a checkpoint, from which the voter is caught up in slices.
 // That must come after this voter's first write of each forked key, since the values before those are no longer known.
-func (r *Replica) cutPatch(k *link, m *lastSteps) *transfer {
+func (r *Replica) cutDiff(k *link, m *lastSteps) *transfer {
 	t := r.table
 	own, forked, ok := r.sinceParting(m.Steps, r.worthSending(k))
 	if !ok {
@@ -161,8 +161,8 @@ func (r *Replica) cutPatch(k *link, m *lastSteps) *transfer {
 	return &transfer{piece: p, header: header}
 }
 
-// takePatch changes nothing unless the result has the checksum of the update's header.
-func (m *Mirror) takePatch(store *state.Store, u *update) verdict {
+// takeDiff changes nothing unless the result has the checksum of the update's header.
+func (m *Mirror) takeDiff(store *state.Store, u *update) verdict {
 	sum := m.Header.Checksum
 	for i, ch := range u.Piece.Changes {
 		if i > 0 && ch.Key <= u.Piece.Changes[i-1].Key && !mutant.On("a key comes once in a patch") {

@@ -10,14 +10,14 @@ import (
 )
 
 // A freeze that stops all of a node's clocks leaves no sign there. Only a clock that was read since can show it,
-// and any one clock may have missed as much. So a write takes two: its caller's and another node's, or else those of two witnesses in other domains.
+// and any one clock may have missed as much. So a write takes two: its caller's and another node's, or else those of two corroborators in other domains.
 // Those are an edge and a regional, since machines of one kind tend to be frozen together. One probe serves all the calls that came before it.
 
-// witnessesLate is when a whole poll must decide in their place.
-const witnessesLate = 2 * turn.Tick
+// corroborationLate is when a whole poll must decide in their place.
+const corroborationLate = 2 * turn.Tick
 
-// witnesses has the moments at which questions left, by the monotonic clock.
-type witnesses struct {
+// corroboration has the moments at which questions left, by the monotonic clock.
+type corroboration struct {
 	askedAt          time.Duration
 	nearestAt        time.Duration // see askNearest
 	secondedAt       time.Duration // of the last that any node agreed to
@@ -32,24 +32,24 @@ type panel struct {
 	agreedAt time.Duration
 }
 
-func (w *witnesses) of(regional bool) *panel {
+func (w *corroboration) of(regional bool) *panel {
 	if regional {
 		return &w.regionals
 	}
 	return &w.edges
 }
 
-func (w *witnesses) borneAt() time.Duration {
+func (w *corroboration) borneAt() time.Duration {
 	return max(w.polledAt, min(w.edges.agreedAt, w.regionals.agreedAt))
 }
 
 func (k *Keeper) bearsOut(r reading) bool { return r.sure && (r.time-k.date).Abs() <= spread }
 
-// askWitnesses asks a spare of each kind.
-func (k *Keeper) askWitnesses() {
-	w, now := &k.witnesses, k.turns.Now()
+// askCorroborators asks a spare of each kind.
+func (k *Keeper) askCorroborators() {
+	w, now := &k.corroboration, k.turns.Now()
 	unanswered := w.askedAt > w.borneAt()
-	if unanswered && now-w.askedAt < witnessesLate {
+	if unanswered && now-w.askedAt < corroborationLate {
 		return
 	}
 	w.askedAt, w.edges.asked, w.regionals.asked = now, 0, 0
@@ -62,9 +62,9 @@ func (k *Keeper) askWitnesses() {
 	k.polls.urgent = k.polls.urgent || unanswered
 }
 
-// askNearest asks one witness and a spare. Ordinary calls wait for this, so it begins no verdict, and waits for no earlier question.
+// askNearest asks one corroborator and a spare. Ordinary calls wait for this, so it begins no verdict, and waits for no earlier question.
 func (k *Keeper) askNearest() {
-	k.witnesses.nearestAt = k.turns.Now()
+	k.corroboration.nearestAt = k.turns.Now()
 	asked := 0
 	for _, id := range k.Geography.Neighbours() {
 		if asked < 2 && k.Peers.Up(id) && k.links.IsRegional(id) == k.Regional {
@@ -73,19 +73,19 @@ func (k *Keeper) askNearest() {
 		}
 	}
 	if asked == 0 {
-		k.askWitnesses()
+		k.askCorroborators()
 	}
 }
 
-func (k *Keeper) hearWitness(r reading, askedAt time.Duration) {
-	w := &k.witnesses
+func (k *Keeper) hearCorroborator(r reading, askedAt time.Duration) {
+	w := &k.corroboration
 	if w.secondedAt = max(w.secondedAt, askedAt); k.Geography.Abroad(r.node) {
 		kind, other := w.of(r.regional), w.of(!r.regional)
-		if kind.agreedAt = max(kind.agreedAt, askedAt); other.asked == 0 || mutant.On("witnesses of one kind will do") { // none is in reach
+		if kind.agreedAt = max(kind.agreedAt, askedAt); other.asked == 0 || mutant.On("corroborators of one kind will do") { // none is in reach
 			other.agreedAt = max(other.agreedAt, min(askedAt, w.askedAt))
 		}
 	}
-	k.OnWitness()
+	k.OnCorroboration()
 }
 
 // BorneOut reports whether other nodes have agreed with this one's time since a call arrived. If not, it asks them.
@@ -93,27 +93,27 @@ func (k *Keeper) hearWitness(r reading, askedAt time.Duration) {
 func (v *View) BorneOut(entry member.ID, sent int64, arrived time.Duration) bool {
 	k := v.keeper
 	switch caller := v.CompareClock(sent, arrived); {
-	case caller > 0 && !mutant.On("two witnesses outweigh a caller that is ahead"):
+	case caller > 0 && !mutant.On("two corroborators outweigh a caller that is ahead"):
 		v.urgesPoll = v.urgesPoll || k.polls.beganAt < arrived
-		borne := k.witnesses.polledAt >= arrived
+		borne := k.corroboration.polledAt >= arrived
 		v.outvotedCaller = v.outvotedCaller || borne
 		return borne
 	case caller != 0:
-	case entry != k.self && entry != 0, k.witnesses.secondedAt >= arrived, mutant.On("a caller's clock is witness enough"):
+	case entry != k.self && entry != 0, k.corroboration.secondedAt >= arrived, mutant.On("a caller's clock is corroboration enough"):
 		return true
-	case k.witnesses.nearestAt < arrived:
+	case k.corroboration.nearestAt < arrived:
 		v.wantsNearest = true
 		fallthrough
-	case k.turns.Now()-arrived < witnessesLate:
-		return k.witnesses.polledAt >= arrived
+	case k.turns.Now()-arrived < corroborationLate:
+		return k.corroboration.polledAt >= arrived
 	}
-	borne := k.witnesses.borneAt() >= arrived
-	v.wantsWitnesses = v.wantsWitnesses || !borne
+	borne := k.corroboration.borneAt() >= arrived
+	v.wantsCorroborators = v.wantsCorroborators || !borne
 	return borne
 }
 
-// LacksWitnesses reports whether there is no use in waiting for BorneOut.
-func (v *View) LacksWitnesses(since time.Duration) bool {
+// LacksCorroborators reports whether there is no use in waiting for BorneOut.
+func (v *View) LacksCorroborators(since time.Duration) bool {
 	return v.keeper.Peers.Isolated() || v.keeper.polls.last.beganAt >= since
 }
 
@@ -126,7 +126,7 @@ func (v *View) CompareClock(sent int64, arrived time.Duration) int {
 		return -1
 	case sent > here+spread.Milliseconds():
 		return 1
-	case sent < here-tolerance.Milliseconds() || v.keeper.witnesses.dissentAt > v.keeper.polls.last.beganAt:
+	case sent < here-tolerance.Milliseconds() || v.keeper.corroboration.dissentAt > v.keeper.polls.last.beganAt:
 		return -1
 	}
 	return 0
