@@ -117,7 +117,8 @@ func (r *replica) addToSheet(id state.RequestID, digest uint64, job *invoke.Job,
 	if s == nil {
 		s = r.beginSheet(job.Version)
 	}
-	if s.Answer(id); w != nil {
+	s.Answer(id, job.Method)
+	if w != nil {
 		s.take(w)
 	}
 	s.storeHead()

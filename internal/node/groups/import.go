@@ -32,11 +32,11 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	if v := s.admitOnce(g, c); v == stop {
 		return
 	}
-	switch {
-	case part.Overtaken(g.Keys()):
+	if part.Overtaken(g.Keys()) {
 		s.replyAfterRead(g, c, core.Committed, route.Refusal(call.Conflict, "%q has had another import since version %d", g.Group, part.Seen))
 		return
-	case c.SameMail && s.answerIfMailHasMoved(g, c, part):
+	}
+	if v := s.checkMail(g, c, part); v == stop {
 		return
 	}
 	d := g.admitted(changeKeys)
@@ -47,6 +47,9 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	if err := d.Import(part, c.FunctionVersion, s.Time.Now().UnixMilli()); err != nil {
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%v", err))
 		return
+	}
+	if c.SameMail && part.Next != "" && !mutant.On("a message between an import's parts goes unseen") {
+		d.NoteDealings()
 	}
 	if c.Restores {
 		s.raiseBarrier(d.Draft, state.Barrier{Version: c.Began, Imported: part.Next == ""})
@@ -67,18 +70,25 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 	s.install(g)
 }
 
-func (s *Server) answerIfMailHasMoved(g *group, c *route.Call, part *state.Archive) bool {
-	peer, moved := part.MailHasMoved(&g.Header, g.Keys())
-	if !moved || mutant.On("an import undoes one side of a trade") {
-		return false
+// checkMail refuses an import that would undo one side of a message, unless its operator has allowed that.
+func (s *Server) checkMail(g *group, c *route.Call, part *state.Archive) verdict {
+	if !c.SameMail || mutant.On("an import undoes one side of a trade") {
+		return goOn
 	}
-	with := "groups that it has forgotten"
-	if peer != "" {
+	var with string
+	switch peer, moved := part.MailHasMoved(&g.Header, g.Keys()); {
+	case peer != "":
 		with = strconv.Quote(string(peer))
+	case moved:
+		with = "groups that it has forgotten"
+	case part.From != "" && part.Next == "" && state.MailHasMovedAmidImport(g.Keys()):
+		with = "a group that it has dealt with during the import"
+	default:
+		return goOn
 	}
 	s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%q and the archive differ in their messages with %s, so the import could double or lose what those have moved. "+
 		"Patch the group instead, or give --despite-messages (over HTTP, despite_messages=true)", g.Group, with))
-	return true
+	return stop
 }
 
 // awaitImport keeps a call until the group's import is installed, which this node may have inherited.

@@ -1,6 +1,7 @@
 package invoke
 
 import (
+	"iter"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -14,6 +15,17 @@ func (iv *Invoker) LocalKeys(group state.Group, functionVersion uint64) string {
 		return ""
 	}
 	return versions[functionVersion-1].Manifest.LocalKeys
+}
+
+// EveryLocalKeys gives the prefixes that a group's function has declared, in any version.
+func (iv *Invoker) EveryLocalKeys(group state.Group) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, d := range iv.Catalog.Versions(group.Public().Function) {
+			if d.Manifest.LocalKeys != "" && !yield(d.Manifest.LocalKeys) {
+				return
+			}
+		}
+	}
 }
 
 // RequestOf describes a causal write for its stamp.

@@ -23,6 +23,30 @@ func (a *Archive) MailHasMoved(header *Header, keys Keys) (peer Group, moved boo
 	return "", false
 }
 
+// NoteDealings follows the staging of a part that isn't the last. Messages go on until that comes, so the group remembers where they stood.
+func (d *Draft) NoteDealings() {
+	var progress importProgress
+	if load(d, importKey, &progress); progress.Dealings == 0 {
+		progress.Dealings = sumOfDealings(d)
+		d.set(importKey, wire.Encode(&progress))
+	}
+}
+
+// MailHasMovedAmidImport reports whether a group has sent or taken a message since NoteDealings.
+func MailHasMovedAmidImport(keys Keys) bool {
+	var progress importProgress
+	load(keys, importKey, &progress)
+	return progress.Dealings != 0 && progress.Dealings != sumOfDealings(keys)
+}
+
+// sumOfDealings is never zero.
+func sumOfDealings(keys Keys) (sum uint64) {
+	for key, number := range dealings(keys, "", EndOfKeys) {
+		sum += Digest(key, []byte(bigEndian(number)))
+	}
+	return sum | 1
+}
+
 // dealings gives a number for each count in a span of keys, which rises with every message.
 func dealings(keys Keys, from, to string) map[string]uint64 {
 	numbers := map[string]uint64{}

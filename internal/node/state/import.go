@@ -19,6 +19,7 @@ type importProgress struct {
 	Exact     bool
 	ClearFrom string // the old keys below it are gone
 	Until     int64  // when the parts are given up, unless the last has come
+	Dealings  uint64 // see NoteDealings. Zero before version.Fourth
 }
 
 func (p *importProgress) Code(c *wire.Coder) {
@@ -26,6 +27,9 @@ func (p *importProgress) Code(c *wire.Coder) {
 	wire.Flags(c, &p.Exact)
 	if wire.String(c, &p.ClearFrom); wire.More(c, p.Until != 0) {
 		wire.Int(c, &p.Until)
+	}
+	if wire.More(c, p.Dealings != 0) {
+		wire.Fixed64(c, &p.Dealings)
 	}
 }
 
@@ -35,13 +39,16 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	var progress importProgress
 	if load(d, importKey, &progress); part.From == "" {
 		d.dropStaged()
+		progress.Dealings = 0
 	} else if !part.follows(progress.Span) {
 		return errors.New("the archive's parts are out of order, or another import of the group has begun")
 	}
 	d.set(stagedKeys+part.From, wire.Encode(part))
 	d.unschedule(progress.Until, importKey)
-	if progress = (importProgress{Span: part.Span, Exact: part.Exact}); part.Next != "" {
-		progress.Until = now + stagedLast
+	dealings := progress.Dealings
+	progress = importProgress{Span: part.Span, Exact: part.Exact}
+	if part.Next != "" {
+		progress.Until, progress.Dealings = now+stagedLast, dealings
 		d.schedule(progress.Until, importKey)
 	}
 	if d.set(importKey, wire.Encode(&progress)); part.Next != "" {

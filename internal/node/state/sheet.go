@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"tagalong/internal/call"
@@ -29,12 +30,14 @@ type (
 
 // barriers are what a group knows of the sheets that it can't take.
 type barriers struct {
-	era      uint64 // the Seq of the last write that no earlier sheet may follow
-	replaced uint64 // that of the last import, which has also undone the sheets that were merged
-	floor    stamp
-	handedIn int64  // the latest date of an ID that a merged sheet has answered
-	earlier  int64  // the latest of an ID that may have run in an earlier era
-	sheets   uint64 // that have been merged
+	era        uint64 // the Seq of the last write that no earlier sheet may follow
+	replaced   uint64 // that of the last import, which has also undone the sheets that were merged
+	floor      stamp
+	handedIn   int64     // the latest date of an ID that a merged sheet has answered
+	methods    methodSet // that those have answered
+	unrecorded int64     // handedIn, when the era began
+	earlier    int64     // the latest of an ID that may have run in an earlier era
+	sheets     uint64    // that have been merged
 }
 
 func (b *barriers) Code(c *wire.Coder) {
@@ -45,6 +48,8 @@ func (b *barriers) Code(c *wire.Coder) {
 	c.Require(func() bool { return len(floor) == len(b.floor) })
 	copy(b.floor[:], floor)
 	wire.Int(c, &b.handedIn)
+	b.methods.Code(c)
+	wire.Int(c, &b.unrecorded)
 	wire.Int(c, &b.earlier)
 	wire.Uint(c, &b.sheets)
 }
@@ -57,19 +62,42 @@ func barriersOf(keys Keys) (b barriers) {
 func (d *Draft) setBarriers(b *barriers) { d.set(barriersKey, wire.Encode(b)) }
 
 // BeginEra shuts out every sheet that began before this write. If it is an import, their sessions are lost too.
-//
-// Stamps make a repeat harmless only under the code of its first run. A sheet brings no record of the writes that it has replaced,
-// so their IDs expire now.
 func (d *Draft) BeginEra(latestID int64) {
 	b, r := barriersOf(d), &d.Header.Requests
 	if b.era = d.Header.Position.Seq + 1; d.Cause.Method == ImportMethod && !mutant.On("an import keeps the sessions of merged sheets") {
 		b.replaced = b.era
 	}
 	if !mutant.On("an era leaves the IDs of sheets unexpired") {
+		b.unrecorded, r.Newest = b.handedIn, max(r.Newest, b.handedIn)
+	}
+	if d.Cause.Method == ImportMethod { // whose keys have no stamps to go by
 		r.Horizon = max(r.Horizon, b.handedIn)
 	}
-	b.earlier = max(r.Horizon, min(r.Newest, latestID)) // a record from further ahead is kept until then
+	b.earlier = max(r.Horizon, b.unrecorded, min(r.Newest, latestID)) // a record from further ahead is kept until then
 	d.setBarriers(&b)
+}
+
+// MayHaveRunOnSheet reports whether a request that has no record may have run in an earlier era, and so must count as expired.
+// A sheet brings no record of the writes that it has replaced, and stamps make their repeats harmless only under the code of their first run.
+//
+// A player can have written only its own key there, under one of the prefixes that the function has had, and that key's stamp is then as high.
+func (r *Requests) MayHaveRunOnSheet(keys Keys, id RequestID, method, player string, prefixes iter.Seq[string]) bool {
+	date, _ := id.time()
+	if !id.Dated() || date > r.Newest {
+		return false
+	}
+	if b := barriersOf(keys); date > b.unrecorded || !slices.Contains(b.methods, method) || r.Taken(keys, id) {
+		return false
+	}
+	if player == "" {
+		return true
+	}
+	for prefix := range prefixes {
+		if own, _ := stampOfKey(keys, prefix+player); !stampOf(id, 0).above(own) {
+			return !mutant.On("a player's replaced write runs again in a later era")
+		}
+	}
+	return false
 }
 
 // OfThisEra reports whether a UUIDv7 is too new to have run in an earlier era. Only then may it run without a look at the records.
@@ -89,6 +117,7 @@ type Sheet struct {
 	SheetMark
 	FunctionVersion uint64       // that has run them
 	Newest          int64        // the latest date of an ID that it has answered
+	Methods         methodSet    // that it has answered
 	Writes          []SheetWrite // one for each key, in the order that they were taken
 }
 
@@ -103,12 +132,25 @@ func (s *Sheet) CodeHead(c *wire.Coder) {
 	s.SheetMark.Code(c)
 	wire.Uint(c, &s.FunctionVersion)
 	wire.Int(c, &s.Newest)
+	s.Methods.Code(c)
 }
 
 // Answer counts one more write, whether or not it has won its key.
-func (s *Sheet) Answer(id RequestID) {
+func (s *Sheet) Answer(id RequestID, method string) {
 	date, _ := id.time()
 	s.Count, s.Newest = s.Count+1, max(s.Newest, date)
+	s.Methods = s.Methods.with(method)
+}
+
+// methodSet is sorted.
+type methodSet []string
+
+func (m *methodSet) Code(c *wire.Coder) { wire.Each(c, (*[]string)(m), wire.String[string]) }
+
+func (m methodSet) with(more ...string) methodSet {
+	all := slices.Concat(m, more)
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // SheetWrite is a portable write.
@@ -206,7 +248,7 @@ func (d *Draft) MergeSheet(s *Sheet) {
 		b.sheets++
 	}
 	d.set(key, []byte(bigEndian(s.Count)))
-	b.handedIn = max(b.handedIn, s.Newest)
+	b.handedIn, b.methods = max(b.handedIn, s.Newest), b.methods.with(s.Methods...)
 	d.setBarriers(&b)
 }
 

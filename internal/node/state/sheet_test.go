@@ -19,7 +19,7 @@ func emptyCausalDraft() *Draft { return NewDraft(Header{Level: call.Causal, Born
 func sheetOf(nonce uint64) *Sheet {
 	s := &Sheet{SheetMark: SheetMark{SheetName: SheetName{Born: 2, Nonce: nonce}}, FunctionVersion: 1}
 	id := ParseRequestID("019b76da-a800-7000-8000-000000000001")
-	s.Answer(id)
+	s.Answer(id, "put")
 	s.Writes = []SheetWrite{{Number: 1, ID: id, Effect: function.Effect{Op: function.Put, Key: "p/ann", Value: []byte("here")}}}
 	return s
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/node"
+	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
@@ -117,6 +119,26 @@ var _ = backupsStories.tell(
 			}
 		}
 	}, []string{"an import undoes one side of a trade"}},
+
+	story{"a message arrives between the parts of an import", posting, func(s *stage) {
+		to := s.addReceiver()
+		for _, arrives := range []bool{false, true} {
+			first, _ := state.ParsePart(s.saved(to.Group))
+			last := *first
+			first.Next, last.From, last.Keys = "t", "t", nil
+			first.Keys = slices.DeleteFunc(first.Keys, func(ch state.Change) bool { return ch.Key >= first.Next })
+			bring := func(part *state.Archive) *call.Error {
+				return s.command(s.b, func(n *node.Node, done func(*call.Error)) { n.ImportIfSameMail(to.Group, part.Bytes(), done) })
+			}
+			if s.mustWork(bring(first)); arrives {
+				s.mail(to, argument{})
+				s.awaitGot(to.Group, 1, progressWithin)
+			}
+			if err := bring(&last); (err != nil) != arrives {
+				s.failf("if a message arrives (%v), the last part gets %v", arrives, err)
+			}
+		}
+	}, []string{"a message between an import's parts goes unseen"}},
 
 	story{"a session is flushed while a restore has closed its function", causal, func(s *stage) {
 		s.closeFunction(s.g.Function)

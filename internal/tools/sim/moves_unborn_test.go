@@ -58,7 +58,14 @@ func (s *stage) removeTogether(machines ...*machine) {
 		m.crash()
 		m.oldDisk = true
 	}
-	s.setStanding(member.Removed, machines...)
+	for _, m := range machines {
+		s.await(progressWithin, func() string {
+			if err := s.command(s.byName["r1"], func(at *node.Node, done func(*call.Error)) { at.RemoveDead(m.Name, true, done) }); err != nil {
+				return err.Error()
+			}
+			return ""
+		})
+	}
 }
 
 // leaveUnborn makes the stage's group one that the directory has entered, but that its first call never reached.

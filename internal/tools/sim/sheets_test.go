@@ -651,6 +651,19 @@ var _ = sheetsStories.tell(
 		q.wantError(q.arrive(replaced, q.owner), call.RequestExpired)
 	}, "an era leaves the IDs of sheets unexpired"),
 
+	onSquare("a player's write that a sheet has replaced comes again after a deploy, beside as old ones that never ran", func(q square) {
+		q.cut(q.c)
+		ann, bob, server := q.at(q.c, "ann"), q.at(q.owner, "bob"), q.at(q.owner, "")
+		bobs, otherMethod := bob.begin("set", ownKey(bob)), server.begin("clear", argument{Key: "second"})
+		q.pass(10 * ms)
+		replaced, last := q.set(ann, local), q.set(ann, local)
+		q.mustEndWith(map[string]*move{"ann": last}, ann)
+		q.deploy(movedRelease)
+		q.wantError(q.arrive(replaced, q.owner), call.RequestExpired)
+		q.want(q.try(bob, bobs), call.SavedYes)
+		q.want(q.try(server, otherMethod), call.SavedYes)
+	}, "a player's replaced write runs again in a later era"),
+
 	onSquare("a write that a site has settled as stale comes again after a deploy", func(q square) {
 		server, other := q.at(q.c, ""), q.at(q.owner, "")
 		stale := q.lose(server, server.begin("set", argument{Key: "k"}), nil)
