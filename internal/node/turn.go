@@ -148,7 +148,7 @@ func (n *Node) tick(now time.Duration) {
 	n.catalog.Tick()
 	n.locator.Tick()
 	n.run((*lane.Lane).Tick)
-	n.Service.Tick(now)
+	n.TickAdmin(now)
 	n.mesh.Tick()
 	n.seekNews(now)
 }

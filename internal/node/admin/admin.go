@@ -56,8 +56,8 @@ func New(n Node) *Service {
 	return s
 }
 
-// Tick does the timed work.
-func (s *Service) Tick(now time.Duration) {
+// TickAdmin does the timed work. Like all these methods, it becomes one of the node that embeds the Service.
+func (s *Service) TickAdmin(now time.Duration) {
 	s.tickQueries(now)
 	s.tidyBirthplaces(now)
 	s.tickVacancy(now)
