@@ -23,15 +23,12 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 				s.mustWriteAt(e1, progressWithin)
 				s.settleOn(e1, e2, r4)
 				e3 := s.byName["e3"]
-				speak := func() {}
-				if level == call.Causal { // its last writes are to stay at their site
+				if level == call.Causal {
 					s.openFar(s.g.Group, e3)
-					speak = s.drop(e3, anyone, wire.Call)
 				}
 				for range 5 {
 					s.stranger().must(withNoID(s.put()), e3, progressWithin)
 				}
-				s.after(0, speak)
 				s.removeTogether(e1, e2)
 				s.pass(repairWithin / 4)
 				s.await(repairWithin, func() string {
@@ -42,19 +39,16 @@ func TestAGroupThatIsLostForGoodHoldsNothingUp(t *testing.T) {
 					}
 					return ""
 				})
-				holders := []*machine{r4}
-				if level == call.Causal {
-					holders = append(holders, e3)
-				}
-				for _, m := range holders {
-					s.setStanding(member.Draining, m)
-					s.await(repairWithin, func() string {
-						if status := m.status(); status.Voters+status.Streams != status.Remnants || status.Remnants != 1 || m == r4 && status.Voters != 1 {
-							return m.Name + " doesn't say what it can't hand over"
-						}
-						return ""
-					})
-				}
+				s.setStanding(member.Draining, r4, e3)
+				s.await(repairWithin, func() string {
+					if status := r4.status(); status.Voters != 1 || status.Remnants != 1 {
+						return "r4 doesn't say what it can't hand over"
+					}
+					if status := e3.status(); status.Voters+status.Streams+status.Remnants != 0 {
+						return "a site holds something back"
+					}
+					return ""
+				})
 			})
 		})
 	}

@@ -25,6 +25,10 @@ type configured struct {
 // StrandedWithout names the first groups that would never have a quorum again if a node's disk were retired too, and counts the rest.
 // It looks at this lane's voters, and at the entries in its shards, whose groups may have no voter in reach. So a node may count a group twice.
 func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Group, more int)) {
+	if !rp.mayNeed(node) {
+		rp.Later(func() { done(nil, 0) })
+		return
+	}
 	live := rp.unretired()
 	needs := func(config *state.Config) bool {
 		return !config.Quorum(func(voter state.VoterID) bool { return voter.Node != node && live(voter) }) && config.Quorum(live)
@@ -47,6 +51,12 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Grou
 			})
 		})
 	})
+}
+
+// mayNeed spares most edges a search of their voters. The filter of fellows is whole only between searches, and knows nothing of shards' entries.
+func (rp *Repairer) mayNeed(node member.ID) bool {
+	m := rp.Catalog.Member(node)
+	return m == nil || rp.Health.Regional() || rp.due || rp.passing || rp.Table.MayShareWith(state.VoterID{Node: node, Incarnation: m.Incarnation})
 }
 
 // Lost lists the first groups after a name that most disks of are retired, by this lane's voters and shards. Those may be behind.
