@@ -42,15 +42,31 @@ func TestAScaffoldListsWhatTheBuildNeeds(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, folder := range []string{dir, "../../.."} {
-		var listed struct{ DevDependencies map[string]string }
-		text, _ := os.ReadFile(filepath.Join(folder, "package.json"))
-		if err := json.Unmarshal(text, &listed); err != nil {
-			t.Fatal(err)
-		}
-		for _, p := range append(packagesOf(webGlobals), engine) {
-			if got := listed.DevDependencies[p.folder()]; got != p.spec() {
-				t.Errorf("%s lists %s as %q; want %q", folder, p.folder(), got, p.spec())
-			}
+		wantListed(t, folder, append(packagesOf(webGlobals), engine)...)
+	}
+}
+
+// zod names URL, whichever of its checks a script uses.
+func TestTheExamplesListWhatTheirBuildsNeed(t *testing.T) {
+	files, _ := filepath.Glob("../../../examples/lanternfield/backend/ts/*/package.json")
+	if len(files) == 0 {
+		t.Fatal("the examples have moved")
+	}
+	for _, file := range files {
+		wantListed(t, filepath.Dir(file), engine, coreJS)
+	}
+}
+
+func wantListed(t *testing.T, folder string, packages ...npmPackage) {
+	t.Helper()
+	var listed struct{ DevDependencies map[string]string }
+	text, _ := os.ReadFile(filepath.Join(folder, "package.json"))
+	if err := json.Unmarshal(text, &listed); err != nil {
+		t.Fatal(err)
+	}
+	for _, p := range packages {
+		if got := listed.DevDependencies[p.folder()]; got != p.spec() {
+			t.Errorf("%s lists %s as %q; want %q", folder, p.folder(), got, p.spec())
 		}
 	}
 }
