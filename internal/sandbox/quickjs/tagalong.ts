@@ -97,10 +97,18 @@ type Json<T> = unknown extends T
     : T extends readonly unknown[]
       ? { [Index in keyof T]: Json<T[Index]> }
       : T extends object
-        ? { [Key in keyof T as T[Key] extends (...any: never) => unknown ? (unknown extends T[Key] ? Key : never) : Key]: Json<T[Key]> }
+        ? JsonObject<T>
         : T extends bigint
           ? number | bigint
           : T;
+
+type JsonObject<T> = T extends ReadonlyMap<unknown, unknown> | ReadonlySet<unknown>
+  ? Record<string, undefined>
+  : T extends ArrayBufferView & ArrayLike<infer Item>
+    ? Record<string, Json<Item>>
+    : { [Key in keyof T as Key extends symbol ? never : IsMethod<T[Key]> extends true ? never : Key]: Json<T[Key]> };
+
+type IsMethod<T> = unknown extends T ? false : [T] extends [(...any: never) => unknown] ? true : false;
 
 export interface Definition<Methods extends Record<string, Method> = Record<string, Method>> {
   consistency: "strict" | "bounded" | "causal";

@@ -12,7 +12,7 @@ import { createInterface } from "node:readline";
 import { isInteger, parse, stringify } from "lossless-json";
 import type { Caller, Defined } from "tagalong";
 
-/** A call that failed, with the code and the detail that a client would get. */
+/** A call that failed, with the code that a client would get. Only a function_error's detail is sure to be worded as a node's. */
 export class CallError extends Error {
   override name = "CallError";
   readonly code: "function_error" | "forbidden" | "not_found" | "too_large" | "bad_request" | "overloaded";
