@@ -32,3 +32,23 @@ func TestUpServesAFolderThatWasPutBack(t *testing.T) {
 	addThen(2, func(store, copied string) error { return errors.Join(os.RemoveAll(store), os.Rename(copied, store)) })
 	addThen(2, func(_, _ string) error { return nil })
 }
+
+func TestAWipedNodeRejoinsAfterALossWasAccepted(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	p := localtest.Start(t, "up", "--dir", dir, "--city", localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
+	accept := []string{"accept-loss", "first"}
+	for _, name := range localtest.Await(t, p, dir).Names() {
+		accept = append(accept, filepath.Join(dir, name))
+	}
+	p.Stop(syscall.SIGTERM)
+	if result := localtest.Run(t, accept...); result.Code != 0 {
+		t.Fatal(result)
+	}
+	c := localtest.Resume(t, dir)
+	for _, step := range []string{"kill", "wipe", "start"} {
+		c.Fault(step, "e1")
+	}
+	c.AwaitReady("e1")
+	c.MustCall("e1", "kv/a", "add", `{"key":"k","n":1}`)
+}

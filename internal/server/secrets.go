@@ -22,6 +22,8 @@ type Secrets struct {
 	Authority         pki.Authority `json:"authority"`
 	// Founding is set only in a test city's own copy, which enrolls its nodes. See pki.Holder.
 	Founding string `json:"founding,omitempty"`
+	// Stamp is likewise for the nodes that a test city enrolls after a loss has been accepted. See AcceptLoss.
+	Stamp string `json:"-"`
 }
 
 // NewSecrets makes the secrets of a new cluster.
@@ -58,7 +60,7 @@ func (s Secrets) enroll(f *folder, self member.Profile, founding string) (*keyri
 	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamagedCredentials) {
 		return k, err
 	}
-	c := credentials{Trust: pki.Trust{Tokens: map[pki.TokenUse]pki.Token{
+	c := credentials{Stamp: s.Stamp, Trust: pki.Trust{Tokens: map[pki.TokenUse]pki.Token{
 		pki.Admin:        {Hash: pki.HashToken(s.AdminToken)},
 		pki.EdgeJoin:     {Hash: pki.HashToken(s.EdgeJoinToken)},
 		pki.RegionalJoin: {Hash: pki.HashToken(s.RegionalJoinToken)},

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,6 +45,15 @@ func AcceptLoss(stamp, dataDir string) error {
 	}
 	keys.change(func(c *credentials) { c.Stamp, c.WentBack = stamp, false })
 	return errors.Join(keys.save(), ownAs(f.credentials(), f.dir), ownAs(f.lock.Name(), f.dir))
+}
+
+// StampOf gives that of a node's folder, or none if it can't be read.
+func StampOf(dataDir string) string {
+	var c credentials
+	if text, err := os.ReadFile((&folder{dir: dataDir}).credentials()); err != nil || json.Unmarshal(text, &c) != nil {
+		return ""
+	}
+	return c.Stamp
 }
 
 // ownAs gives a file the owner of its folder, since an operator's command may run as root.

@@ -30,6 +30,9 @@ func (s *Supervisor) serve(ctx context.Context) error {
 	if err := s.onAll(func(n *node) error { return n.kill(ctx) }); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	s.secrets.Stamp = stamp
+	s.mu.Unlock()
 	err := s.onAll(func(n *node) error {
 		if err := server.AcceptLoss(stamp, n.dataDir()); err != nil {
 			return err

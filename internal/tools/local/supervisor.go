@@ -153,6 +153,9 @@ func (s *Supervisor) claim(ctx context.Context) (err error) {
 	if s.secrets, err = s.dir.secrets(given, func(root pki.Root) (string, error) { return s.learnFounding(ctx, root) }); err != nil {
 		return err
 	}
+	for _, slot := range s.slots { // a node that starts empty joins the others' history
+		s.secrets.Stamp = cmp.Or(s.secrets.Stamp, server.StampOf(s.dir.path(slot.Name)))
+	}
 	var certificate string
 	if s.opts.TLS {
 		if certificate, err = s.serveHTTPS(); err != nil {
