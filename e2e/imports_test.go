@@ -23,6 +23,7 @@ var layers = []layer{
 	{"tests", "audit e2e tools/localtest tools/webtest", ""},
 	{"tools", "tools/operate tools/replay tools/bench tools/bulk examples clients", "launcher client archives build model guest sockets contracts"},
 	{"launcher", "tools/local", "process client model guest policy contracts"},
+	{"stories", "tools/sim/stage tools/sim/backups tools/sim/clocks tools/sim/consensus tools/sim/copies tools/sim/deploys tools/sim/disks tools/sim/lanes tools/sim/moves tools/sim/outages tools/sim/outbox tools/sim/overload tools/sim/placement tools/sim/sheets tools/sim/stolen tools/sim/watches", "simulator tools client model node lane calls shared formats tokens policy sandbox guest contracts entries requests"},
 	{"simulator", "tools/sim cmd/simulate", "model node lane calls shared formats tokens policy sandbox guest contracts entries requests"},
 	{"process", "server server/store server/transport server/loop server/pki", "api node shared policy sandbox guest sockets crew contracts"},
 	{"api", "api api/console outbound/endpoint", "client archives sockets crew contracts requests outward"},

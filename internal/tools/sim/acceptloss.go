@@ -7,37 +7,37 @@ import (
 	"tagalong/internal/call"
 )
 
-// acceptLossWithout puts every folder back but that of one edge, which returns once the operator has accepted the loss.
-func (w *world) acceptLossWithout(out *machine) {
-	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == out })
-	g := w.addCounted(call.Strict)
-	w.addOne(g, others...)
-	w.pass(time.Second)
-	copies, then := map[*machine]*disk{}, *g
+// AcceptLossWithout puts every folder back but that of one edge, which returns once the operator has accepted the loss.
+func (w *World) AcceptLossWithout(out *Machine) {
+	others := slices.DeleteFunc(slices.Clone(w.Machines), func(m *Machine) bool { return m == out })
+	g := w.AddCounted(call.Strict)
+	w.AddOne(g, others...)
+	w.Pass(time.Second)
+	copies, then := map[*Machine]*Disk{}, *g
 	for _, m := range others {
-		copies[m] = m.disk.afterCrash(0)
+		copies[m] = m.Disk.AfterCrash(0)
 	}
-	w.addOne(g, out)
-	w.pass(between(w.rand, time.Second, 3*time.Second))
-	out.crash()
-	restartOthers := func(meanwhile func(*machine)) {
+	w.AddOne(g, out)
+	w.Pass(Between(w.Rand, time.Second, 3*time.Second))
+	out.Crash()
+	restartOthers := func(meanwhile func(*Machine)) {
 		for _, m := range others {
-			m.crash()
+			m.Crash()
 			meanwhile(m)
 		}
 		for _, m := range others {
-			w.after(w.upTo(300*time.Millisecond), m.start)
+			w.After(w.UpTo(300*time.Millisecond), m.Start)
 		}
-		w.pass(6 * time.Second)
+		w.Pass(6 * time.Second)
 	}
 	clear(w.states) // their positions are used again
-	restartOthers(func(m *machine) { m.replaceDisk(copies[m]) })
-	restartOthers(func(m *machine) { m.wentBack, m.oldDisk, m.stamp, m.watermark.Run = false, false, "accepted", 0 })
-	out.start()
-	w.pass(10 * time.Second)
-	out.replaceDisk(newDisk())
+	restartOthers(func(m *Machine) { m.ReplaceDisk(copies[m]) })
+	restartOthers(func(m *Machine) { m.WentBack, m.OldDisk, m.stamp, m.Watermark.Run = false, false, "accepted", 0 })
+	out.Start()
+	w.Pass(10 * time.Second)
+	out.ReplaceDisk(NewDisk())
 	out.stamp = "accepted" // its seed's
-	out.start()
-	w.await(repairWithin, w.weakness)
-	w.addOne(&then, w.machines...)
+	out.Start()
+	w.Await(RepairWithin, w.Weakness)
+	w.AddOne(&then, w.Machines...)
 }

@@ -8,21 +8,21 @@ import (
 )
 
 // Regional is part of env.Authority.
-func (p *process) Regional(node string) bool {
-	m := p.byName[node]
+func (p *Process) Regional(node string) bool {
+	m := p.ByName[node]
 	return m != nil && m.Kind == member.Regional
 }
 
 // Sign is part of env.Authority. A hash is much quicker than a signature, and no story's thief makes one.
-func (p *process) Sign(message []byte) []byte {
+func (p *Process) Sign(message []byte) []byte {
 	if p.Kind != member.Regional {
-		p.failf("%s signs, and is no regional", p.Name)
+		p.Failf("%s signs, and is no regional", p.Name)
 	}
 	return signatureOf(message)
 }
 
 // Verify is part of env.Authority.
-func (p *process) Verify(message, signature []byte) bool {
+func (p *Process) Verify(message, signature []byte) bool {
 	return bytes.Equal(signature, signatureOf(message))
 }
 

@@ -22,7 +22,7 @@ var notShared = map[string]bool{
 var sharedOnlyInForks = regexp.MustCompile(`^(placement\.|turn\.reading\.|quota\.|turn\.Turns\.(Agenda|resting|hedging)$|turn\.Agenda\.written$)`)
 
 // watchLane fails the run if a node's shared state changes while its lane runs. A look costs as much as hundreds of runs, so it takes only some.
-func (m *machine) watchLane(n *node.Node) {
+func (m *Machine) watchLane(n *node.Node) {
 	const every = 211 // a prime, so that each run of each lane is seen
 	var shared []any
 	runs := 0
@@ -31,15 +31,15 @@ func (m *machine) watchLane(n *node.Node) {
 			run()
 			return
 		}
-		m.stats["lane runs watched"]++
-		if field := changedBy(run, forked, shared...); field != "" {
-			m.failf("%s: %s changed while the lane ran", m.Name, field)
+		m.Stats["lane runs watched"]++
+		if field := ChangedBy(run, forked, shared...); field != "" {
+			m.Failf("%s: %s changed while the lane ran", m.Name, field)
 		}
 	})
 }
 
-// changedBy names a field that run changes among all that some values lead to, or gives "".
-func changedBy(run func(), forked bool, values ...any) (changed string) {
+// ChangedBy names a field that run changes among all that some values lead to, or gives "".
+func ChangedBy(run func(), forked bool, values ...any) (changed string) {
 	before := fingerprintOf(values)
 	run()
 	for field, sum := range fingerprintOf(values) {

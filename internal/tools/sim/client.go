@@ -16,184 +16,184 @@ import (
 	"tagalong/internal/tools/history"
 )
 
-// group is one that clients use.
-type group struct {
+// TrackedGroup is one that clients use.
+type TrackedGroup struct {
 	call.Group
-	level    call.Level
+	Level    call.Level
 	written  []*string // the last few values, for a cas to expect
-	lastNode *machine
+	lastNode *Machine
 	tokens   []string // the last few that anyone got, for a forger to start from
 }
 
-// client is a player, who knows only what the nodes tell it.
-type client struct {
+// Client is a player, who knows only what the nodes tell it.
+type Client struct {
 	plain bool // as over HTTP with no headers of its own, it tells no time and marks no ID as fresh
 
-	*world
+	*World
 	id       uint64
-	entry    *machine
-	tokens   map[*group]string
-	versions map[*group]uint64
-	last     *request // write
-	bulk     bool
+	Entry    *Machine
+	Tokens   map[*TrackedGroup]string
+	versions map[*TrackedGroup]uint64
+	last     *Request // write
+	Bulk     bool
 }
 
-// request is what a client asks for, perhaps many times.
-type request struct {
-	hidesTime bool
+// Request is what a client asks for, perhaps many times.
+type Request struct {
+	HidesTime bool
 	sent      bool // an attempt has been made
 	saved     bool // one has been answered as saved
 
-	*group
-	id        string
-	method    string
-	arg       argument
-	watch     bool
-	forged    string // the token to send in place of the client's own
-	noStandby bool
+	*TrackedGroup
+	ID        string
+	Method    string
+	Arg       Argument
+	Watch     bool
+	Forged    string // the token to send in place of the client's own
+	NoStandby bool
 }
 
-func (r *request) writes() bool { return functions[r.Function].methods[r.method].write }
+func (r *Request) writes() bool { return Functions[r.Function].Methods[r.Method].Write }
 
-func (w *world) newClient(entry *machine) *client {
-	c := w.stranger()
-	w.clients = append(w.clients, c)
-	c.id, c.entry = uint64(len(w.clients)), entry
+func (w *World) NewClient(entry *Machine) *Client {
+	c := w.Stranger()
+	w.Clients = append(w.Clients, c)
+	c.id, c.Entry = uint64(len(w.Clients)), entry
 	return c
 }
 
-// stranger is a client without a session.
-func (w *world) stranger() *client {
-	return &client{world: w, tokens: map[*group]string{}, versions: map[*group]uint64{}}
+// Stranger is a client without a session.
+func (w *World) Stranger() *Client {
+	return &Client{World: w, Tokens: map[*TrackedGroup]string{}, versions: map[*TrackedGroup]uint64{}}
 }
 
-func (w *world) unique() int {
-	w.serial++
-	return w.serial
+func (w *World) Unique() int {
+	w.Serial++
+	return w.Serial
 }
 
-func (w *world) newID() string {
-	if w.chance(0.25) {
-		return "id" + strconv.Itoa(w.unique())
+func (w *World) NewID() string {
+	if w.Chance(0.25) {
+		return "id" + strconv.Itoa(w.Unique())
 	}
-	return w.timedID(0)
+	return w.TimedID(0)
 }
 
-// timedID makes a UUIDv7 on a clock that is off by skew.
-func (w *world) timedID(skew time.Duration) string {
+// TimedID makes a UUIDv7 on a clock that is off by skew.
+func (w *World) TimedID(skew time.Duration) string {
 	var id uuid.UUID
-	binary.BigEndian.PutUint64(id[:], uint64(epoch.Add(w.now+skew).UnixMilli())<<16|0x7000)
-	binary.BigEndian.PutUint64(id[8:], 1<<63|uint64(w.unique()))
+	binary.BigEndian.PutUint64(id[:], uint64(Epoch.Add(w.Now+skew).UnixMilli())<<16|0x7000)
+	binary.BigEndian.PutUint64(id[8:], 1<<63|uint64(w.Unique()))
 	return id.String()
 }
 
-// play makes one call after another, until the time of faults ends.
-func (c *client) play() {
+// Play makes one call after another, until the time of faults ends.
+func (c *Client) Play() {
 	c.plain = c.id%3 == 0
-	if c.now >= c.nemesis.until {
+	if c.Now >= c.Nemesis.Until {
 		return
 	}
-	c.bulk = c.id%3 == 0
-	if c.chance(c.roam) {
-		c.moveTo(pick(c.rand, c.machines...))
+	c.Bulk = c.id%3 == 0
+	if c.Chance(c.Roam) {
+		c.moveTo(Pick(c.Rand, c.Machines...))
 	}
-	next := func() { c.after(c.upTo(c.pause), c.play) }
-	r := c.invent(pick(c.rand, c.groups...), !c.chance(c.reads))
+	next := func() { c.After(c.UpTo(c.Pause), c.Play) }
+	r := c.Invent(Pick(c.Rand, c.Groups...), !c.Chance(c.Reads))
 	switch {
-	case c.last != nil && c.chance(c.twice/2):
+	case c.last != nil && c.Chance(c.twice/2):
 		r = c.last
-	case c.chance(c.forge) && len(r.tokens) > 0:
-		r.forged = c.forgery(r.group)
-	case !r.writes() && c.chance(c.watch):
-		r.watch = true
+	case c.Chance(c.forge) && len(r.tokens) > 0:
+		r.Forged = c.forgery(r.TrackedGroup)
+	case !r.writes() && c.Chance(c.watch):
+		r.Watch = true
 	}
 	if r.writes() {
 		c.last = r
 		c.shareID(r)
-		if r.id != "" && c.chance(c.twice/2) {
+		if r.ID != "" && c.Chance(c.twice/2) {
 			c.openWrites++
-			c.after(between(c.rand, time.Microsecond, time.Second), func() {
-				c.attempt(r, pick(c.rand, c.machines...), c.timeout(), func(call.Reply) { c.openWrites-- })
+			c.After(Between(c.Rand, time.Microsecond, time.Second), func() {
+				c.Attempt(r, Pick(c.Rand, c.Machines...), c.timeout(), func(call.Reply) { c.openWrites-- })
 			})
 		}
 	}
-	if r.watch || c.chance(c.overlap) {
+	if r.Watch || c.Chance(c.overlap) {
 		next()
 		next = func() {}
 	}
 	c.insist(r, next)
 }
 
-func (c *client) moveTo(entry *machine) {
-	c.entry = entry
-	if p := entry.process; p != nil && c.chance(0.5) {
-		g := pick(c.rand, c.groups...)
-		token := c.tokens[g]
-		p.post(func() { p.node.Approach(g.Group, token, call.Caller{}) })
+func (c *Client) moveTo(entry *Machine) {
+	c.Entry = entry
+	if p := entry.Process; p != nil && c.Chance(0.5) {
+		g := Pick(c.Rand, c.Groups...)
+		token := c.Tokens[g]
+		p.Post(func() { p.Node.Approach(g.Group, token, call.Caller{}) })
 	}
 }
 
-func (c *client) timeout() time.Duration { return between(c.rand, 30*time.Millisecond, 2*time.Second) }
+func (c *Client) timeout() time.Duration { return Between(c.Rand, 30*time.Millisecond, 2*time.Second) }
 
 // insist retries a request at one entry after another, until it is answered or the client gives up.
-func (c *client) insist(r *request, then func()) {
-	c.attempt(r, c.entry, c.timeout(), func(reply call.Reply) {
-		if isFinal(reply) || r.forged != "" || c.chance(c.giveUp) || c.now >= c.nemesis.until {
+func (c *Client) insist(r *Request, then func()) {
+	c.Attempt(r, c.Entry, c.timeout(), func(reply call.Reply) {
+		if IsFinal(reply) || r.Forged != "" || c.Chance(c.giveUp) || c.Now >= c.Nemesis.Until {
 			then()
 			return
 		}
-		if c.chance(0.7) {
-			c.moveTo(pick(c.rand, c.machines...))
+		if c.Chance(0.7) {
+			c.moveTo(Pick(c.Rand, c.Machines...))
 		}
-		c.after(between(c.rand, time.Millisecond, 50*time.Millisecond), func() { c.insist(r, then) })
+		c.After(Between(c.Rand, time.Millisecond, 50*time.Millisecond), func() { c.insist(r, then) })
 	})
 }
 
-// isFinal reports whether a retry would be pointless.
-func isFinal(reply call.Reply) bool {
+// IsFinal reports whether a retry would be pointless.
+func IsFinal(reply call.Reply) bool {
 	return reply.Err == nil || reply.Err.Code == call.FunctionError || reply.Err.Code == call.RequestExpired || reply.Err.Code == call.Conflict
 }
 
-// invent makes up a call.
-func (c *client) invent(g *group, write bool) *request {
-	r := &request{group: g, method: functions[g.Function].whole, arg: argument{Limit: 1000}}
-	key, n := "k"+strconv.Itoa(c.rand.IntN(c.keys)), 1+c.rand.Int64N(1000)
+// Invent makes up a call.
+func (c *Client) Invent(g *TrackedGroup, write bool) *Request {
+	r := &Request{TrackedGroup: g, Method: Functions[g.Function].Whole, Arg: Argument{Limit: 1000}}
+	key, n := "k"+strconv.Itoa(c.Rand.IntN(c.Keys)), 1+c.Rand.Int64N(1000)
 	switch {
 	case write && g.Function == "post":
-		r.method, r.arg = c.postCall()
+		r.Method, r.Arg = c.postCall()
 	case write && g.Function == trader:
-		r.method, r.arg = c.traderCall(g)
+		r.Method, r.Arg = c.traderCall(g)
 	case write && g.Function == "inventory":
-		r.method, r.arg = pick(c.rand, "grant", "spend"), argument{Item: key, N: n}
+		r.Method, r.Arg = Pick(c.Rand, "grant", "spend"), Argument{Item: key, N: n}
 	case write && g.Function == "score":
-		r.method, r.arg = "add", argument{N: n}
+		r.Method, r.Arg = "add", Argument{N: n}
 	case write && g.Function == "presence":
-		r.method, r.arg = pick(c.rand, "update", "update", "update", "leave"), argument{Player: fmt.Sprint("p", c.id), Lat: int64(c.unique())}
+		r.Method, r.Arg = Pick(c.Rand, "update", "update", "update", "leave"), Argument{Player: fmt.Sprint("p", c.id), Lat: int64(c.Unique())}
 	case write:
-		r.method, r.arg = pick(c.rand, "put", "put", "put", "add", "add", "cas", "delete"), argument{Key: key}
-		value := new(strconv.Itoa(c.unique()) + strings.Repeat(".", c.valueBytes))
-		switch r.method {
+		r.Method, r.Arg = Pick(c.Rand, "put", "put", "put", "add", "add", "cas", "delete"), Argument{Key: key}
+		value := new(strconv.Itoa(c.Unique()) + strings.Repeat(".", c.ValueBytes))
+		switch r.Method {
 		case "add":
-			r.arg.N = n
+			r.Arg.N = n
 		case "put":
-			r.arg.Value = value
+			r.Arg.Value = value
 		case "cas":
-			r.arg.Old, r.arg.New = pick(c.rand, append(g.written, nil)...), value
+			r.Arg.Old, r.Arg.New = Pick(c.Rand, append(g.written, nil)...), value
 		}
 		g.written = recent(g.written, value)
-	case g.Function == "kv" && (c.valueBytes > 0 || c.chance(0.6)):
-		r.method, r.arg = pick(c.rand, "get", "get", "count"), argument{Key: key}
+	case g.Function == "kv" && (c.ValueBytes > 0 || c.Chance(0.6)):
+		r.Method, r.Arg = Pick(c.Rand, "get", "get", "count"), Argument{Key: key}
 	}
-	if g.level == call.Causal && g.Function == "kv" {
+	if g.Level == call.Causal && g.Function == "kv" {
 		c.aimAtPot(r)
 	}
 	if write {
-		r.arg.Tag = c.unique()
+		r.Arg.Tag = c.Unique()
 	}
 	// Without an ID the entry mints one, and the client's retry is a new request.
-	plain := g.level == call.Causal && (r.method == "put" || r.method == "update") && c.chance(0.4)
-	if write && !plain && (g.level == call.Causal || g.Function == "post" || g.Function == trader || c.chance(0.9)) {
-		r.id = c.newID()
+	plain := g.Level == call.Causal && (r.Method == "put" || r.Method == "update") && c.Chance(0.4)
+	if write && !plain && (g.Level == call.Causal || g.Function == "post" || g.Function == trader || c.Chance(0.9)) {
+		r.ID = c.NewID()
 	}
 	return r
 }
@@ -203,71 +203,71 @@ func recent[T any](list []T, item T) []T {
 }
 
 // forgery is a token that no node gave out for this group.
-func (c *client) forgery(g *group) string {
-	token := pick(c.rand, g.tokens...)
-	if other := pick(c.rand, c.groups...); other != g && len(other.tokens) > 0 {
-		return pick(c.rand, other.tokens...)
+func (c *Client) forgery(g *TrackedGroup) string {
+	token := Pick(c.Rand, g.tokens...)
+	if other := Pick(c.Rand, c.Groups...); other != g && len(other.tokens) > 0 {
+		return Pick(c.Rand, other.tokens...)
 	}
 	raw, err := base64.RawURLEncoding.DecodeString(token)
 	if err != nil || len(raw) == 0 {
-		c.failf("can't forge from token %q: %v", token, err)
+		c.Failf("can't forge from token %q: %v", token, err)
 	}
-	for range 1 + c.rand.IntN(2) {
-		raw[c.rand.IntN(len(raw))] += pick[byte](c.rand, 1, 2, 50, 128, 255)
+	for range 1 + c.Rand.IntN(2) {
+		raw[c.Rand.IntN(len(raw))] += Pick[byte](c.Rand, 1, 2, 50, 128, 255)
 	}
 	return base64.RawURLEncoding.EncodeToString(raw)
 }
 
-// untold is the Sent of a request that brings no time. One with no Sent is given the true time.
-var untold = time.UnixMilli(1)
+// Untold is the Sent of a request that brings no time. One with no Sent is given the true time.
+var Untold = time.UnixMilli(1)
 
-// attempt sends a request once, records what came of it, and passes that on.
-func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then func(call.Reply)) *history.Op {
-	req := call.Request{Group: r.Group, Method: r.method, Argument: encode(r.arg), ID: r.id, Session: c.tokens[r.group], Timeout: timeout, NoStandby: r.noStandby, Bulk: c.bulk}
+// Attempt sends a request once, records what came of it, and passes that on.
+func (c *Client) Attempt(r *Request, entry *Machine, timeout time.Duration, then func(call.Reply)) *history.Op {
+	req := call.Request{Group: r.Group, Method: r.Method, Argument: Encode(r.Arg), ID: r.ID, Session: c.Tokens[r.TrackedGroup], Timeout: timeout, NoStandby: r.NoStandby, Bulk: c.Bulk}
 	// A call begins just after whatever ended in the same instant.
-	op := &history.Op{Group: r.String(), Client: c.id, ID: r.id, Method: r.method, Argument: req.Argument, Start: history.Time(c.now) + 1, Entry: entry.Name}
-	req.FreshID, r.sent = !r.sent && !c.plain && !c.unmarked && functions[r.Function].methods[r.method].write, true
-	if r.hidesTime || c.plain {
-		req.Sent = untold
+	op := &history.Op{Group: r.String(), Client: c.id, ID: r.ID, Method: r.Method, Argument: req.Argument, Start: history.Time(c.Now) + 1, Entry: entry.Name}
+	req.FreshID, r.sent = !r.sent && !c.plain && !c.Unmarked && Functions[r.Function].Methods[r.Method].Write, true
+	if r.HidesTime || c.plain {
+		req.Sent = Untold
 	}
 	req.NoStandby = req.NoStandby || c.plain && c.otherLevels
-	if r.watch {
-		req.Watch, req.After, req.Timeout = true, c.versions[r.group], call.WatchWindow+timeout
+	if r.Watch {
+		req.Watch, req.After, req.Timeout = true, c.versions[r.TrackedGroup], call.WatchWindow+timeout
 	}
-	if r.forged != "" {
-		req.Session, op.Client = r.forged, 0
-		c.stats["forged tokens"]++
+	if r.Forged != "" {
+		req.Session, op.Client = r.Forged, 0
+		c.Stats["forged tokens"]++
 	}
 	who := fmt.Sprint("client", c.id)
-	c.tracef(who, "asks %s: %s %s %.80s id=%s", entry.Name, op.Group, op.Method, op.Argument, op.ID)
+	c.Tracef(who, "asks %s: %s %s %.80s id=%s", entry.Name, op.Group, op.Method, op.Argument, op.ID)
 	// Until its answer comes, and for good if none does, the attempt stands in the record as unanswered.
 	op.End, op.Code = op.Start, history.NoAnswer
-	c.records = append(c.records, history.Record{Op: op})
+	c.Records = append(c.Records, history.Record{Op: op})
 	writes, saved := r.writes(), r.saved
 	if writes {
 		c.openWrites++
 	}
-	c.send(entry, req, func(reply call.Reply) {
+	c.Send(entry, req, func(reply call.Reply) {
 		if writes {
 			c.openWrites--
 		}
-		op.End, op.Code = history.Time(c.now), ""
+		op.End, op.Code = history.Time(c.Now), ""
 		op.SetReply(reply)
 		if reply.Err != nil {
-			c.tracef(who, "gets from %s for %s id=%s: %v, maybe applied: %v", entry.Name, op.Method, op.ID, reply.Err, op.MaybeApplied)
+			c.Tracef(who, "gets from %s for %s id=%s: %v, maybe applied: %v", entry.Name, op.Method, op.ID, reply.Err, op.MaybeApplied)
 		} else {
-			c.tracef(who, "gets from %s for %s id=%s: %.200s node=%s epoch=%d version=%d local=%v", entry.Name, op.Method, op.ID, op.Result, op.Node, op.Epoch, op.Version, op.Local)
+			c.Tracef(who, "gets from %s for %s id=%s: %.200s node=%s epoch=%d version=%d local=%v", entry.Name, op.Method, op.ID, op.Result, op.Node, op.Epoch, op.Version, op.Local)
 		}
-		if r.forged != "" && (op.Code == call.BadRequest || op.Code == call.SessionLost) {
+		if r.Forged != "" && (op.Code == call.BadRequest || op.Code == call.SessionLost) {
 			op.Code = call.SessionBehind // the request was not a valid one
 		}
 		if c.otherLevels {
 			c.mustNotDeny(r, saved, reply)
 		}
 		if op.Code == call.SessionLost {
-			c.failf("a session lost a write to %s, whose function has no local keys", r.Group)
+			c.Failf("a session lost a write to %s, whose function has no local keys", r.Group)
 		}
-		if reply.Err == nil && r.forged == "" {
+		if reply.Err == nil && r.Forged == "" {
 			c.learn(r, req, reply, time.Duration(op.End-op.Start))
 		}
 		then(reply)
@@ -275,41 +275,41 @@ func (c *client) attempt(r *request, entry *machine, timeout time.Duration, then
 	return op
 }
 
-func (c *client) learn(r *request, req call.Request, reply call.Reply, took time.Duration) {
+func (c *Client) learn(r *Request, req call.Request, reply call.Reply, took time.Duration) {
 	c.absorb(reply.Result)
-	if reply.Level != r.level || r.writes() != (reply.Saved != 0) || reply.Saved == call.SavedLocal {
-		c.failf("%s of %s, which is %s, was answered as %s with saved=%d", r.method, r.Group, r.level, reply.Level, reply.Saved)
+	if reply.Level != r.Level || r.writes() != (reply.Saved != 0) || reply.Saved == call.SavedLocal {
+		c.Failf("%s of %s, which is %s, was answered as %s with saved=%d", r.Method, r.Group, r.Level, reply.Level, reply.Saved)
 	}
-	if r.lastNode = c.byName[reply.Node]; r.level == call.Strict && reply.Epoch == 0 {
-		c.failf("%s of %s was answered with no epoch", r.method, r.Group)
+	if r.lastNode = c.ByName[reply.Node]; r.Level == call.Strict && reply.Epoch == 0 {
+		c.Failf("%s of %s was answered with no epoch", r.Method, r.Group)
 	}
 	if req.Watch {
-		c.stats["watches"]++
+		c.Stats["watches"]++
 		// A watch leaves a quarter of its timeout for the answer, and a clock may be 1% fast.
 		if window := min(call.WatchWindow, req.Timeout*3/4); reply.Version <= req.After && took < window*99/100 {
-			c.failf("a watch of %s after version %d ended in %v with version %d", r.Group, req.After, took, reply.Version)
+			c.Failf("a watch of %s after version %d ended in %v with version %d", r.Group, req.After, took, reply.Version)
 		}
 	}
 	if reply.Session != "" {
-		c.tokens[r.group], r.tokens = reply.Session, recent(r.tokens, reply.Session)
+		c.Tokens[r.TrackedGroup], r.tokens = reply.Session, recent(r.tokens, reply.Session)
 	}
-	c.versions[r.group] = max(c.versions[r.group], reply.Version)
+	c.versions[r.TrackedGroup] = max(c.versions[r.TrackedGroup], reply.Version)
 	if r.Function == "post" || r.Function == trader && reply.Saved == call.SavedYes {
-		c.post.acknowledged(r.group, r.method, r.arg)
+		c.Post.acknowledged(r.TrackedGroup, r.Method, r.Arg)
 	}
 }
 
 // grace is how long past its timeout a running entry may take to answer.
 const grace = 500 * time.Millisecond
 
-// send carries a request to an entry and its reply back. It calls then exactly once.
-func (w *world) send(entry *machine, req call.Request, then func(call.Reply)) {
-	radio := func() time.Duration { return time.Microsecond + w.upTo(time.Millisecond) }
-	over, answered, sentAt := false, false, w.now
-	if req.Sent.Equal(untold) {
+// Send carries a request to an entry and its reply back. It calls then exactly once.
+func (w *World) Send(entry *Machine, req call.Request, then func(call.Reply)) {
+	radio := func() time.Duration { return time.Microsecond + w.UpTo(time.Millisecond) }
+	over, answered, sentAt := false, false, w.Now
+	if req.Sent.Equal(Untold) {
 		req.Sent = time.Time{}
 	} else if req.Sent.IsZero() {
-		req.Sent = epoch.Add(sentAt)
+		req.Sent = Epoch.Add(sentAt)
 	}
 	finish := func(reply call.Reply) {
 		if !over {
@@ -318,48 +318,48 @@ func (w *world) send(entry *machine, req call.Request, then func(call.Reply)) {
 		}
 	}
 	silence := call.Reply{Err: &call.Error{Code: history.NoAnswer, MaybeApplied: true}}
-	w.after(radio(), func() {
-		p := entry.process
+	w.After(radio(), func() {
+		p := entry.Process
 		if p == nil {
 			finish(silence)
 			return
 		}
-		p.post(func() {
-			p.node.Call(req, func(reply call.Reply) {
+		p.Post(func() {
+			p.Node.Call(req, func(reply call.Reply) {
 				if answered {
-					w.failf("%s answered %s of %s twice", entry.Name, req.Method, req.Group)
+					w.Failf("%s answered %s of %s twice", entry.Name, req.Method, req.Group)
 				}
 				answered = true
 				reply.Result = slices.Clone(reply.Result)
-				w.after(radio(), func() { finish(reply) })
+				w.After(radio(), func() { finish(reply) })
 				if reply.Err == nil {
 					w.mustBeDurable(req, reply)
-					w.after(0, func() { w.nemesis.notice(w.byName[reply.Node], moment{replied: true}) })
+					w.After(0, func() { w.Nemesis.notice(w.ByName[reply.Node], moment{replied: true}) })
 				}
 			})
 		})
-		p.whenGone = append(p.whenGone, func() { w.after(radio()+time.Millisecond, func() { finish(silence) }) })
+		p.whenGone = append(p.whenGone, func() { w.After(radio()+time.Millisecond, func() { finish(silence) }) })
 		limit := cmp.Or(req.Timeout, call.DefaultTimeout)
-		w.after(limit+limit/50+grace, func() {
-			if !answered && p.alive() && p.pauses == 0 && max(p.resumedAt, w.wokeAt) < sentAt {
-				w.failf("%s left %s of %s unanswered past its timeout of %v", entry.Name, req.Method, req.Group, limit)
+		w.After(limit+limit/50+grace, func() {
+			if !answered && p.alive() && p.pauses == 0 && max(p.resumedAt, w.WokeAt) < sentAt {
+				w.Failf("%s left %s of %s unanswered past its timeout of %v", entry.Name, req.Method, req.Group, limit)
 			}
 			finish(silence)
 		})
 	})
 }
 
-// callAt makes a call that goes unrecorded, and runs the world until it ends.
-func (w *world) callAt(entry *machine, req call.Request) call.Reply {
-	return outcome(w, func(then func(call.Reply)) { w.send(entry, req, then) })
+// CallAt makes a call that goes unrecorded, and runs the world until it ends.
+func (w *World) CallAt(entry *Machine, req call.Request) call.Reply {
+	return Outcome(w, func(then func(call.Reply)) { w.Send(entry, req, then) })
 }
 
-// outcome begins something, and runs the world until it has ended.
-func outcome[T any](w *world, begin func(done func(T))) (result T) {
+// Outcome begins something, and runs the world until it has ended.
+func Outcome[T any](w *World, begin func(done func(T))) (result T) {
 	ended := false
 	begin(func(r T) { result, ended = r, true })
-	if !w.within(2*call.MaxTimeout, func() bool { return ended }) {
-		w.failf("stuck: an operation never ended")
+	if !w.Within(2*call.MaxTimeout, func() bool { return ended }) {
+		w.Failf("stuck: an operation never ended")
 	}
 	return result
 }

@@ -2,20 +2,20 @@ package sim
 
 import "tagalong/internal/function"
 
-// potKey is the one counter that clients take from, since the checker holds the others to their exact sums.
-const potKey = "pot"
+// PotKey is the one counter that clients take from, since the checker holds the others to their exact sums.
+const PotKey = "pot"
 
-func take(c *invocation) object {
-	c.emit(function.Effect{Op: function.Delete, Key: "c/" + c.arg.Key})
-	return object{"count": c.count("c/" + c.arg.Key)}
+func Take(c *Invocation) Object {
+	c.Emit(function.Effect{Op: function.Delete, Key: "c/" + c.Arg.Key})
+	return Object{"count": c.Count("c/" + c.Arg.Key)}
 }
 
 // aimAtPot makes some of a causal group's calls on counters into calls on the pot.
-func (c *client) aimAtPot(r *request) {
-	if r.method != "add" && r.method != "count" || !c.chance(0.4) {
+func (c *Client) aimAtPot(r *Request) {
+	if r.Method != "add" && r.Method != "count" || !c.Chance(0.4) {
 		return
 	}
-	if r.arg.Key = potKey; r.method == "add" && c.chance(0.3) {
-		r.method, r.arg.N = "take", 0
+	if r.Arg.Key = PotKey; r.Method == "add" && c.Chance(0.3) {
+		r.Method, r.Arg.N = "take", 0
 	}
 }

@@ -16,49 +16,49 @@ const (
 )
 
 // A cpu makes work take time, so that a node can be overloaded. Machines that share one take whole turns on it.
-type cpu struct {
-	slowness float64
-	runs     func(*function.Invocation) time.Duration // if set, what a function takes beyond runCost
-	perByte  time.Duration                            // that is stored
+type Cpu struct {
+	Slowness float64
+	Runs     func(*function.Invocation) time.Duration // if set, what a function takes beyond runCost
+	PerByte  time.Duration                            // that is stored
 	freeAt   time.Duration
-	busy     time.Duration // in all
+	Busy     time.Duration // in all
 }
 
-func (c *cpu) costOf(inv *function.Invocation) time.Duration {
-	if c == nil || c.runs == nil {
+func (c *Cpu) costOf(inv *function.Invocation) time.Duration {
+	if c == nil || c.Runs == nil {
 		return runCost
 	}
-	return runCost + time.Duration(float64(c.runs(inv))/c.slowness)
+	return runCost + time.Duration(float64(c.Runs(inv))/c.Slowness)
 }
 
 // work puts the world's time forward for the rest of the turn, so that what the node then does happens later.
-func (p *process) work(cost time.Duration) {
-	if p.cpu != nil && p.working {
-		p.now += time.Duration(float64(cost) * p.cpu.slowness)
+func (p *Process) work(cost time.Duration) {
+	if p.Cpu != nil && p.working {
+		p.Machine.Now += time.Duration(float64(cost) * p.Cpu.Slowness)
 	}
 }
 
-func (p *process) workToStore(bytes int) {
-	if p.cpu != nil {
-		p.work(time.Duration(bytes) * p.cpu.perByte)
+func (p *Process) workToStore(bytes int) {
+	if p.Cpu != nil {
+		p.work(time.Duration(bytes) * p.Cpu.PerByte)
 	}
 }
 
 // awaitsCPU books a turn for when the processor is free, unless that is now.
-func (p *process) awaitsCPU() bool {
-	if p.cpu == nil {
+func (p *Process) awaitsCPU() bool {
+	if p.Cpu == nil {
 		return false
 	}
 	if !p.waited {
-		p.dueAt = p.now
+		p.dueAt = p.Machine.Now
 	}
-	if p.waited = p.now < p.cpu.freeAt; !p.waited {
-		p.working, p.framesPaid = true, p.framesSent
+	if p.waited = p.Machine.Now < p.Cpu.freeAt; !p.waited {
+		p.working, p.framesPaid = true, p.FramesSent
 		return false
 	}
 	if !p.inLine {
 		p.inLine = true
-		p.after(p.cpu.freeAt-p.now, func() {
+		p.After(p.Cpu.freeAt-p.Machine.Now, func() {
 			p.inLine = false
 			p.turn()
 		})
@@ -67,11 +67,11 @@ func (p *process) awaitsCPU() bool {
 }
 
 // endWork ends a turn, and takes the world back to when it began: the other machines have yet to live through that time.
-func (p *process) endWork(began time.Duration) {
+func (p *Process) endWork(began time.Duration) {
 	clear(p.hearing)
-	p.work(turnCost + time.Duration(p.framesSent-p.framesPaid)*frameCost)
+	p.work(turnCost + time.Duration(p.FramesSent-p.framesPaid)*frameCost)
 	if p.inTurn = false; p.working {
-		p.cpu.busy += p.now - began
-		p.cpu.freeAt, p.now, p.working = p.now, began, false
+		p.Cpu.Busy += p.Machine.Now - began
+		p.Cpu.freeAt, p.Machine.Now, p.working = p.Machine.Now, began, false
 	}
 }

@@ -21,14 +21,14 @@ const (
 )
 
 // tag marks a result with the write that made it, or the last one that it saw.
-func (c *invocation) tag(result object) {
+func (c *Invocation) tag(result Object) {
 	switch {
 	case !c.Write:
 		last, _ := c.State.Get(tagKey)
 		result["shows"] = tagIn(last)
-	case c.Caller.Kind == call.Admin && c.arg.Tag != 0:
-		if result["shows"] = c.arg.Tag; len(c.effects) > 0 {
-			c.put(tagKey, tagField+strconv.Itoa(c.arg.Tag)+"}")
+	case c.Caller.Kind == call.Admin && c.Arg.Tag != 0:
+		if result["shows"] = c.Arg.Tag; len(c.Effects) > 0 {
+			c.Put(tagKey, tagField+strconv.Itoa(c.Arg.Tag)+"}")
 		}
 	}
 }
@@ -43,22 +43,22 @@ func tagIn(data []byte) int {
 type noted struct{ tag, mark int }
 
 // Set is part of env.Disk.
-func (p *process) Set(key, value []byte) {
+func (p *Process) Set(key, value []byte) {
 	p.mustBeInTurn()
-	p.disk.Set(key, value)
+	p.Disk.Set(key, value)
 	p.workToStore(len(value))
 	if tag := tagIn(value); tag != 0 {
 		p.unsynced = append(p.unsynced, noted{tag, p.durable + len(p.undo)})
 	}
 }
 
-func (p *process) noteDurable(mark int) {
+func (p *Process) noteDurable(mark int) {
 	for ; len(p.unsynced) > 0 && p.unsynced[0].mark <= mark; p.unsynced = p.unsynced[1:] {
 		p.holders[p.unsynced[0].tag] |= 1 << (p.index % 64)
 	}
 }
 
-func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
+func (w *World) mustBeDurable(req call.Request, reply call.Reply) {
 	const needed = 2
 	tag := tagIn(reply.Result)
 	holders := w.holders[tag]
@@ -70,23 +70,23 @@ func (w *world) mustBeDurable(req call.Request, reply call.Reply) {
 		holders |= w.holdersOfVersion(req.Group, reply)
 	}
 	if bits.OnesCount64(holders) < needed {
-		w.failf("%s of %s was answered by %s while write %d was durable on %d disks, not %d",
+		w.Failf("%s of %s was answered by %s while write %d was durable on %d disks, not %d",
 			req.Method, req.Group, reply.Node, tag, bits.OnesCount64(holders), needed)
 	}
 }
 
 // holdersOfVersion has a bit for each machine whose voter would, after a power cut, be at the reply's version or a later one.
-func (w *world) holdersOfVersion(g call.Group, reply call.Reply) (holders uint64) {
-	for _, m := range w.machines {
-		if voter := m.disk.afterCrash(0).voterOf(g); voter != nil && voter.Header.Epoch >= reply.Epoch && voter.Header.Version >= reply.Version {
+func (w *World) holdersOfVersion(g call.Group, reply call.Reply) (holders uint64) {
+	for _, m := range w.Machines {
+		if voter := m.Disk.AfterCrash(0).VoterOf(g); voter != nil && voter.Header.Epoch >= reply.Epoch && voter.Header.Version >= reply.Version {
 			holders |= 1 << (m.index % 64)
 		}
 	}
 	return holders
 }
 
-// voterOf gives the disk's voter of a group, or nil.
-func (d *disk) voterOf(g call.Group) *core.Voter {
+// VoterOf gives the disk's voter of a group, or nil.
+func (d *Disk) VoterOf(g call.Group) *core.Voter {
 	record, voting := d.Get(keyspace.Voter.Key(g.String()))
 	if !voting {
 		return nil

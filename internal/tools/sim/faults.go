@@ -34,162 +34,162 @@ type ambush struct {
 	skip int
 }
 
-// nemesis makes the faults of a plan.
-type nemesis struct {
-	*world
-	kit      map[string]fault // is faults, which may not refer to itself
-	until    time.Duration
+// Nemesis makes the faults of a plan.
+type Nemesis struct {
+	*World
+	Kit      map[string]Fault // is faults, which may not refer to itself
+	Until    time.Duration
 	undo     []func() // of every fault, each of which works once
 	ambushes []ambush
 
-	copies  map[*machine][]*disk
-	damaged *machine // its disk was lost, and the repair isn't known to be complete
-	drained *machine
-	removed []*machine // see removeSeveral
+	copies  map[*Machine][]*Disk
+	damaged *Machine // its disk was lost, and the repair isn't known to be complete
+	Drained *Machine
+	removed []*Machine // see removeSeveral
 	release int
 }
 
-// fault hits a machine, and gives what ends the fault, if anything does.
-type fault func(n *nemesis, m *machine) (undo func())
+// Fault hits a machine, and gives what ends the fault, if anything does.
+type Fault func(n *Nemesis, m *Machine) (undo func())
 
-var faults = map[string]fault{
-	"crash": func(_ *nemesis, m *machine) func() {
-		m.crash()
-		return m.start
+var Faults = map[string]Fault{
+	"crash": func(_ *Nemesis, m *Machine) func() {
+		m.Crash()
+		return m.Start
 	},
-	"restart": func(n *nemesis, m *machine) func() {
-		m.crash()
-		n.after(n.upTo(5*time.Millisecond), m.start)
+	"restart": func(n *Nemesis, m *Machine) func() {
+		m.Crash()
+		n.After(n.UpTo(5*time.Millisecond), m.Start)
 		return nil
 	},
-	"power cut": func(n *nemesis, _ *machine) func() {
-		for _, m := range n.machines {
-			m.crashKeeping(0)
-			m.watermark = env.Watermark{}
+	"power cut": func(n *Nemesis, _ *Machine) func() {
+		for _, m := range n.Machines {
+			m.CrashKeeping(0)
+			m.Watermark = env.Watermark{}
 		}
 		return func() {
-			for _, m := range n.machines {
-				n.after(between(n.rand, time.Millisecond, 300*time.Millisecond), m.start)
+			for _, m := range n.Machines {
+				n.After(Between(n.Rand, time.Millisecond, 300*time.Millisecond), m.Start)
 			}
 		}
 	},
-	"pause":      func(_ *nemesis, m *machine) func() { return m.pause() },
-	"stall disk": func(_ *nemesis, m *machine) func() { return m.stallDisk() },
-	"stall, then crash": func(_ *nemesis, m *machine) func() {
-		free := m.stallDisk()
+	"pause":      func(_ *Nemesis, m *Machine) func() { return m.Pause() },
+	"stall disk": func(_ *Nemesis, m *Machine) func() { return m.StallDisk() },
+	"stall, then crash": func(_ *Nemesis, m *Machine) func() {
+		free := m.StallDisk()
 		return func() {
-			m.crashKeeping(0)
+			m.CrashKeeping(0)
 			free()
-			m.start()
+			m.Start()
 		}
 	},
-	"isolate": func(n *nemesis, m *machine) func() {
-		return n.cutOff(func(from, to *machine) bool { return from == m || to == m })
+	"isolate": func(n *Nemesis, m *Machine) func() {
+		return n.cutOff(func(from, to *Machine) bool { return from == m || to == m })
 	},
-	"mute":   func(n *nemesis, m *machine) func() { return n.cutOff(func(from, _ *machine) bool { return from == m }) },
-	"deafen": func(n *nemesis, m *machine) func() { return n.cutOff(func(_, to *machine) bool { return to == m }) },
-	"partition": func(n *nemesis, m *machine) func() {
-		inside, oneWay := n.rand.Uint64()|1<<m.index, n.chance(0.3)
-		n.tracef("world", "one side is %b, from the right; one way: %v", inside%(1<<len(n.machines)), oneWay)
-		return n.cutOff(func(from, to *machine) bool {
+	"mute":   func(n *Nemesis, m *Machine) func() { return n.cutOff(func(from, _ *Machine) bool { return from == m }) },
+	"deafen": func(n *Nemesis, m *Machine) func() { return n.cutOff(func(_, to *Machine) bool { return to == m }) },
+	"partition": func(n *Nemesis, m *Machine) func() {
+		inside, oneWay := n.Rand.Uint64()|1<<m.index, n.Chance(0.3)
+		n.Tracef("world", "one side is %b, from the right; one way: %v", inside%(1<<len(n.Machines)), oneWay)
+		return n.cutOff(func(from, to *Machine) bool {
 			a, b := inside>>from.index&1, inside>>to.index&1
 			return a > b || a < b && !oneWay
 		})
 	},
-	"cut links": func(n *nemesis, m *machine) func() {
-		peers := n.rand.Uint64()
-		n.tracef("world", "its links to %b, from the right", peers%(1<<len(n.machines)))
-		return n.cutOff(func(from, to *machine) bool {
+	"cut links": func(n *Nemesis, m *Machine) func() {
+		peers := n.Rand.Uint64()
+		n.Tracef("world", "its links to %b, from the right", peers%(1<<len(n.Machines)))
+		return n.cutOff(func(from, to *Machine) bool {
 			return from == m && peers>>to.index&1 > 0 || to == m && peers>>from.index&1 > 0
 		})
 	},
-	"step clock": func(n *nemesis, m *machine) func() {
-		n.setClock(m, n.drawSkew())
+	"step clock": func(n *Nemesis, m *Machine) func() {
+		n.SetClock(m, n.DrawSkew())
 		return nil
 	},
-	"move": (*nemesis).move,
+	"move": (*Nemesis).move,
 	// The node that ran a group's last call is likely to be its owner.
-	"depose": func(n *nemesis, m *machine) func() {
-		if g := pick(n.rand, n.groups...); g.lastNode != nil {
+	"depose": func(n *Nemesis, m *Machine) func() {
+		if g := Pick(n.Rand, n.Groups...); g.lastNode != nil {
 			m = g.lastNode
 		}
-		return n.cutOff(func(from, to *machine) bool { return from == m || to == m })
+		return n.cutOff(func(from, to *Machine) bool { return from == m || to == m })
 	},
-	"hold messages": func(n *nemesis, m *machine) func() {
-		only, outward := kindsOf(pick(n.rand, tender...)), n.chance(0.5)
-		n.tracef("world", "those of kinds %b; outward: %v", only, outward)
-		return n.sever(&cut{only: only, holds: true, blocks: func(from, to *machine) bool { return outward && from == m || !outward && to == m }})
+	"hold messages": func(n *Nemesis, m *Machine) func() {
+		only, outward := KindsOf(Pick(n.Rand, tender...)), n.Chance(0.5)
+		n.Tracef("world", "those of kinds %b; outward: %v", only, outward)
+		return n.Sever(&Cut{Only: only, Holds: true, Blocks: func(from, to *Machine) bool { return outward && from == m || !outward && to == m }})
 	},
 	// Request records, copies, proofs and idle groups all run out, at no cost in events.
-	"long night": func(n *nemesis, _ *machine) func() {
-		if n.now < time.Minute && n.chance(0.3) {
-			night := between(n.rand, 5*time.Second, 15*time.Minute)
-			n.now += night
-			n.until += night
+	"long night": func(n *Nemesis, _ *Machine) func() {
+		if n.Now < time.Minute && n.Chance(0.3) {
+			night := Between(n.Rand, 5*time.Second, 15*time.Minute)
+			n.Now += night
+			n.Until += night
 			if night > 9*time.Minute {
-				n.untraceable = n.serial
+				n.untraceable = n.Serial
 			}
-			n.wokeAt, n.skipped = n.now, n.skipped+night
+			n.WokeAt, n.skipped = n.Now, n.skipped+night
 		}
 		return nil
 	},
-	"upgrade": (*nemesis).upgrade,
-	"stop":    (*nemesis).stop,
-	"damage":  (*nemesis).damage,
-	"remove":  (*nemesis).remove,
-	"usurp":   (*nemesis).usurp,
-	"reseat":  (*nemesis).reconfigure,
-	"drain":   (*nemesis).drain,
-	"deploy":  (*nemesis).deploy,
-	"wipe":    func(n *nemesis, m *machine) func() { return n.loseDisk(m, newDisk()) },
-	"old disk": func(n *nemesis, m *machine) func() {
+	"upgrade": (*Nemesis).upgrade,
+	"stop":    (*Nemesis).stop,
+	"damage":  (*Nemesis).damage,
+	"remove":  (*Nemesis).remove,
+	"usurp":   (*Nemesis).usurp,
+	"reseat":  (*Nemesis).reconfigure,
+	"drain":   (*Nemesis).drain,
+	"deploy":  (*Nemesis).deploy,
+	"wipe":    func(n *Nemesis, m *Machine) func() { return n.LoseDisk(m, NewDisk()) },
+	"old disk": func(n *Nemesis, m *Machine) func() {
 		if len(n.copies[m]) == 0 {
 			return nil
 		}
-		return n.loseDisk(m, pick(n.rand, n.copies[m]...).afterCrash(0))
+		return n.LoseDisk(m, Pick(n.Rand, n.copies[m]...).AfterCrash(0))
 	},
 }
 
-var faultNames = slices.Sorted(maps.Keys(faults))
+var faultNames = slices.Sorted(maps.Keys(Faults))
 
-func (n *nemesis) begin(w *world) {
-	*n = nemesis{world: w, kit: faults, until: w.now + w.length, copies: map[*machine][]*disk{}}
-	w.net.weather = w.weather
-	if slices.Contains(w.faults, "old disk") || slices.Contains(w.faults, "damage") {
+func (n *Nemesis) Begin(w *World) {
+	*n = Nemesis{World: w, Kit: Faults, Until: w.Now + w.Length, copies: map[*Machine][]*Disk{}}
+	w.Net.weather = w.weather
+	if slices.Contains(w.Faults, "old disk") || slices.Contains(w.Faults, "damage") {
 		n.copyDisks()
 	}
 	n.next()
 }
 
-func (n *nemesis) next() {
-	n.after(n.upTo(n.faultGap), func() {
-		if n.now >= n.until {
+func (n *Nemesis) next() {
+	n.After(n.UpTo(n.FaultGap), func() {
+		if n.Now >= n.Until {
 			return
 		}
-		if n.chance(n.aim) {
+		if n.Chance(n.Aim) {
 			n.lieInWait()
 		} else {
-			n.strike(pick(n.rand, n.faults...), pick(n.rand, n.machines...))
+			n.Strike(Pick(n.Rand, n.Faults...), Pick(n.Rand, n.Machines...))
 		}
 		n.next()
 	})
 }
 
-func (n *nemesis) lieInWait() {
-	kind := kindsOf(pick(n.rand, tender...))
-	if n.weather.victims != 0 && n.chance(0.5) {
+func (n *Nemesis) lieInWait() {
+	kind := KindsOf(Pick(n.Rand, tender...))
+	if n.weather.victims != 0 && n.Chance(0.5) {
 		kind = n.weather.victims
 	}
-	at := pick(n.rand, moment{midTurn: kind}, moment{heard: kind}, moment{heard: kind}, moment{said: kind}, moment{said: kind}, moment{replied: true})
-	n.ambushes = recent(n.ambushes, ambush{pick(n.rand, n.faults...), at, pick(n.rand, 0, 0, 1, n.rand.IntN(8))})
+	at := Pick(n.Rand, moment{midTurn: kind}, moment{heard: kind}, moment{heard: kind}, moment{said: kind}, moment{said: kind}, moment{replied: true})
+	n.ambushes = recent(n.ambushes, ambush{Pick(n.Rand, n.Faults...), at, Pick(n.Rand, 0, 0, 1, n.Rand.IntN(8))})
 }
 
-func (n *nemesis) awaitsMidTurn() bool {
+func (n *Nemesis) awaitsMidTurn() bool {
 	return slices.ContainsFunc(n.ambushes, func(a ambush) bool { return a.midTurn != 0 })
 }
 
 // notice tells the nemesis that a node has acted.
-func (n *nemesis) notice(m *machine, did moment) {
+func (n *Nemesis) notice(m *Machine, did moment) {
 	for i := range n.ambushes {
 		a := &n.ambushes[i]
 		if a.midTurn&did.midTurn|a.heard&did.heard|a.said&did.said == 0 && (!a.replied || !did.replied) {
@@ -198,208 +198,208 @@ func (n *nemesis) notice(m *machine, did moment) {
 		if a.skip--; a.skip < 0 {
 			name := a.fault
 			n.ambushes = slices.Delete(n.ambushes, i, i+1)
-			n.strike(name, m)
+			n.Strike(name, m)
 			return
 		}
 	}
 }
 
-func (n *nemesis) strike(name string, m *machine) {
-	n.tracef("world", "FAULT %s at %s", name, m.Name)
-	n.stats["faults"]++
-	end := n.kit[name](n, m)
+func (n *Nemesis) Strike(name string, m *Machine) {
+	n.Tracef("world", "FAULT %s at %s", name, m.Name)
+	n.Stats["faults"]++
+	end := n.Kit[name](n, m)
 	if end != nil {
 		undo := func() {
 			if once := end; once != nil {
 				end = nil
-				n.tracef("world", "END of %s at %s", name, m.Name)
+				n.Tracef("world", "END of %s at %s", name, m.Name)
 				once()
 			}
 		}
 		n.undo = append(n.undo, undo)
-		n.after(between(n.rand, n.faultLength/20, n.faultLength), undo)
+		n.After(Between(n.Rand, n.FaultLength/20, n.FaultLength), undo)
 	}
 	// Bad luck comes in runs: the next node to act, perhaps in answer to this fault, may be hit too.
-	if n.chance(n.aim / 2) {
+	if n.Chance(n.Aim / 2) {
 		n.lieInWait()
 	}
 }
 
-// heal ends every fault. Wall clocks are put right too.
-func (n *nemesis) heal() {
-	n.tracef("world", "HEALS")
-	n.ambushes, n.until, n.net.weather = nil, n.now, weather{}
+// Heal ends every fault. Wall clocks are put right too.
+func (n *Nemesis) Heal() {
+	n.Tracef("world", "HEALS")
+	n.ambushes, n.Until, n.Net.weather = nil, n.Now, weather{}
 	for _, undo := range n.undo {
 		undo()
 	}
-	for _, m := range n.machines {
-		if _, next := n.releases(); slices.Contains(n.faults, "upgrade") {
-			m.install(next)
+	for _, m := range n.Machines {
+		if _, next := n.Releases(); slices.Contains(n.Faults, "upgrade") {
+			m.Install(next)
 		}
-		m.skew = 0
-		m.start()
+		m.Skew = 0
+		m.Start()
 	}
 	// A disk that may yet be found old or retired is a fault that hasn't ended.
 	if n.damaged != nil {
-		n.pass(time.Second)
-		if n.damaged == n.drained {
-			n.pass(call.DefaultTimeout)
+		n.Pass(time.Second)
+		if n.damaged == n.Drained {
+			n.Pass(call.DefaultTimeout)
 		}
 	}
 }
 
-func (n *nemesis) cutOff(blocks func(from, to *machine) bool) func() {
-	return n.sever(&cut{blocks: blocks, holds: n.chance(0.3)})
+func (n *Nemesis) cutOff(blocks func(from, to *Machine) bool) func() {
+	return n.Sever(&Cut{Blocks: blocks, Holds: n.Chance(0.3)})
 }
 
-func (w *world) drawSkew() time.Duration {
-	return pick[time.Duration](w.rand, -1, 1) * between(w.rand, time.Millisecond, 48*time.Hour)
+func (w *World) DrawSkew() time.Duration {
+	return Pick[time.Duration](w.Rand, -1, 1) * Between(w.Rand, time.Millisecond, 48*time.Hour)
 }
 
-// anywhere runs an operator's command on a node that is up, if there is one.
-func (n *nemesis) anywhere(what string, command func(*node.Node, func(*call.Error))) {
-	if p := pick(n.rand, n.machines...).process; p != nil {
-		n.tracef("operator", "asks %s to %s", p.Name, what)
-		p.operate(command, func(err *call.Error) { n.tracef("operator", "%s: %v", what, err) })
+// Anywhere runs an operator's command on a node that is up, if there is one.
+func (n *Nemesis) Anywhere(what string, command func(*node.Node, func(*call.Error))) {
+	if p := Pick(n.Rand, n.Machines...).Process; p != nil {
+		n.Tracef("operator", "asks %s to %s", p.Name, what)
+		p.Operate(command, func(err *call.Error) { n.Tracef("operator", "%s: %v", what, err) })
 	}
 }
 
-func (n *nemesis) move(*machine) func() {
-	g, to := pick(n.rand, n.groups...), pick(n.rand, n.machines...)
-	n.anywhere(fmt.Sprint("move ", g.Group, " to ", to.Name), func(at *node.Node, done func(*call.Error)) { at.Move(g.Group, to.Name, done) })
+func (n *Nemesis) move(*Machine) func() {
+	g, to := Pick(n.Rand, n.Groups...), Pick(n.Rand, n.Machines...)
+	n.Anywhere(fmt.Sprint("move ", g.Group, " to ", to.Name), func(at *node.Node, done func(*call.Error)) { at.Move(g.Group, to.Name, done) })
 	return nil
 }
 
-func (n *nemesis) usurp(m *machine) func() {
-	for _, g := range n.groups {
-		if n.chance(0.6) {
-			m.bid(g)
+func (n *Nemesis) usurp(m *Machine) func() {
+	for _, g := range n.Groups {
+		if n.Chance(0.6) {
+			m.Bid(g)
 		} else {
-			m.campaign(g)
+			m.Campaign(g)
 		}
 	}
 	return nil
 }
 
-func (m *machine) campaign(g *group) {
-	if p := m.process; p != nil {
-		p.post(func() { p.node.Campaign(g.Group) })
+func (m *Machine) Campaign(g *TrackedGroup) {
+	if p := m.Process; p != nil {
+		p.Post(func() { p.Node.Campaign(g.Group) })
 	}
 }
 
-// suspect has the machine bid for the group with the next call that it gets.
-func (m *machine) suspect(g *group) {
-	if p := m.process; p != nil {
-		p.post(func() { p.node.Suspect(g.Group) })
+// Suspect has the machine bid for the group with the next call that it gets.
+func (m *Machine) Suspect(g *TrackedGroup) {
+	if p := m.Process; p != nil {
+		p.Post(func() { p.Node.Suspect(g.Group) })
 	}
 }
 
-// bid has the machine bid for the group with a call of its own.
-func (m *machine) bid(g *group) {
-	m.suspect(g)
-	c := m.stranger()
-	c.attempt(c.invent(g, m.chance(0.7)), m, time.Second, func(call.Reply) {})
+// Bid has the machine bid for the group with a call of its own.
+func (m *Machine) Bid(g *TrackedGroup) {
+	m.Suspect(g)
+	c := m.Stranger()
+	c.Attempt(c.Invent(g, m.Chance(0.7)), m, time.Second, func(call.Reply) {})
 }
 
 // reconfigure draws three or five voters that a planner could have chosen.
-func (n *nemesis) reconfigure(*machine) func() {
-	voters, size := n.drawVoters(), pick(n.rand, 3, 3, 5)
+func (n *Nemesis) reconfigure(*Machine) func() {
+	voters, size := n.drawVoters(), Pick(n.Rand, 3, 3, 5)
 	if n.twoBadDisks {
 		size = 5
 	}
-	if size <= len(voters) && slices.ContainsFunc(voters[:size], func(m *machine) bool { return m.Kind == member.Regional }) {
-		n.voter(pick(n.rand, n.groups...), voters[:size]...)
+	if size <= len(voters) && slices.ContainsFunc(voters[:size], func(m *Machine) bool { return m.Kind == member.Regional }) {
+		n.Voter(Pick(n.Rand, n.Groups...), voters[:size]...)
 	}
 	return nil
 }
 
 // drawVoters gives a machine of each domain, in any order.
-func (w *world) drawVoters() (voters []*machine) {
-	for _, i := range w.rand.Perm(len(w.machines)) {
-		if m := w.machines[i]; !slices.ContainsFunc(voters, func(other *machine) bool { return other.Domain == m.Domain }) {
+func (w *World) drawVoters() (voters []*Machine) {
+	for _, i := range w.Rand.Perm(len(w.Machines)) {
+		if m := w.Machines[i]; !slices.ContainsFunc(voters, func(other *Machine) bool { return other.Domain == m.Domain }) {
 			voters = append(voters, m)
 		}
 	}
 	return voters
 }
 
-// voter asks whoever owns a group to move it to some machines, owner first.
-func (w *world) voter(g *group, voters ...*machine) {
+// Voter asks whoever owns a group to move it to some machines, owner first.
+func (w *World) Voter(g *TrackedGroup, voters ...*Machine) {
 	var names []string
 	for _, m := range voters {
 		names = append(names, m.Name)
 	}
-	w.tracef("operator", "voters %s on %v", g.Group, names)
-	for _, m := range w.machines {
-		if p := m.process; p != nil {
-			p.post(func() { p.node.Reconfigure(g.Group, names) })
+	w.Tracef("operator", "voters %s on %v", g.Group, names)
+	for _, m := range w.Machines {
+		if p := m.Process; p != nil {
+			p.Post(func() { p.Node.Reconfigure(g.Group, names) })
 		}
 	}
 }
 
 // drain picks one node for a whole run, so that there is always room for its voters. Mending reinstates it.
-func (n *nemesis) drain(m *machine) func() {
-	if n.drained == nil && (m.Kind == member.Edge || len(n.city.OfKind(member.Regional)) > 3) {
-		n.drained = m
+func (n *Nemesis) drain(m *Machine) func() {
+	if n.Drained == nil && (m.Kind == member.Edge || len(n.City.OfKind(member.Regional)) > 3) {
+		n.Drained = m
 	}
-	if n.drained == nil {
+	if n.Drained == nil {
 		return nil
 	}
-	standing := pick(n.rand, member.Draining, member.Draining, member.Active)
-	n.anywhere(fmt.Sprint("make ", n.drained.Name, " ", standing), func(at *node.Node, done func(*call.Error)) { at.SetStanding(n.drained.Name, standing, done) })
+	standing := Pick(n.Rand, member.Draining, member.Draining, member.Active)
+	n.Anywhere(fmt.Sprint("make ", n.Drained.Name, " ", standing), func(at *node.Node, done func(*call.Error)) { at.SetStanding(n.Drained.Name, standing, done) })
 	return nil
 }
 
 // remove retires an edge's disk while the edge may be running. It comes back with an empty one, and is reinstated at the end.
-func (n *nemesis) remove(m *machine) func() {
-	if n.damaged != nil || n.drained != nil || m.Kind != member.Edge {
+func (n *Nemesis) remove(m *Machine) func() {
+	if n.damaged != nil || n.Drained != nil || m.Kind != member.Edge {
 		return nil
 	}
-	n.damaged, n.drained, m.oldDisk = m, m, true
-	n.stats["disks lost"]++
-	n.records = append(n.records, history.Record{DiskLoss: &history.DiskLoss{Node: m.Name, Start: history.Time(n.now), End: history.Time(time.Hour)}})
-	n.anywhere("remove "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Removed, done) })
+	n.damaged, n.Drained, m.OldDisk = m, m, true
+	n.Stats["disks lost"]++
+	n.Records = append(n.Records, history.Record{DiskLoss: &history.DiskLoss{Node: m.Name, Start: history.Time(n.Now), End: history.Time(time.Hour)}})
+	n.Anywhere("remove "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Removed, done) })
 	return nil
 }
 
-func (n *nemesis) deploy(*machine) func() {
+func (n *Nemesis) deploy(*Machine) func() {
 	n.release++
-	n.anywhere("deploy", n.deployment(pick(n.rand, n.groups...).Function, n.release%3))
+	n.Anywhere("deploy", n.Deployment(Pick(n.Rand, n.Groups...).Function, n.release%3))
 	return nil
 }
 
-func (n *nemesis) copyDisks() {
-	for _, m := range n.machines {
-		n.copies[m] = append(n.copies[m], m.disk.afterCrash(n.rand.IntN(len(m.disk.turnEnds)+1)))
+func (n *Nemesis) copyDisks() {
+	for _, m := range n.Machines {
+		n.copies[m] = append(n.copies[m], m.Disk.AfterCrash(n.Rand.IntN(len(m.Disk.TurnEnds)+1)))
 	}
-	if n.now < n.until {
-		n.after(n.upTo(n.length/2), n.copyDisks)
+	if n.Now < n.Until {
+		n.After(n.UpTo(n.Length/2), n.copyDisks)
 	}
 }
 
-// loseDisk damages no more than a minority of any group's disks at a time, which is all that the system promises to survive.
-func (n *nemesis) loseDisk(m *machine, replacement *disk) func() {
+// LoseDisk damages no more than a minority of any group's disks at a time, which is all that the system promises to survive.
+func (n *Nemesis) LoseDisk(m *Machine, replacement *Disk) func() {
 	if n.damaged != nil {
 		return nil
 	}
 	n.damaged = m
-	m.replaceDisk(replacement)
+	m.ReplaceDisk(replacement)
 	n.watchRepair(0)
 	if n.twoBadDisks {
 		return n.loseSecondDisk(m)
 	}
-	return m.start
+	return m.Start
 }
 
 // watchRepair allows the next loss once the cluster has looked whole at so many glances in a row.
-func (n *nemesis) watchRepair(glances int) {
+func (n *Nemesis) watchRepair(glances int) {
 	switch {
-	case n.now >= n.until:
+	case n.Now >= n.Until:
 	case glances == 6:
 		n.damaged = nil
-	case n.weakness() != "":
-		n.after(100*time.Millisecond, func() { n.watchRepair(0) })
+	case n.Weakness() != "":
+		n.After(100*time.Millisecond, func() { n.watchRepair(0) })
 	default:
-		n.after(100*time.Millisecond, func() { n.watchRepair(glances + 1) })
+		n.After(100*time.Millisecond, func() { n.watchRepair(glances + 1) })
 	}
 }

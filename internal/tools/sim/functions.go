@@ -9,8 +9,8 @@ import (
 	"tagalong/internal/function"
 )
 
-// argument has the fields of every method.
-type argument struct {
+// Argument has the fields of every method.
+type Argument struct {
 	Key    string  `json:"key,omitempty"`
 	Item   string  `json:"item,omitempty"`
 	Player string  `json:"player,omitempty"`
@@ -25,94 +25,94 @@ type argument struct {
 	New    *string `json:"new,omitempty"`
 }
 
-type object = map[string]any
+type Object = map[string]any
 
-// method gives its result, or nil to refuse.
-type method struct {
-	write bool
-	run   func(*invocation) object
+// Method gives its result, or nil to refuse.
+type Method struct {
+	Write bool
+	Run   func(*Invocation) Object
 }
 
-type native struct {
-	level   call.Level
-	whole   string // the read that shows all
-	methods map[string]method
+type Native struct {
+	Level   call.Level
+	Whole   string // the read that shows all
+	Methods map[string]Method
 }
 
-func (n native) manifest() function.Manifest {
-	manifest := function.Manifest{Level: n.level, Methods: map[string]function.Method{}}
-	for name, m := range n.methods {
-		manifest.Methods[name] = function.Method{Write: m.write}
+func (n Native) Manifest() function.Manifest {
+	manifest := function.Manifest{Level: n.Level, Methods: map[string]function.Method{}}
+	for name, m := range n.Methods {
+		manifest.Methods[name] = function.Method{Write: m.Write}
 	}
 	return manifest
 }
 
-func asText(value []byte) string { return string(value) }
+func AsText(value []byte) string { return string(value) }
 
-// functions behave as the samples do, which is what package check knows. Post is the simulator's own.
-var functions = map[string]native{
-	"inventory": {call.Strict, "list", map[string]method{
-		"grant": {true, func(c *invocation) object { return object{"count": c.add("c/"+c.arg.Item, c.arg.N)} }},
-		"spend": {true, func(c *invocation) object {
-			if c.count("c/"+c.arg.Item) < c.arg.N {
+// Functions behave as the samples do, which is what package check knows. Post is the simulator's own.
+var Functions = map[string]Native{
+	"inventory": {call.Strict, "list", map[string]Method{
+		"grant": {true, func(c *Invocation) Object { return Object{"count": c.Add("c/"+c.Arg.Item, c.Arg.N)} }},
+		"spend": {true, func(c *Invocation) Object {
+			if c.Count("c/"+c.Arg.Item) < c.Arg.N {
 				return nil
 			}
-			return object{"count": c.add("c/"+c.arg.Item, -c.arg.N)}
+			return Object{"count": c.Add("c/"+c.Arg.Item, -c.Arg.N)}
 		}},
-		"list": {false, func(c *invocation) object { return object{"items": collect(c, "c/", function.Counter)} }},
+		"list": {false, func(c *Invocation) Object { return Object{"items": Collect(c, "c/", function.Counter)} }},
 	}},
-	"score": {call.Bounded, "get", map[string]method{
-		"add": {true, func(c *invocation) object { return object{"total": c.add("total", c.arg.N)} }},
-		"get": {false, func(c *invocation) object { return object{"total": c.count("total")} }},
+	"score": {call.Bounded, "get", map[string]Method{
+		"add": {true, func(c *Invocation) Object { return Object{"total": c.Add("total", c.Arg.N)} }},
+		"get": {false, func(c *Invocation) Object { return Object{"total": c.Count("total")} }},
 	}},
-	"presence": {call.Causal, "nearby", map[string]method{
-		"update": {true, func(c *invocation) object {
-			c.put("p/"+c.arg.Player, string(c.Argument))
-			return object{}
+	"presence": {call.Causal, "nearby", map[string]Method{
+		"update": {true, func(c *Invocation) Object {
+			c.Put("p/"+c.Arg.Player, string(c.Argument))
+			return Object{}
 		}},
-		"leave": {true, func(c *invocation) object {
-			c.emit(function.Effect{Op: function.Delete, Key: "p/" + c.arg.Player})
-			return object{}
+		"leave": {true, func(c *Invocation) Object {
+			c.Emit(function.Effect{Op: function.Delete, Key: "p/" + c.Arg.Player})
+			return Object{}
 		}},
-		"nearby": {false, func(c *invocation) object {
-			all, players := collect(c, "p/", asText), []json.RawMessage{}
-			for _, name := range slices.Sorted(maps.Keys(all))[:min(len(all), c.arg.Limit)] {
+		"nearby": {false, func(c *Invocation) Object {
+			all, players := Collect(c, "p/", AsText), []json.RawMessage{}
+			for _, name := range slices.Sorted(maps.Keys(all))[:min(len(all), c.Arg.Limit)] {
 				players = append(players, json.RawMessage(all[name]))
 			}
-			return object{"players": players}
+			return Object{"players": players}
 		}},
 	}},
-	"kv": {call.Strict, "dump", map[string]method{
-		"put": {true, func(c *invocation) object {
-			if c.put("v/"+c.arg.Key, *c.arg.Value); c.world.fed {
-				c.world.puts[c.arg.Tag] = *c.arg.Value
+	"kv": {call.Strict, "dump", map[string]Method{
+		"put": {true, func(c *Invocation) Object {
+			if c.Put("v/"+c.Arg.Key, *c.Arg.Value); c.World.Fed {
+				c.World.puts[c.Arg.Tag] = *c.Arg.Value
 			}
-			return object{}
+			return Object{}
 		}},
-		"delete": {true, func(c *invocation) object {
-			c.emit(function.Effect{Op: function.Delete, Key: "v/" + c.arg.Key})
-			return object{}
+		"delete": {true, func(c *Invocation) Object {
+			c.Emit(function.Effect{Op: function.Delete, Key: "v/" + c.Arg.Key})
+			return Object{}
 		}},
-		"cas": {true, func(c *invocation) object {
-			old := c.text("v/" + c.arg.Key)
-			swaps := old == c.arg.Old || old != nil && c.arg.Old != nil && *old == *c.arg.Old
+		"cas": {true, func(c *Invocation) Object {
+			old := c.Text("v/" + c.Arg.Key)
+			swaps := old == c.Arg.Old || old != nil && c.Arg.Old != nil && *old == *c.Arg.Old
 			if swaps {
-				c.put("v/"+c.arg.Key, *c.arg.New)
+				c.Put("v/"+c.Arg.Key, *c.Arg.New)
 			}
-			return object{"swapped": swaps}
+			return Object{"swapped": swaps}
 		}},
 		// No real guest can add without reading, but this lets a story count its early writes.
-		"bump": {true, func(c *invocation) object {
-			c.emit(function.Effect{Op: function.Add, Key: "c/" + c.arg.Key, N: c.arg.N})
-			return object{}
+		"bump": {true, func(c *Invocation) Object {
+			c.Emit(function.Effect{Op: function.Add, Key: "c/" + c.Arg.Key, N: c.Arg.N})
+			return Object{}
 		}},
-		"add":   {true, func(c *invocation) object { return object{"count": c.add("c/"+c.arg.Key, c.arg.N)} }},
-		"get":   {false, func(c *invocation) object { return object{"value": c.text("v/" + c.arg.Key)} }},
-		"take":  {true, take},
-		"count": {false, func(c *invocation) object { return object{"count": c.count("c/" + c.arg.Key)} }},
-		"dump": {false, func(c *invocation) object {
-			return object{"values": collect(c, "v/", asText), "counts": collect(c, "c/", function.Counter)}
+		"add":   {true, func(c *Invocation) Object { return Object{"count": c.Add("c/"+c.Arg.Key, c.Arg.N)} }},
+		"get":   {false, func(c *Invocation) Object { return Object{"value": c.Text("v/" + c.Arg.Key)} }},
+		"take":  {true, Take},
+		"count": {false, func(c *Invocation) Object { return Object{"count": c.Count("c/" + c.Arg.Key)} }},
+		"dump": {false, func(c *Invocation) Object {
+			return Object{"values": Collect(c, "v/", AsText), "counts": Collect(c, "c/", function.Counter)}
 		}},
 	}},
-	"post": {call.Strict, "audit", postMethods},
+	"post": {call.Strict, "audit", PostMethods},
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // checkIndex requires the node's index of a prefix to hold just what a scan finds.
-func (c *invocation) checkIndex(prefix string) {
+func (c *Invocation) checkIndex(prefix string) {
 	if c.Index == nil {
 		return
 	}
@@ -24,6 +24,6 @@ func (c *invocation) checkIndex(prefix string) {
 	}
 	span := function.Span{Prefix: prefix, Entries: c.State.Entries, Exert: func(int, int) {}, Size: new(function.Size)}
 	if got, want := list(c.Index.Leaders(span, math.MaxInt32)), list(span.Scan); !maps.Equal(got, want) {
-		c.world.failf("the index of %q in %s has %q, and a scan gives %q", prefix, c.Group, got, want)
+		c.World.Failf("the index of %q in %s has %q, and a scan gives %q", prefix, c.Group, got, want)
 	}
 }

@@ -9,12 +9,12 @@ import (
 	"tagalong/internal/function"
 )
 
-// lanesOf draws from one to four, apart from all else that the seed decides.
-func lanesOf(seed uint64) int { return 1 + rand.New(rand.NewPCG(seed, 1)).IntN(4) }
+// LanesOf draws from one to four, apart from all else that the seed decides.
+func LanesOf(seed uint64) int { return 1 + rand.New(rand.NewPCG(seed, 1)).IntN(4) }
 
 // threads is a process's env.Threads. Its forks run the lanes in a drawn order, or at once if the world says so, and nothing may depend on which.
 type threads struct {
-	*process
+	*Process
 	lanes     []*laneWorld
 	forks     float64 // the chance that one pays
 	forked    bool
@@ -31,10 +31,10 @@ type laneWorld struct {
 }
 
 // drawThreads gives a run up to the plan's number of lanes.
-func (p *process) drawThreads(r *runner) *threads {
-	t := &threads{process: p, forks: pick(p.rand, 0, 0.5, 1, 1)}
-	for range pick(p.rand, p.lanes, p.lanes, 1+p.rand.IntN(p.lanes)) {
-		t.lanes = append(t.lanes, &laneWorld{runner: r, threads: t, luck: rand.New(rand.NewPCG(p.rand.Uint64(), 0))})
+func (p *Process) drawThreads(r *runner) *threads {
+	t := &threads{Process: p, forks: Pick(p.Rand, 0, 0.5, 1, 1)}
+	for range Pick(p.Rand, p.Lanes, p.Lanes, 1+p.Rand.IntN(p.Lanes)) {
+		t.lanes = append(t.lanes, &laneWorld{runner: r, threads: t, luck: rand.New(rand.NewPCG(p.Rand.Uint64(), 0))})
 	}
 	return t
 }
@@ -44,12 +44,12 @@ func (t *threads) Disk(lane int) env.Disk          { return t.lanes[lane] }
 func (t *threads) Runner(lane int) function.Runner { return t.lanes[lane] }
 
 // Pays is false on a machine whose one processor is simulated.
-func (t *threads) Pays(int) bool { return t.cpu == nil && t.chance(t.forks) }
+func (t *threads) Pays(int) bool { return t.Cpu == nil && t.Chance(t.forks) }
 
 func (t *threads) Fork(step func(lane int)) {
-	t.stats["forks"]++
+	t.Stats["forks"]++
 	t.forked, t.slowReads = true, t.Slow()
-	if order := t.rand.Perm(len(t.lanes)); t.onGoroutines {
+	if order := t.Rand.Perm(len(t.lanes)); t.OnGoroutines {
 		var all sync.WaitGroup
 		for _, i := range order {
 			all.Go(func() { step(i) })
@@ -81,7 +81,7 @@ func (l *laneWorld) whenJoined(do func()) {
 func (l *laneWorld) Try(inv *function.Invocation) (function.Outcome, bool) {
 	l.forkMu.Lock()
 	defer l.forkMu.Unlock()
-	return l.try(inv, l.luck.Float64() < l.slowCalls)
+	return l.try(inv, l.luck.Float64() < l.SlowCalls)
 }
 
 func (l *laneWorld) Run(inv *function.Invocation, done func(function.Outcome)) {
@@ -101,22 +101,22 @@ func (l *laneWorld) Prefetch(read func(env.Reader), done func()) {
 
 // outsideDisk is the node's own way to its disk.
 type outsideDisk struct {
-	*process
+	*Process
 	threads *threads
 }
 
 func (d outsideDisk) Get(key []byte) ([]byte, bool) {
 	if d.threads.forked {
-		d.failf("a lane of %s read the disk past its own way to it", d.Name)
+		d.Failf("a lane of %s read the disk past its own way to it", d.Name)
 	}
-	return d.process.Get(key)
+	return d.Process.Get(key)
 }
 
 // holdDisk gives the lock that the caller must release.
 func (l *laneWorld) holdDisk() *sync.Mutex {
 	t := l.threads
 	if t.running != nil && t.running != l {
-		l.failf("%s ran one lane's work in another", l.Name)
+		l.Failf("%s ran one lane's work in another", l.Name)
 	}
 	t.diskMu.Lock()
 	return &t.diskMu
@@ -125,7 +125,7 @@ func (l *laneWorld) holdDisk() *sync.Mutex {
 func (l *laneWorld) Get(key []byte) ([]byte, bool) {
 	defer l.holdDisk().Unlock()
 	value, ok := l.runner.Get(key)
-	if l.onGoroutines {
+	if l.OnGoroutines {
 		value = bytes.Clone(value)
 	}
 	return value, ok

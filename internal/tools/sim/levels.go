@@ -12,29 +12,29 @@ import (
 // and causal and bounded writes may be refused.
 const LevelsFrom = 7 * TwoDisksFrom
 
-func (p plan) withOtherLevels(rng *rand.Rand) plan {
+func (p Plan) withOtherLevels(rng *rand.Rand) Plan {
 	p.otherLevels = true
-	for i := range p.kinds {
-		p.kinds[i] = pick(rng, groupKind{"presence", call.Strict}, groupKind{"presence", call.Bounded},
-			groupKind{"inventory", call.Causal}, groupKind{"inventory", call.Causal}, groupKind{"inventory", call.Bounded})
+	for i := range p.Kinds {
+		p.Kinds[i] = Pick(rng, GroupKind{"presence", call.Strict}, GroupKind{"presence", call.Bounded},
+			GroupKind{"inventory", call.Causal}, GroupKind{"inventory", call.Causal}, GroupKind{"inventory", call.Bounded})
 	}
 	return p
 }
 
 // mustNotDeny holds the reply to a repeat against what was known of its write when it was sent.
-func (c *client) mustNotDeny(r *request, saved bool, reply call.Reply) {
+func (c *Client) mustNotDeny(r *Request, saved bool, reply call.Reply) {
 	if saved && reply.Err != nil && reply.Err.Code == call.FunctionError && !reply.Err.MaybeApplied {
-		c.failf("%s of %s was saved under the ID %s, and its repeat is refused as not applied", r.method, r.Group, r.id)
+		c.Failf("%s of %s was saved under the ID %s, and its repeat is refused as not applied", r.Method, r.Group, r.ID)
 	}
-	r.saved = r.saved || r.id != "" && reply.Saved == call.SavedYes
+	r.saved = r.saved || r.ID != "" && reply.Saved == call.SavedYes
 }
 
 // judgeFirstReads demands that a healed cluster converges unaided. A write would tell a deposed owner of its fate.
-func (w *world) judgeFirstReads() {
-	w.pass(convergeWithin)
-	firsts := w.finalReads()
-	if report := w.judge(); !report.Passed() {
-		w.failf("before any write since the healing: %s", report.Findings[0])
+func (w *World) judgeFirstReads() {
+	w.Pass(ConvergeWithin)
+	firsts := w.FinalReads()
+	if report := w.Judge(); !report.Passed() {
+		w.Failf("before any write since the healing: %s", report.Findings[0])
 	}
 	for _, op := range firsts {
 		op.Final = false
@@ -42,20 +42,20 @@ func (w *world) judgeFirstReads() {
 }
 
 // writeAcrossACut sends writes to a site that knows that it is cut off. The drawn faults seldom bring that about.
-func (w *world) writeAcrossACut() {
-	i := slices.IndexFunc(w.groups, func(g *group) bool { return g.level == call.Causal })
+func (w *World) writeAcrossACut() {
+	i := slices.IndexFunc(w.Groups, func(g *TrackedGroup) bool { return g.Level == call.Causal })
 	if i < 0 {
 		return
 	}
-	g, order := w.groups[i], w.rand.Perm(len(w.machines))
-	site := w.machines[order[0]]
-	c := w.newClient(site)
-	c.must(c.invent(g, true), site, progressWithin)
-	w.pass(time.Second)
-	defer w.sever(&cut{blocks: func(from, to *machine) bool { return (from == site) != (to == site) }})()
-	w.pass(2 * time.Second)
+	g, order := w.Groups[i], w.Rand.Perm(len(w.Machines))
+	site := w.Machines[order[0]]
+	c := w.NewClient(site)
+	c.Must(c.Invent(g, true), site, ProgressWithin)
+	w.Pass(time.Second)
+	defer w.Sever(&Cut{Blocks: func(from, to *Machine) bool { return (from == site) != (to == site) }})()
+	w.Pass(2 * time.Second)
 	for range 8 {
-		r := c.invent(g, true)
-		outcome(w, func(then func(call.Reply)) { c.attempt(r, site, 2*time.Second, then) })
+		r := c.Invent(g, true)
+		Outcome(w, func(then func(call.Reply)) { c.Attempt(r, site, 2*time.Second, then) })
 	}
 }

@@ -15,15 +15,15 @@ import (
 
 // A mayfly counts its writes. Its moults are migrations, which must not count as writes.
 func init() {
-	add := method{true, func(c *invocation) object { return object{"count": c.add("n", 1)} }}
-	count := method{false, func(c *invocation) object { return object{"count": c.count("n")} }}
-	moult := method{true, func(c *invocation) object { return object{"moults": c.add("moults", 1)} }}
-	methods := map[string]method{"add": add, "count": count}
+	add := Method{true, func(c *Invocation) Object { return Object{"count": c.Add("n", 1)} }}
+	count := Method{false, func(c *Invocation) Object { return Object{"count": c.Count("n")} }}
+	moult := Method{true, func(c *Invocation) Object { return Object{"moults": c.Add("moults", 1)} }}
+	methods := map[string]Method{"add": add, "count": count}
 	for _, step := range moults {
 		methods[function.MigrationMethod(step)] = moult
 	}
-	functions["mayfly"] = native{methods: methods}
-	functions["hooked mayfly"] = native{methods: map[string]method{"add": add, "count": count, function.MigrateMethod: moult}}
+	Functions["mayfly"] = Native{Methods: methods}
+	Functions["hooked mayfly"] = Native{Methods: map[string]Method{"add": add, "count": count, function.MigrateMethod: moult}}
 }
 
 var moults = strings.Split("abcdefghijkl", "")
@@ -33,7 +33,7 @@ const lifespansEvery = 3
 
 // swarm is the mayflies, and the life spans that have been deployed for them.
 type swarm struct {
-	*world
+	*World
 	level           call.Level
 	spans           []time.Duration // by version, from 1
 	deployedBy      []time.Duration
@@ -76,7 +76,7 @@ func (s *swarm) afterWrite(l life, sent time.Duration, version int) life {
 func (s *swarm) mayHaveEnded(l life) bool {
 	const clocksDiffer = 100 * time.Millisecond
 	for version := max(l.written, 1); version <= len(s.spans); version++ {
-		replaced := s.now
+		replaced := s.Now
 		if version < len(s.deployedBy) {
 			replaced = s.deployedBy[version]
 		}
@@ -94,97 +94,97 @@ func (s *swarm) judgeEnd(f *mayfly) {
 		f.ended = f.ended || s.mayHaveEnded(s.afterWrite(f.life, f.writingSince, version))
 	}
 	if !f.ended {
-		s.failf("%s has ended early: its life is %+v, under the spans %v, deployed by %v", f.Group, f.life, s.spans, s.deployedBy)
+		s.Failf("%s has ended early: its life is %+v, under the spans %v, deployed by %v", f.Group, f.life, s.spans, s.deployedBy)
 	}
-	s.stats["ended groups"]++
+	s.Stats["ended groups"]++
 }
 
 // use makes one call after another. It repeats a write until its outcome is known.
 func (s *swarm) use(f *mayfly, writes float64) {
-	if f.rested = f.ended || s.now >= s.until; f.rested {
+	if f.rested = f.ended || s.Now >= s.until; f.rested {
 		return
 	}
-	req := call.Request{Group: f.Group, Method: "count", Argument: encode(argument{}), Timeout: time.Second}
-	if f.writing, f.writingSince = f.writes == 0 || s.chance(writes), s.now; f.writing {
-		req.Method, req.ID = "add", s.timedID(0)
+	req := call.Request{Group: f.Group, Method: "count", Argument: Encode(Argument{}), Timeout: time.Second}
+	if f.writing, f.writingSince = f.writes == 0 || s.Chance(writes), s.Now; f.writing {
+		req.Method, req.ID = "add", s.TimedID(0)
 	}
 	var attempt func()
 	attempt = func() {
-		s.send(pick(s.rand, s.machines...), req, func(reply call.Reply) {
+		s.Send(Pick(s.Rand, s.Machines...), req, func(reply call.Reply) {
 			switch {
 			case reply.Err != nil && reply.Err.Code == call.NotFound:
 				s.judgeEnd(f)
 			case f.writing && reply.Err != nil:
-				s.after(100*time.Millisecond, attempt)
+				s.After(100*time.Millisecond, attempt)
 				return
 			case f.writing:
 				f.life, f.writes, f.writing = s.afterWrite(f.life, f.writingSince, int(reply.FunctionVersion)), f.writes+1, false
 			}
-			s.after(s.upTo(2*time.Second), func() { s.use(f, writes) })
+			s.After(s.UpTo(2*time.Second), func() { s.use(f, writes) })
 		})
 	}
 	attempt()
 }
 
 func (s *swarm) deploy() {
-	span := pick(s.rand, 0, time.Second, 3*time.Second, 3*time.Second, 10*time.Second, 20*time.Second)
+	span := Pick(s.Rand, 0, time.Second, 3*time.Second, 3*time.Second, 10*time.Second, 20*time.Second)
 	s.spans = append(s.spans, span)
 	next := function.Deployment{Name: "mayfly", Version: uint64(len(s.spans))}
 	next.Code = function.Code{Module: "mayfly " + strconv.Itoa(len(s.spans)), Export: "mayfly"}
-	next.Manifest = functions[next.Code.Export].manifest()
-	s.moulted = min(s.moulted+s.rand.IntN(2), len(moults))
+	next.Manifest = Functions[next.Code.Export].Manifest()
+	s.moulted = min(s.moulted+s.Rand.IntN(2), len(moults))
 	if s.listsMigrations {
 		next.Manifest.Migrations = moults[:s.moulted]
 	} else if s.moulted > 0 {
 		next.Code.Export = "hooked mayfly"
-		next.Manifest = functions[next.Code.Export].manifest()
+		next.Manifest = Functions[next.Code.Export].Manifest()
 	}
 	next.Manifest.Level, next.Manifest.Lifespan = s.level, span
-	s.demand("deploy", func(at *node.Node, done func(*call.Error)) {
+	s.Demand("deploy", func(at *node.Node, done func(*call.Error)) {
 		at.DeployVersion(next, func(_ function.Deployment, err *call.Error) { done(err) })
 	})
-	s.deployedBy = append(s.deployedBy, s.now)
+	s.deployedBy = append(s.deployedBy, s.Now)
 }
 
 // disturb takes one node out at a time, and moves groups.
 func (s *swarm) disturb(flies []*mayfly) {
-	if s.now >= s.until {
+	if s.Now >= s.until {
 		return
 	}
-	m := pick(s.rand, s.machines...)
-	undo := m.start
-	switch s.rand.IntN(4) {
+	m := Pick(s.Rand, s.Machines...)
+	undo := m.Start
+	switch s.Rand.IntN(4) {
 	case 0:
-		m.crash()
+		m.Crash()
 	case 1:
-		undo = m.pause()
+		undo = m.Pause()
 	case 2:
-		undo = s.sever(&cut{blocks: func(from, to *machine) bool { return (from == m) != (to == m) }})
+		undo = s.Sever(&Cut{Blocks: func(from, to *Machine) bool { return (from == m) != (to == m) }})
 	default:
-		m.operate(func(at *node.Node, done func(*call.Error)) { at.Move(pick(s.rand, flies...).Group, m.Name, done) }, func(*call.Error) {})
+		m.Operate(func(at *node.Node, done func(*call.Error)) { at.Move(Pick(s.Rand, flies...).Group, m.Name, done) }, func(*call.Error) {})
 	}
-	s.after(s.upTo(3*time.Second), func() {
+	s.After(s.UpTo(3*time.Second), func() {
 		undo()
-		s.after(time.Second, func() { s.disturb(flies) })
+		s.After(time.Second, func() { s.disturb(flies) })
 	})
 }
 
-// playLifespans deploys life spans at random, among calls, moves and faults. No group may end early, and in the end just those are left that have no span.
-func (w *world) playLifespans() {
-	s := &swarm{world: w, level: pick(w.rand, call.Strict, call.Bounded, call.Causal), listsMigrations: w.mayListMigrations()}
+// PlayLifespans deploys life spans at random, among calls, moves and faults. No group may end early, and in the end just those are left that have no span.
+func (w *World) PlayLifespans() {
+	s := &swarm{World: w, level: Pick(w.Rand, call.Strict, call.Bounded, call.Causal), listsMigrations: w.mayListMigrations()}
 	s.deploy()
-	s.until = w.now + 25*time.Second
+	s.until = w.Now + 25*time.Second
 	var flies []*mayfly
 	for i := range 10 {
 		f := &mayfly{Group: call.Group{Function: "mayfly", Name: strconv.Itoa(i)}}
 		flies = append(flies, f)
-		w.after(w.upTo(20*time.Second), func() { s.use(f, pick(w.rand, 0, 0.1, 0.5)) })
+		w.After(w.UpTo(20*time.Second), func() { s.use(f, Pick(w.Rand, 0, 0.1, 0.5)) })
 	}
-	for s.disturb(flies); w.now < s.until; w.pass(w.upTo(8 * time.Second)) {
+	for s.disturb(flies); w.Now < s.until; w.Pass(w.UpTo(8 * time.Second)) {
 		s.deploy()
 	}
 	for _, f := range flies {
-		w.await(2*time.Minute, func() string { return s.judgeRest(f) })
+		w.Await(2*time.Minute, func() string { return s.judgeRest(f) })
 	}
 }
 
@@ -192,7 +192,7 @@ func (s *swarm) judgeRest(f *mayfly) (complaint string) {
 	if !f.rested {
 		return fmt.Sprint("a call to ", f.Group, " is never answered")
 	}
-	reply := s.callAt(pick(s.rand, s.machines...), call.Request{Group: f.Group, Method: "count", Argument: encode(argument{})})
+	reply := s.CallAt(Pick(s.Rand, s.Machines...), call.Request{Group: f.Group, Method: "count", Argument: Encode(Argument{})})
 	if reply.Err != nil && reply.Err.Code == call.NotFound {
 		s.judgeEnd(f)
 		return ""
@@ -202,6 +202,6 @@ func (s *swarm) judgeRest(f *mayfly) (complaint string) {
 	if json.Unmarshal(reply.Result, &result) == nil && !f.ended && span == 0 && result.Count == f.writes {
 		return ""
 	}
-	s.pass(time.Second)
+	s.Pass(time.Second)
 	return fmt.Sprintf("%s, with %d writes and a span of %v, gives %s, %v", f.Group, f.writes, span, reply.Result, reply.Err)
 }

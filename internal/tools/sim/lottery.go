@@ -12,28 +12,28 @@ import (
 
 // In a lottery, a round is open for as long as its key lives. A bid prolongs it, or begins the next.
 func init() {
-	look := func(c *invocation) object {
-		result := object{"round": c.count("round"), "open": c.text("open") != nil}
-		if c.arg.N > 0 {
-			result["now"] = c.now()
+	look := func(c *Invocation) Object {
+		result := Object{"round": c.Count("round"), "open": c.Text("open") != nil}
+		if c.Arg.N > 0 {
+			result["now"] = c.Millis()
 		}
 		return result
 	}
-	functions["lottery"] = native{level: call.Strict, methods: map[string]method{
+	Functions["lottery"] = Native{Level: call.Strict, Methods: map[string]Method{
 		"look": {false, look},
-		"bid": {true, func(c *invocation) object {
-			round := c.count("round")
-			if c.text("open") == nil {
-				round = c.add("round", 1)
+		"bid": {true, func(c *Invocation) Object {
+			round := c.Count("round")
+			if c.Text("open") == nil {
+				round = c.Add("round", 1)
 			}
-			c.emit(function.Effect{Op: function.Put, Key: "open", Value: []byte("yes"), At: c.now() + c.arg.Lat})
-			return object{"round": round, "open": true, "now": c.now()}
+			c.Emit(function.Effect{Op: function.Put, Key: "open", Value: []byte("yes"), At: c.Millis() + c.Arg.Lat})
+			return Object{"round": round, "open": true, "now": c.Millis()}
 		}},
-		function.MigrateMethod: {true, func(c *invocation) object {
-			if c.arg.From == c.arg.To {
-				c.world.failf("a group that is at version %d is migrated to it", c.arg.To)
+		function.MigrateMethod: {true, func(c *Invocation) Object {
+			if c.Arg.From == c.Arg.To {
+				c.World.Failf("a group that is at version %d is migrated to it", c.Arg.To)
 			}
-			return object{}
+			return Object{}
 		}},
 	}}
 }
@@ -44,32 +44,32 @@ const lotteryEvery = 7
 // progress is how far a lottery has come. Neither its time nor its phase may go back between calls that don't overlap.
 type progress struct{ now, phase int64 }
 
-// playLottery has half of all runs take long, among moves, takeovers, deploys, keys that end and clocks that differ a little.
+// PlayLottery has half of all runs take long, among moves, takeovers, deploys, keys that end and clocks that differ a little.
 // The group is moved between two homes.
-func (w *world) playLottery(home, other *machine) {
+func (w *World) PlayLottery(home, other *Machine) {
 	const ms = time.Millisecond
-	name, until := call.Group{Function: "lottery", Name: "daily"}, w.now+15*time.Second
-	w.demand("deploy", deployment("lottery", 0))
-	for _, m := range w.machines {
-		m.skew = w.upTo(400 * ms)
+	name, until := call.Group{Function: "lottery", Name: "daily"}, w.Now+15*time.Second
+	w.Demand("deploy", Deployment("lottery", 0))
+	for _, m := range w.Machines {
+		m.Skew = w.UpTo(400 * ms)
 	}
-	first := call.Request{Group: name, Method: "bid", Argument: encode(argument{Lat: 100}), ID: w.timedID(0)}
-	w.await(progressWithin, func() string {
-		if reply := w.callAt(other, first); reply.Err != nil {
+	first := call.Request{Group: name, Method: "bid", Argument: Encode(Argument{Lat: 100}), ID: w.TimedID(0)}
+	w.Await(ProgressWithin, func() string {
+		if reply := w.CallAt(other, first); reply.Err != nil {
 			return reply.Err.Error()
 		}
 		return ""
 	})
-	w.slowCalls, w.slowTime = 0.5, between(w.rand, 100*ms, 1500*ms)
+	w.SlowCalls, w.SlowTime = 0.5, Between(w.Rand, 100*ms, 1500*ms)
 	var seen progress
 	var play func()
 	play = func() {
-		req := call.Request{Group: name, Method: "look", Argument: encode(argument{N: w.rand.Int64N(2)}), ID: "poll", Timeout: 2 * time.Second}
-		if w.chance(0.15) {
-			req.Method, req.Argument, req.ID = "bid", encode(argument{Lat: 50 + w.rand.Int64N(1000)}), w.timedID(0)
+		req := call.Request{Group: name, Method: "look", Argument: Encode(Argument{N: w.Rand.Int64N(2)}), ID: "poll", Timeout: 2 * time.Second}
+		if w.Chance(0.15) {
+			req.Method, req.Argument, req.ID = "bid", Encode(Argument{Lat: 50 + w.Rand.Int64N(1000)}), w.TimedID(0)
 		}
 		before := seen
-		w.send(pick(w.rand, w.machines...), req, func(reply call.Reply) {
+		w.Send(Pick(w.Rand, w.Machines...), req, func(reply call.Reply) {
 			var result struct {
 				Round, Now int64
 				Open       bool
@@ -80,31 +80,31 @@ func (w *world) playLottery(home, other *machine) {
 					got.phase++
 				}
 				if got.phase < before.phase || got.now != 0 && got.now < before.now {
-					w.failf("%s gives %+v after another call has given %+v", req.Method, got, before)
+					w.Failf("%s gives %+v after another call has given %+v", req.Method, got, before)
 				}
 				seen = progress{max(seen.now, got.now), max(seen.phase, got.phase)}
 			}
-			if w.now < until {
-				w.after(w.upTo(100*ms), play)
+			if w.Now < until {
+				w.After(w.UpTo(100*ms), play)
 			}
 		})
 	}
 	for range 6 {
 		play()
 	}
-	for release := 0; w.now < until; release++ {
-		w.pass(w.upTo(300 * ms))
-		m := pick(w.rand, w.machines...)
-		move := func(at *node.Node, done func(*call.Error)) { at.Move(name, pick(w.rand, home, other).Name, done) }
-		act := pick(w.rand, move, move,
-			func(*node.Node, func(*call.Error)) { m.campaign(&group{Group: name}) },
+	for release := 0; w.Now < until; release++ {
+		w.Pass(w.UpTo(300 * ms))
+		m := Pick(w.Rand, w.Machines...)
+		move := func(at *node.Node, done func(*call.Error)) { at.Move(name, Pick(w.Rand, home, other).Name, done) }
+		act := Pick(w.Rand, move, move,
+			func(*node.Node, func(*call.Error)) { m.Campaign(&TrackedGroup{Group: name}) },
 			func(at *node.Node, done func(*call.Error)) {
 				code := function.Code{Module: "release" + strconv.Itoa(release), Export: "lottery"}
-				at.Deploy("lottery", code, functions["lottery"].manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
+				at.Deploy("lottery", code, Functions["lottery"].Manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
 			},
 		)
-		m.operate(act, func(*call.Error) {})
+		m.Operate(act, func(*call.Error) {})
 	}
-	w.slowCalls = 0
-	w.pass(4 * time.Second)
+	w.SlowCalls = 0
+	w.Pass(4 * time.Second)
 }

@@ -1,4 +1,4 @@
-package sim
+package sim_test
 
 import (
 	"bytes"
@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 
+	"tagalong/internal/tools/sim"
+	"tagalong/internal/tools/sim/stage"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -23,11 +25,11 @@ func messagesPath(v version.Cluster) string { return fmt.Sprintf("testdata/messa
 // If this fails, a release couldn't work beside the last: see "Changing a format" in docs/upgrades.md.
 // After a field is renamed, -record gives the same bytes their new words.
 func TestMessagesKeepTheirBytesAndTheirMeaning(t *testing.T) {
-	s := storedWorld()
-	if failure := s.try(s.found); failure != "" {
+	s := stage.StoredWorld()
+	if failure := s.Try(s.Found); failure != "" {
 		t.Fatal(failure)
 	}
-	types, supported := messageTypes(s.machines[0].process.node.Links().Types()), version.Supported()
+	types, supported := messageTypes(s.Machines[0].Process.Node.Links().Types()), version.Supported()
 	unseen := maps.Clone(types)
 	for v := supported.Oldest; v <= supported.Latest; v++ {
 		if *record {
@@ -148,7 +150,7 @@ func eachShape(message wire.Message, each func(string)) {
 func overhearAll(t *testing.T) map[string][]byte {
 	var mu sync.Mutex
 	shortest := map[string][]byte{}
-	overhear = func(message wire.Message) {
+	sim.Overhear = func(message wire.Message) {
 		if sent := new(wire.Coder).AppendMessage(nil, message); len(sent) < 1000 {
 			eachShape(message, func(shape string) {
 				mu.Lock()
@@ -159,12 +161,12 @@ func overhearAll(t *testing.T) map[string][]byte {
 			})
 		}
 	}
-	defer func() { overhear = nil }()
+	defer func() { sim.Overhear = nil }()
 	var all sync.WaitGroup
 	for _, s := range allStories() {
-		all.Go(func() { s.take(1) })
+		all.Go(func() { s.Take(1) })
 	}
-	Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0), func(Result) {})
+	sim.Sweep(t.Context(), 1, *stage.Seeds, runtime.GOMAXPROCS(0), func(sim.Result) {})
 	all.Wait()
 	return shortest
 }

@@ -1,6 +1,6 @@
 //go:build mutants
 
-package sim
+package sim_test
 
 import (
 	"context"
@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/tools/sim"
+	"tagalong/internal/tools/sim/stage"
 )
 
 var (
@@ -53,7 +55,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			mutant.Set(name)
 			stories := allStories()
-			if i := slices.IndexFunc(stories, func(s story) bool { return slices.Contains(s.catches, name) }); i >= 0 {
+			if i := slices.IndexFunc(stories, func(s stage.Story) bool { return slices.Contains(s.Catches, name) }); i >= 0 {
 				catchByStory(t, stories[i])
 			} else {
 				catchBySeed(t, 1)
@@ -84,7 +86,7 @@ func TestEveryMutantOfRequestsBatchesAndFeedsIsCaughtBySeeds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			mutant.Set(name)
-			catchBySeed(t, TradeFrom)
+			catchBySeed(t, sim.TradeFrom)
 		})
 	}
 }
@@ -99,24 +101,24 @@ func TestEveryMutantOfARestoresClosureIsCaughtBySeeds(t *testing.T) {
 	}
 }
 
-func catchByStory(t *testing.T, s story) {
+func catchByStory(t *testing.T, s stage.Story) {
 	for seed := uint64(1); seed <= 100; seed++ {
-		if failure := s.take(seed); failure != "" {
-			if mutant.Set(""); s.take(seed) != "" {
+		if failure := s.Take(seed); failure != "" {
+			if mutant.Set(""); s.Take(seed) != "" {
 				t.Fatalf("take %d fails without the mutant too", seed)
 			}
 			t.Logf("story, take %d: %.150s", seed, strings.SplitN(failure, "\n", 2)[0])
 			return
 		}
 	}
-	t.Fatalf("it survived the story %q", s.name)
+	t.Fatalf("it survived the story %q", s.Name)
 }
 
 func catchBySeed(t *testing.T, from uint64) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	var first Result
-	Sweep(ctx, from, *hunt, runtime.GOMAXPROCS(0), func(r Result) {
+	var first sim.Result
+	sim.Sweep(ctx, from, *hunt, runtime.GOMAXPROCS(0), func(r sim.Result) {
 		if r.Failure != "" && (first.Seed == 0 || r.Seed < first.Seed) {
 			first = r
 			stop()
@@ -125,7 +127,7 @@ func catchBySeed(t *testing.T, from uint64) {
 	if first.Seed == 0 {
 		t.Fatalf("it survived %d seeds", *hunt)
 	}
-	if mutant.Set(""); Run(first.Seed, nil).Failure != "" {
+	if mutant.Set(""); sim.Run(first.Seed, nil).Failure != "" {
 		t.Fatalf("seed %d fails without the mutant too", first.Seed)
 	}
 	t.Logf("seed %d: %.150s", first.Seed, strings.SplitN(first.Failure, "\n", 2)[0])

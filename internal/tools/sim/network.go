@@ -14,7 +14,7 @@ import (
 // kinds is a set of kinds of message.
 type kinds uint64
 
-func kindsOf(list ...wire.Kind) (set kinds) {
+func KindsOf(list ...wire.Kind) (set kinds) {
 	for _, kind := range list {
 		if kind >= 64 {
 			panic("a set of kinds has 64 bits: widen it")
@@ -25,8 +25,8 @@ func kindsOf(list ...wire.Kind) (set kinds) {
 }
 
 // noteMessage follows a node's messages into its frames, which the network can't read.
-func (p *process) noteMessage(way, peer string, message wire.Message) {
-	switch kind := kindsOf(message.Kind()); way {
+func (p *Process) noteMessage(way, peer string, message wire.Message) {
+	switch kind := KindsOf(message.Kind()); way {
 	case "<-":
 		p.heard |= kind
 		p.checkVersion(p.hearing[peer], message.Kind())
@@ -42,42 +42,42 @@ type weather struct {
 	victims             kinds // suffer ten times as often
 }
 
-// cut is a rule that makes frames vanish, or holds them until it is lifted.
-type cut struct {
-	blocks func(from, to *machine) bool
-	only   kinds // if not empty, it stops only frames that hold one of these
-	holds  bool
-	held   []func()
+// Cut is a rule that makes frames vanish, or holds them until it is lifted.
+type Cut struct {
+	Blocks func(from, to *Machine) bool
+	Only   kinds // if not empty, it stops only frames that hold one of these
+	Holds  bool
+	Held   []func()
 }
 
 type network struct {
 	weather
-	streams *streams // if set, they carry the frames
-	lossy   bool     // nodes are told that packets are being lost
-	full    bool     // nodes are told that no link has room for a large frame
-	cuts    []*cut
-	tap     func(from, to *machine, frame []byte) // if set, sees each frame that leaves
-	loses   func(to *machine, frame []byte) bool  // if set, picks frames that are lost
+	Streams *Streams // if set, they carry the frames
+	Lossy   bool     // nodes are told that packets are being lost
+	Full    bool     // nodes are told that no link has room for a large frame
+	cuts    []*Cut
+	Tap     func(from, to *Machine, frame []byte) // if set, sees each frame that leaves
+	Loses   func(to *Machine, frame []byte) bool  // if set, picks frames that are lost
 	// crowded, if set, has no room for the frames over fullFrameBytes that it is sent.
-	crowded    *machine
+	Crowded    *Machine
 	passedOver []string // their senders
 	// lag, if set, gives what a slow link adds to a frame's time.
-	lag func(from, to *machine, size int) time.Duration
+	Lag func(from, to *Machine, size int) time.Duration
 }
 
 // Learn is part of env.Network.
-func (p *process) Learn(peer, address string) {
+func (p *Process) Learn(peer, address string) {
 	p.mustBeInTurn()
 	p.known[peer] = p.known[peer] || address == peer
 }
 
 // HasRoom is what a real network tells its node.
-func (p *process) HasRoom(string, int) bool { return !p.net.full }
+func (p *Process) HasRoom(string, int) bool { return !p.Net.Full }
 
 // PassedOver is what a real network tells its node.
-func (p *process) PassedOver(since uint64) ([]string, uint64) {
-	if count := uint64(len(p.net.passedOver)); p.machine == p.net.crowded && since < count {
-		return p.net.passedOver[since:], count
+func (p *Process) PassedOver(since uint64) ([]string, uint64) {
+	if count := uint64(len(p.Net.passedOver)); p.Machine == p.Net.Crowded && since < count {
+		return p.Net.passedOver[since:], count
 	}
 	return nil, since
 }
@@ -86,91 +86,91 @@ func (p *process) PassedOver(since uint64) ([]string, uint64) {
 const fullFrameBytes = 256 << 10
 
 // Send is part of env.Network.
-func (p *process) Send(peer string, priority env.Priority, frame []byte) {
+func (p *Process) Send(peer string, priority env.Priority, frame []byte) {
 	p.mustBeInTurn()
-	w, to := p.world, p.byName[peer]
+	w, to := p.World, p.ByName[peer]
 	if len(frame) > env.MaxFrameBytes {
-		w.failf("%s sent a frame of %d bytes", p.Name, len(frame))
+		w.Failf("%s sent a frame of %d bytes", p.Name, len(frame))
 	}
 	w.absorb(frame)
-	p.framesSent++
-	if p.sentTo != nil {
-		p.sentTo[to] = true
+	p.FramesSent++
+	if p.SentTo != nil {
+		p.SentTo[to] = true
 	}
-	p.bytesSent += int64(len(frame))
-	content, luck := kindsOf(wire.Update), 1.0
+	p.BytesSent += int64(len(frame))
+	content, luck := KindsOf(wire.Update), 1.0
 	if priority == env.Prompt {
 		if content = p.queued[peer]; len(frame) <= fullFrameBytes { // a full one may leave some of a lane's output behind
 			p.queued[peer] = 0
 		}
 	} else {
-		p.bulkSent++
+		p.BulkSent++
 	}
-	if p.said |= content; content&w.net.victims != 0 {
+	if p.said |= content; content&w.Net.victims != 0 {
 		luck = 10
 	}
-	if to == nil || !p.known[peer] || w.net.loses != nil && w.net.loses(to, frame) || w.chance(min(luck*w.net.drop, 0.5)) {
+	if to == nil || !p.known[peer] || w.Net.Loses != nil && w.Net.Loses(to, frame) || w.Chance(min(luck*w.Net.drop, 0.5)) {
 		return
 	}
-	if to == w.net.crowded && len(frame) > fullFrameBytes {
-		w.net.passedOver = append(w.net.passedOver, p.Name)
+	if to == w.Net.Crowded && len(frame) > fullFrameBytes {
+		w.Net.passedOver = append(w.Net.passedOver, p.Name)
 		return
 	}
-	if w.net.tap != nil {
-		w.net.tap(p.machine, to, frame)
+	if w.Net.Tap != nil {
+		w.Net.Tap(p.Machine, to, frame)
 	}
 	// A frame may wait at its sender for the receiver's next run, but a repeat reaches only the run that the first did.
-	var reached *process
+	var reached *Process
 	copies := 1
-	if w.chance(luck * w.net.repeat) {
+	if w.Chance(luck * w.Net.repeat) {
 		copies++
 	}
 	for range copies {
 		frame := bytes.Clone(frame)
-		transit := w.transit(p.machine, to, priority, len(frame))
-		if w.chance(min(luck*w.net.delay, 0.6)) {
-			transit += between(w.rand, time.Millisecond, w.net.longestDelay)
+		transit := w.transit(p.Machine, to, priority, len(frame))
+		if w.Chance(min(luck*w.Net.delay, 0.6)) {
+			transit += Between(w.Rand, time.Millisecond, w.Net.longestDelay)
 		}
 		arrive := func() {
-			w.passCuts(p.machine, to, content, func() {
-				if r := to.process; r != nil && (reached == nil || reached == r) {
+			w.passCuts(p.Machine, to, content, func() {
+				if r := to.Process; r != nil && (reached == nil || reached == r) {
 					reached = r
-					r.post(func() {
+					r.Post(func() {
 						r.known[p.Name] = true
 						r.noteVersion(p.Name, version.Cluster(frame[0]))
-						r.node.Receive(p.Name, frame)
+						r.Node.Receive(p.Name, frame)
 					})
 				}
 			})
 		}
-		if w.net.streams != nil {
-			w.sendOnStream(streamID{p.machine, to, priority}, len(frame), arrive)
+		if w.Net.Streams != nil {
+			w.sendOnStream(StreamID{p.Machine, to, priority}, len(frame), arrive)
 		} else {
-			w.after(transit, arrive)
+			w.After(transit, arrive)
 		}
 	}
 }
 
-func (w *world) transit(from, to *machine, priority env.Priority, size int) time.Duration {
+func (w *World) transit(from, to *Machine, priority env.Priority, size int) time.Duration {
 	const perByte = 8 * time.Nanosecond // 1 Gbit/s
-	d := (w.city.RoundTrip(from.Profile, to.Profile)+w.upTo(w.city.Jitter()))/2 + time.Duration(size)*perByte
+	d := (w.City.RoundTrip(from.Profile, to.Profile)+w.UpTo(w.City.Jitter()))/2 + time.Duration(size)*perByte
 	if priority == env.Bulk {
-		d += w.upTo(d)
+		d += w.UpTo(d)
 	}
-	if w.net.lag != nil {
-		d += w.net.lag(from, to, size)
+	if w.Net.Lag != nil {
+		d += w.Net.Lag(from, to, size)
 	}
 	return d
 }
 
-func (w *world) passCuts(from, to *machine, content kinds, arrive func()) {
+func (w *World) passCuts(from, to *Machine, content kinds, arrive func()) {
 	if rollback.History(from.stamp) != rollback.History(to.stamp) { // as the handshake has it
 		return
 	}
-	for _, c := range w.net.cuts {
-		if (c.only == 0 || c.only&content != 0) && c.blocks(from, to) {
-			if c.holds {
-				c.held = append(c.held, func() { w.passCuts(from, to, content, arrive) })
+	for _, c := range w.Net.cuts {
+		if (c.Only == 0 || c.Only&content != 0) && c.Blocks(from, to) {
+			if c.Holds {
+				c.Held = append(c.Held, func() { w.passCuts(from, to, content, arrive) })
 			}
 			return
 		}
@@ -178,14 +178,14 @@ func (w *world) passCuts(from, to *machine, content kinds, arrive func()) {
 	arrive()
 }
 
-// sever puts a cut in force until lift is called.
-func (w *world) sever(c *cut) (lift func()) {
-	w.net.cuts = append(w.net.cuts, c)
+// Sever puts a cut in force until lift is called.
+func (w *World) Sever(c *Cut) (lift func()) {
+	w.Net.cuts = append(w.Net.cuts, c)
 	return func() {
-		w.net.cuts = slices.DeleteFunc(w.net.cuts, func(other *cut) bool { return other == c })
-		for _, arrive := range c.held {
-			w.after(w.upTo(w.city.Jitter()), arrive)
+		w.Net.cuts = slices.DeleteFunc(w.Net.cuts, func(other *Cut) bool { return other == c })
+		for _, arrive := range c.Held {
+			w.After(w.UpTo(w.City.Jitter()), arrive)
 		}
-		c.held = nil
+		c.Held = nil
 	}
 }

@@ -11,9 +11,9 @@ import (
 	"tagalong/internal/tools/history"
 )
 
-// operate begins an operator's command. One that an edge may not ask for is passed to a regional, as the API would have done at once.
-func (m *machine) operate(run func(*node.Node, func(*call.Error)), done func(*call.Error)) {
-	p := m.process
+// Operate begins an operator's command. One that an edge may not ask for is passed to a regional, as the API would have done at once.
+func (m *Machine) Operate(run func(*node.Node, func(*call.Error)), done func(*call.Error)) {
+	p := m.Process
 	if p == nil {
 		done(call.Errorf(history.NoAnswer, "%s is down", m.Name))
 		return
@@ -26,10 +26,10 @@ func (m *machine) operate(run func(*node.Node, func(*call.Error)), done func(*ca
 		}
 	}
 	p.whenGone = append(p.whenGone, func() { finish(call.Errorf(history.NoAnswer, "%s went down", m.Name)) })
-	p.post(func() {
-		run(p.node, func(err *call.Error) {
+	p.Post(func() {
+		run(p.Node, func(err *call.Error) {
 			if err != nil && m.Kind == member.Edge && strings.Contains(err.Detail, call.RegionalsOnly) {
-				m.nearestRegional().operate(run, finish)
+				m.NearestRegional().Operate(run, finish)
 			} else {
 				finish(err)
 			}
@@ -37,16 +37,16 @@ func (m *machine) operate(run func(*node.Node, func(*call.Error)), done func(*ca
 	})
 }
 
-// nearestRegional is one that is running and that the machine can reach, if there is any.
-func (m *machine) nearestRegional() *machine {
-	distance := func(to *machine) float64 {
+// NearestRegional is one that is running and that the machine can reach, if there is any.
+func (m *Machine) NearestRegional() *Machine {
+	distance := func(to *Machine) float64 {
 		km := member.Kilometres(m.Lat, m.Lon, to.Lat, to.Lon)
-		severs := func(c *cut) bool { return c.only == 0 && (c.blocks(m, to) || c.blocks(to, m)) }
-		if to.process == nil || to.process.pauses > 0 || slices.ContainsFunc(m.net.cuts, severs) {
+		severs := func(c *Cut) bool { return c.Only == 0 && (c.Blocks(m, to) || c.Blocks(to, m)) }
+		if to.Process == nil || to.Process.pauses > 0 || slices.ContainsFunc(m.Net.cuts, severs) {
 			km += 1e6
 		}
 		return km
 	}
-	regionals := slices.DeleteFunc(slices.Clone(m.machines), func(m *machine) bool { return m.Kind != member.Regional })
-	return slices.MinFunc(regionals, func(a, b *machine) int { return cmp.Compare(distance(a), distance(b)) })
+	regionals := slices.DeleteFunc(slices.Clone(m.Machines), func(m *Machine) bool { return m.Kind != member.Regional })
+	return slices.MinFunc(regionals, func(a, b *Machine) int { return cmp.Compare(distance(a), distance(b)) })
 }

@@ -11,9 +11,9 @@ import (
 // outside is the one service that all endpoints lead to. It gives its answer, and how long that takes.
 type outside func(*outbound.Request) (outbound.Response, time.Duration)
 
-type way struct{ *process }
+type way struct{ *Process }
 
-func (p *process) wayOut() env.Outbound {
+func (p *Process) wayOut() env.Outbound {
 	if p.Kind != member.Regional {
 		return nil
 	}
@@ -22,11 +22,11 @@ func (p *process) wayOut() env.Outbound {
 
 func (w way) Send(_, request []byte, done func([]byte)) {
 	r := outbound.RequestIn(request)
-	w.tracef(w.Name, "SENDS THE REQUEST %s: %s", r.Key, r.Body)
-	response, wait := w.service(r)
-	w.after(wait, func() {
+	w.Tracef(w.Name, "SENDS THE REQUEST %s: %s", r.Key, r.Body)
+	response, wait := w.Service(r)
+	w.After(wait, func() {
 		if w.alive() {
-			w.post(func() { done(response.Bytes()) })
+			w.Post(func() { done(response.Bytes()) })
 		}
 	})
 }

@@ -19,55 +19,55 @@ const (
 	places       = "places"
 	placesPrefix = "p/"
 	// In one release, a write goes to another key. The next migrates.
-	movedRelease, migratingRelease = 7, 8
+	MovedRelease, MigratingRelease = 7, 8
 )
 
 func init() {
-	set := func(c *invocation, key string) object {
-		if c.Code.Module == "release"+strconv.Itoa(movedRelease) {
+	set := func(c *Invocation, key string) Object {
+		if c.Code.Module == "release"+strconv.Itoa(MovedRelease) {
 			key += "'"
 		}
-		e := function.Effect{Op: function.Put, Key: placesPrefix + key, Value: []byte(strconv.FormatInt(c.arg.N, 10) + strings.Repeat(" ", c.arg.Limit))}
-		if e.N = c.arg.Lat; e.N > 0 {
-			e.At = c.endOf(e.N)
+		e := function.Effect{Op: function.Put, Key: placesPrefix + key, Value: []byte(strconv.FormatInt(c.Arg.N, 10) + strings.Repeat(" ", c.Arg.Limit))}
+		if e.N = c.Arg.Lat; e.N > 0 {
+			e.At = c.EndOf(e.N)
 		}
-		c.emit(e)
-		return object{}
+		c.Emit(e)
+		return Object{}
 	}
-	functions[places] = native{call.Causal, "all", map[string]method{
-		"set": {true, func(c *invocation) object { return set(c, c.arg.Key) }},
-		"swap": {true, func(c *invocation) object {
-			c.text(placesPrefix + c.arg.Key)
-			return set(c, c.arg.Key)
+	Functions[places] = Native{call.Causal, "all", map[string]Method{
+		"set": {true, func(c *Invocation) Object { return set(c, c.Arg.Key) }},
+		"swap": {true, func(c *Invocation) Object {
+			c.Text(placesPrefix + c.Arg.Key)
+			return set(c, c.Arg.Key)
 		}},
-		"both": {true, func(c *invocation) object {
-			set(c, c.arg.Item)
-			return set(c, c.arg.Key)
+		"both": {true, func(c *Invocation) Object {
+			set(c, c.Arg.Item)
+			return set(c, c.Arg.Key)
 		}},
-		"clear": {true, func(c *invocation) object {
-			c.emit(function.Effect{Op: function.Delete, Key: placesPrefix + c.arg.Key})
-			return object{}
+		"clear": {true, func(c *Invocation) Object {
+			c.Emit(function.Effect{Op: function.Delete, Key: placesPrefix + c.Arg.Key})
+			return Object{}
 		}},
-		"add": {true, func(c *invocation) object { return object{"count": c.add(c.arg.Key, 1)} }},
-		"all": {false, func(c *invocation) object {
+		"add": {true, func(c *Invocation) Object { return Object{"count": c.Add(c.Arg.Key, 1)} }},
+		"all": {false, func(c *Invocation) Object {
 			values := map[string]json.RawMessage{}
 			c.State.Scan(placesPrefix, "", func(key, value []byte) bool {
 				values[string(key[len(placesPrefix):])] = slices.Clone(value)
 				return true
 			})
 			c.checkIndex(placesPrefix)
-			return object{"values": values}
+			return Object{"values": values}
 		}},
-		function.MigrateMethod: {true, func(c *invocation) object { return object{"migrations": c.add("migrations", 1)} }},
+		function.MigrateMethod: {true, func(c *Invocation) Object { return Object{"migrations": c.Add("migrations", 1)} }},
 	}}
 }
 
-func (p *plan) placesDeployment(release int) func(*node.Node, func(*call.Error)) {
-	manifest := function.Manifest{Level: call.Causal, LocalKeys: placesPrefix, Feed: p.fed, Methods: map[string]function.Method{}}
-	for name, m := range functions[places].methods {
-		manifest.Methods[name] = function.Method{Write: m.write, Access: function.AnyPlayer}
+func (p *Plan) PlacesDeployment(release int) func(*node.Node, func(*call.Error)) {
+	manifest := function.Manifest{Level: call.Causal, LocalKeys: placesPrefix, Feed: p.Fed, Methods: map[string]function.Method{}}
+	for name, m := range Functions[places].Methods {
+		manifest.Methods[name] = function.Method{Write: m.Write, Access: function.AnyPlayer}
 	}
-	if manifest.Methods[function.MigrateMethod] = (function.Method{Write: true}); release != migratingRelease {
+	if manifest.Methods[function.MigrateMethod] = (function.Method{Write: true}); release != MigratingRelease {
 		delete(manifest.Methods, function.MigrateMethod)
 	}
 	return func(at *node.Node, done func(*call.Error)) {
@@ -77,23 +77,23 @@ func (p *plan) placesDeployment(release int) func(*node.Node, func(*call.Error))
 }
 
 // A plaza is one group of places, and all that its callers have learned of the order of its writes.
-type plaza struct {
-	*world
+type Plaza struct {
+	*World
 	call.Group
-	moves    []*move // by number, less one
+	Moves    []*Move // by number, less one
 	follows  map[trace][]trace
-	imported bool // an operator turns it back, so its writes have no one order
-	stamped  bool // all along, and by a time that is right
+	Imported bool // an operator turns it back, so its writes have no one order
+	Stamped  bool // all along, and by a time that is right
 }
 
 // A move is one write.
-type move struct {
+type Move struct {
 	call.Request
-	number   int
+	Number   int
 	keys     []string
 	ends     time.Duration // or zero
-	portable bool
-	causes   map[*move]bool // its session's past, when it began
+	Portable bool
+	causes   map[*Move]bool // its session's past, when it began
 	saved    bool
 	refused  bool // its caller was told that it was not applied
 	seen     bool
@@ -101,30 +101,30 @@ type move struct {
 
 // trace is what a move leaves under one key.
 type trace struct {
-	*move
+	*Move
 	key string
 }
 
 // A view is what one session may rely on.
 type view struct {
-	past     map[*move]bool // true of those that have surely run; the others have run by now if they ever do
+	past     map[*Move]bool // true of those that have surely run; the others have run by now if they ever do
 	replaced map[trace]bool
 }
 
-func newView() view { return view{map[*move]bool{}, map[trace]bool{}} }
+func newView() view { return view{map[*Move]bool{}, map[trace]bool{}} }
 
-func (v view) inherit(past map[*move]bool) {
+func (v view) inherit(past map[*Move]bool) {
 	for m, sure := range past {
 		v.past[m] = v.past[m] || sure
 	}
 }
 
-func (t *plaza) inOrder(past map[*move]bool) []*move {
-	return slices.SortedFunc(maps.Keys(past), func(a, b *move) int { return a.number - b.number })
+func (t *Plaza) inOrder(past map[*Move]bool) []*Move {
+	return slices.SortedFunc(maps.Keys(past), func(a, b *Move) int { return a.Number - b.Number })
 }
 
 // wrote takes in that a move has won its keys.
-func (t *plaza) wrote(v view, m *move) {
+func (t *Plaza) wrote(v view, m *Move) {
 	v.past[m] = true
 	for _, key := range m.keys {
 		t.holds(v, trace{m, key})
@@ -132,32 +132,32 @@ func (t *plaza) wrote(v view, m *move) {
 }
 
 // holds takes in that a key has a trace, in a state with all of a view's past.
-func (t *plaza) holds(v view, now trace) {
+func (t *Plaza) holds(v view, now trace) {
 	if v.replaced[now] {
-		t.failf("a session of %s finds write %d under %s, after it has seen that replaced or missing", t.Group, now.number, now.key)
+		t.Failf("a session of %s finds write %d under %s, after it has seen that replaced or missing", t.Group, now.Number, now.key)
 	}
 	for _, m := range t.inOrder(v.past) {
-		if old := (trace{m, now.key}); m != now.move && slices.Contains(m.keys, now.key) && !v.replaced[old] {
+		if old := (trace{m, now.key}); m != now.Move && slices.Contains(m.keys, now.key) && !v.replaced[old] {
 			v.replaced[old] = true
 			t.order(old, now, v.past[m])
 		}
 	}
 }
 
-func (t *plaza) order(earlier, later trace, sure bool) {
-	if t.imported || slices.Contains(t.follows[earlier], later) {
+func (t *Plaza) order(earlier, later trace, sure bool) {
+	if t.Imported || slices.Contains(t.follows[earlier], later) {
 		return
 	}
-	if t.stamped && sure && earlier.portable && later.portable && earlier.ID > later.ID {
-		t.failf("under %s of %s, write %d has replaced %d, whose ID is higher", later.key, t.Group, later.number, earlier.number)
+	if t.Stamped && sure && earlier.Portable && later.Portable && earlier.ID > later.ID {
+		t.Failf("under %s of %s, write %d has replaced %d, whose ID is higher", later.key, t.Group, later.Number, earlier.Number)
 	}
 	if t.precedes(later, earlier, map[trace]bool{}) {
-		t.failf("under %s of %s, writes %d and %d have each replaced the other", later.key, t.Group, later.number, earlier.number)
+		t.Failf("under %s of %s, writes %d and %d have each replaced the other", later.key, t.Group, later.Number, earlier.Number)
 	}
 	t.follows[earlier] = append(t.follows[earlier], later)
 }
 
-func (t *plaza) precedes(from, to trace, visited map[trace]bool) bool {
+func (t *Plaza) precedes(from, to trace, visited map[trace]bool) bool {
 	if from == to || visited[from] {
 		return from == to
 	}
@@ -165,19 +165,19 @@ func (t *plaza) precedes(from, to trace, visited map[trace]bool) bool {
 	return slices.ContainsFunc(t.follows[from], func(next trace) bool { return t.precedes(next, to, visited) })
 }
 
-func valuesOf(result []byte) map[string]int {
+func ValuesOf(result []byte) map[string]int {
 	var all struct{ Values map[string]int }
 	_ = json.Unmarshal(result, &all) // an error has no result
 	return all.Values
 }
 
 // saw takes in the result of a read.
-func (t *plaza) saw(v view, values map[string]int) {
+func (t *Plaza) saw(v view, values map[string]int) {
 	keys := slices.Sorted(maps.Keys(values))
 	for _, key := range keys {
-		m := t.moves[values[key]-1]
+		m := t.Moves[values[key]-1]
 		if m.seen = true; m.refused || !slices.Contains(m.keys, key) {
-			t.failf("%s shows write %d under %s, which was not applied", t.Group, m.number, key)
+			t.Failf("%s shows write %d under %s, which was not applied", t.Group, m.Number, key)
 		}
 		if !v.past[m] {
 			v.inherit(m.causes)
@@ -185,7 +185,7 @@ func (t *plaza) saw(v view, values map[string]int) {
 		}
 	}
 	for _, key := range keys {
-		t.holds(v, trace{t.moves[values[key]-1], key})
+		t.holds(v, trace{t.Moves[values[key]-1], key})
 	}
 	for _, m := range t.inOrder(v.past) {
 		for _, key := range m.keys {
@@ -197,17 +197,17 @@ func (t *plaza) saw(v view, values map[string]int) {
 }
 
 // lacks takes in that a key is absent, though a put of it is in a view's past.
-func (t *plaza) lacks(v view, put trace) {
+func (t *Plaza) lacks(v view, put trace) {
 	const slack = 15 * time.Second // more than an ID's date and a node's time are off
 	var cleared, ended bool
-	for _, m := range t.moves {
+	for _, m := range t.Moves {
 		if slices.Contains(m.keys, put.key) && !m.refused {
 			cleared = cleared || m.Method == "clear" && !v.replaced[trace{m, put.key}]
-			ended = ended || m.ends != 0 && (m.ends < t.now+slack || t.wrongClocks || t.clocksWereWrong)
+			ended = ended || m.ends != 0 && (m.ends < t.Now+slack || t.WrongClocks || t.clocksWereWrong)
 		}
 	}
-	if v.past[put.move] && !cleared && !ended {
-		t.failf("a session of %s misses write %d under %s", t.Group, put.number, put.key)
+	if v.past[put.Move] && !cleared && !ended {
+		t.Failf("a session of %s misses write %d under %s", t.Group, put.Number, put.key)
 	}
 	v.replaced[put] = v.replaced[put] || !ended
 }

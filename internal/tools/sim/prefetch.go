@@ -7,20 +7,20 @@ import (
 )
 
 // Slow is part of env.Prefetcher.
-func (p *process) Slow() bool { return p.readTime > 0 && p.chance(0.8) }
+func (p *Process) Slow() bool { return p.ReadTime > 0 && p.Chance(0.8) }
 
 // Prefetch is part of env.Prefetcher.
-func (p *process) Prefetch(read func(env.Reader), done func()) {
+func (p *Process) Prefetch(read func(env.Reader), done func()) {
 	p.mustBeInTurn()
-	p.stats["prefetches"]++
+	p.Stats["prefetches"]++
 	var reading sync.WaitGroup
-	if snapshot := p.Snapshot(); p.onGoroutines {
+	if snapshot := p.Snapshot(); p.OnGoroutines {
 		reading.Go(func() { read(snapshot) })
 	} else {
 		read(snapshot)
 	}
-	p.after(p.upTo(p.readTime), func() {
+	p.After(p.UpTo(p.ReadTime), func() {
 		reading.Wait()
-		p.post(done)
+		p.Post(done)
 	})
 }

@@ -17,9 +17,9 @@ import (
 )
 
 func init() {
-	functions["locker"] = native{level: call.Strict, methods: map[string]method{
-		"add":   {true, func(c *invocation) object { return object{"count": c.add("n", 1)} }},
-		"count": {false, func(c *invocation) object { return object{"count": c.count("n")} }},
+	Functions["locker"] = Native{Level: call.Strict, Methods: map[string]Method{
+		"add":   {true, func(c *Invocation) Object { return Object{"count": c.Add("n", 1)} }},
+		"count": {false, func(c *Invocation) Object { return Object{"count": c.Count("n")} }},
 	}}
 }
 
@@ -27,8 +27,8 @@ func init() {
 const restoreEvery = 3
 
 // A restoration takes the steps of a restore, while players go on calling and edges are out.
-type restoration struct {
-	*world
+type Restoration struct {
+	*World
 	steps   int
 	lockers []*locker
 	closed  bool // every group has stored the closure, and the step that reopens has yet to be asked for
@@ -43,80 +43,80 @@ type locker struct {
 }
 
 // playRestore demands that no call is served while the function is closed, and that every write which is saved from then on stays.
-func (w *world) playRestore() {
-	r := &restoration{world: w}
+func (w *World) playRestore() {
+	r := &Restoration{World: w}
 	code := function.Code{Module: "locker", Export: "locker"}
-	w.demand("deploy", func(at *node.Node, done func(*call.Error)) {
-		at.Deploy("locker", code, functions["locker"].manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
+	w.Demand("deploy", func(at *node.Node, done func(*call.Error)) {
+		at.Deploy("locker", code, Functions["locker"].Manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
 	})
 	backup := map[call.Level][]byte{}
 	for i, level := range []call.Level{call.Strict, call.Strict, call.Bounded, call.Causal} {
 		p := r.addLocker("old"+strconv.Itoa(i), level)
-		w.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(p.Group, level, done) })
-		backup[level] = w.saved(p.Group)
+		w.Demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(p.Group, level, done) })
+		backup[level] = w.Saved(p.Group)
 		r.play(p)
 	}
-	w.pass(w.upTo(3 * time.Second))
+	w.Pass(w.UpTo(3 * time.Second))
 
 	r.upset()
-	catchUp := r.keepOwnerBehind(pick(w.rand, r.lockers...))
-	barrier := r.step(service.RestoreStep{Close: []string{"locker"}})
+	catchUp := r.keepOwnerBehind(Pick(w.Rand, r.lockers...))
+	barrier := r.Step(service.RestoreStep{Close: []string{"locker"}})
 	r.holdAll(barrier, call.MaxHold)
 	r.closed = true
-	r.play(r.addLocker("gone", pick(w.rand, call.Strict, call.Causal))) // which only the backup has
-	w.after(w.upTo(2*time.Second), catchUp)
-	barrier = r.step(service.RestoreStep{})
+	r.play(r.addLocker("gone", Pick(w.Rand, call.Strict, call.Causal))) // which only the backup has
+	w.After(w.UpTo(2*time.Second), catchUp)
+	barrier = r.Step(service.RestoreStep{})
 	for _, p := range r.lockers {
-		w.pass(w.upTo(300 * time.Millisecond))
-		r.order("import", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(p.Group, backup[p.level], done) })
+		w.Pass(w.UpTo(300 * time.Millisecond))
+		r.Order("import", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(p.Group, backup[p.level], done) })
 	}
-	r.holdAll(r.step(service.RestoreStep{}), 0)
+	r.holdAll(r.Step(service.RestoreStep{}), 0)
 	r.closed = false
-	r.step(service.RestoreStep{Reopen: true})
+	r.Step(service.RestoreStep{Reopen: true})
 
-	w.pass(4 * time.Second)
+	w.Pass(4 * time.Second)
 	r.over = true
-	w.pass(4 * time.Second)
+	w.Pass(4 * time.Second)
 	for _, p := range r.lockers {
 		r.audit(p)
 	}
-	w.stats["restores"]++
+	w.Stats["restores"]++
 }
 
-func (r *restoration) addLocker(name string, level call.Level) *locker {
+func (r *Restoration) addLocker(name string, level call.Level) *locker {
 	p := &locker{Group: call.Group{Function: "locker", Name: name}, level: level}
 	r.lockers = append(r.lockers, p)
 	return p
 }
 
 // upset has some edges miss the news of the catalog, or everything, for a while.
-func (r *restoration) upset() {
-	edges := slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m.Kind != member.Edge })
+func (r *Restoration) upset() {
+	edges := slices.DeleteFunc(slices.Clone(r.Machines), func(m *Machine) bool { return m.Kind != member.Edge })
 	for _, m := range edges {
-		touches := func(from, to *machine) bool { return from == m || to == m }
-		fault := pick(r.rand, m.pause,
-			func() func() { return r.sever(&cut{blocks: touches}) },
-			func() func() { return r.sever(&cut{blocks: touches, only: kindsOf(wire.Changes)}) },
+		touches := func(from, to *Machine) bool { return from == m || to == m }
+		fault := Pick(r.Rand, m.Pause,
+			func() func() { return r.Sever(&Cut{Blocks: touches}) },
+			func() func() { return r.Sever(&Cut{Blocks: touches, Only: KindsOf(wire.Changes)}) },
 		)
-		if r.chance(0.6) {
-			r.after(r.upTo(20*time.Millisecond), func() { r.after(r.upTo(4*time.Second), fault()) })
+		if r.Chance(0.6) {
+			r.After(r.UpTo(20*time.Millisecond), func() { r.After(r.UpTo(4*time.Second), fault()) })
 		}
 	}
 }
 
 // keepOwnerBehind lets the edge that owns a group, if one does, work with its voters but hear no news of the catalog.
-func (r *restoration) keepOwnerBehind(p *locker) (catchUp func()) {
-	info, _ := r.inspect(pick(r.rand, r.machines...), &group{Group: p.Group})
-	return r.sever(&cut{only: kindsOf(wire.Changes, wire.Answer), blocks: func(_, to *machine) bool { return to.Name == info.Owner && to.Kind == member.Edge }})
+func (r *Restoration) keepOwnerBehind(p *locker) (catchUp func()) {
+	info, _ := r.Inspect(Pick(r.Rand, r.Machines...), &TrackedGroup{Group: p.Group})
+	return r.Sever(&Cut{Only: KindsOf(wire.Changes, wire.Answer), Blocks: func(_, to *Machine) bool { return to.Name == info.Owner && to.Kind == member.Edge }})
 }
 
-func (r *restoration) play(p *locker) {
-	req := call.Request{Group: p.Group, Method: pick(r.rand, "add", "count"), Argument: encode(argument{}), ID: r.timedID(0), Timeout: time.Second}
+func (r *Restoration) play(p *locker) {
+	req := call.Request{Group: p.Group, Method: Pick(r.Rand, "add", "count"), Argument: Encode(Argument{}), ID: r.TimedID(0), Timeout: time.Second}
 	sentWhileClosed, sentAfter := r.closed, r.closed || r.steps > 1
-	r.send(pick(r.rand, r.machines...), req, func(reply call.Reply) {
+	r.Send(Pick(r.Rand, r.Machines...), req, func(reply call.Reply) {
 		// A copy may show the state from before the restore, for as long as its level allows.
 		if reply.Err == nil && sentWhileClosed && r.closed && (req.Method == "add" || p.level == call.Strict) {
-			r.failf("%s ran %s of %s while its function was closed", reply.Node, req.Method, p.Group)
+			r.Failf("%s ran %s of %s while its function was closed", reply.Node, req.Method, p.Group)
 		}
 		switch {
 		case req.Method != "add":
@@ -127,37 +127,37 @@ func (r *restoration) play(p *locker) {
 		}
 	})
 	if !r.over {
-		r.after(r.upTo(60*time.Millisecond), func() { r.play(p) })
+		r.After(r.UpTo(60*time.Millisecond), func() { r.play(p) })
 	}
 }
 
-func (r *restoration) audit(p *locker) {
+func (r *Restoration) audit(p *locker) {
 	var result struct{ Count int64 }
-	last := call.Request{Group: p.Group, Method: "add", Argument: encode(argument{}), ID: r.timedID(0)}
-	r.await(progressWithin, func() string {
-		if reply := r.callAt(pick(r.rand, r.machines...), last); json.Unmarshal(reply.Result, &result) != nil {
+	last := call.Request{Group: p.Group, Method: "add", Argument: Encode(Argument{}), ID: r.TimedID(0)}
+	r.Await(ProgressWithin, func() string {
+		if reply := r.CallAt(Pick(r.Rand, r.Machines...), last); json.Unmarshal(reply.Result, &result) != nil {
 			return fmt.Sprintf("%s stays closed: %v", p.Group, reply.Err)
 		}
 		return ""
 	})
 	if adds := result.Count - 1; adds < p.saved || adds > p.saved+p.unknown {
-		r.failf("%s has %d adds, after %d that were saved and %d that may have been", p.Group, adds, p.saved, p.unknown)
+		r.Failf("%s has %d adds, after %d that were saved and %d that may have been", p.Group, adds, p.saved, p.unknown)
 	}
 }
 
-// order goes by a regional, since the edges may be out.
-func (r *restoration) order(what string, run func(*node.Node, func(*call.Error))) {
-	r.await(repairWithin, func() string {
-		if err := r.command(pick(r.rand, r.machines...).nearestRegional(), run); err != nil {
+// Order goes by a regional, since the edges may be out.
+func (r *Restoration) Order(what string, run func(*node.Node, func(*call.Error))) {
+	r.Await(RepairWithin, func() string {
+		if err := r.Command(Pick(r.Rand, r.Machines...).NearestRegional(), run); err != nil {
 			return fmt.Sprintf("%s fails: %v", what, err)
 		}
 		return ""
 	})
 }
 
-func (r *restoration) step(step service.RestoreStep) (barrier uint64) {
+func (r *Restoration) Step(step service.RestoreStep) (barrier uint64) {
 	step.Restore, step.Step = "a restore", r.steps+1
-	r.order("raise a barrier", func(n *node.Node, done func(*call.Error)) {
+	r.Order("raise a barrier", func(n *node.Node, done func(*call.Error)) {
 		step.After = n.Barrier()
 		n.RaiseBarrier(step, func(raised uint64, err *call.Error) {
 			barrier = raised
@@ -168,15 +168,15 @@ func (r *restoration) step(step service.RestoreStep) (barrier uint64) {
 	return barrier
 }
 
-func (r *restoration) holdAll(barrier uint64, d time.Duration) {
+func (r *Restoration) holdAll(barrier uint64, d time.Duration) {
 	for _, p := range r.lockers {
-		r.order("hold", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).HoldMessages(p.Group, d, done) })
+		r.Order("hold", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).HoldMessages(p.Group, d, done) })
 	}
 }
 
-// saved gives a group's archive as a restore would send it.
-func (w *world) saved(g call.Group) (data []byte) {
-	w.demand("export", func(n *node.Node, done func(*call.Error)) {
+// Saved gives a group's archive as a restore would send it.
+func (w *World) Saved(g call.Group) (data []byte) {
+	w.Demand("export", func(n *node.Node, done func(*call.Error)) {
 		n.Export(g, func(part []byte, err *call.Error) {
 			if archive, unread := state.ParseArchive(part); unread == nil {
 				archive.Exact = true

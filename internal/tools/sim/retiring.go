@@ -14,63 +14,63 @@ import (
 // SlipsFrom is the first of the seeds in which an operator's slips would retire sound disks. In half of them, replicas also lose their checksums.
 const SlipsFrom = 8 * TwoDisksFrom
 
-var slips = map[string]fault{"unmount": (*nemesis).unmount, "remove several": (*nemesis).removeSeveral, "lose checksums": (*nemesis).cutPowerAndChecksums}
+var slips = map[string]Fault{"unmount": (*Nemesis).unmount, "remove several": (*Nemesis).removeSeveral, "lose checksums": (*Nemesis).cutPowerAndChecksums}
 
-func (p plan) withSlips() plan {
-	p.faults = append(slices.DeleteFunc(p.faults, func(name string) bool { return name == "upgrade" || name == "drain" }), "unmount", "unmount", "remove several")
-	if p.players%2 == 0 { // damage on top of that could leave two replicas that differ, and no third
-		p.faults = append(slices.DeleteFunc(p.faults, func(name string) bool { return name == "damage" }), "lose checksums")
+func (p Plan) withSlips() Plan {
+	p.Faults = append(slices.DeleteFunc(p.Faults, func(name string) bool { return name == "upgrade" || name == "drain" }), "unmount", "unmount", "remove several")
+	if p.Players%2 == 0 { // damage on top of that could leave two replicas that differ, and no third
+		p.Faults = append(slices.DeleteFunc(p.Faults, func(name string) bool { return name == "damage" }), "lose checksums")
 	}
 	return p
 }
 
-func (n *nemesis) allowSlips() {
-	n.kit = maps.Clone(faults)
-	maps.Copy(n.kit, slips)
+func (n *Nemesis) allowSlips() {
+	n.Kit = maps.Clone(Faults)
+	maps.Copy(n.Kit, slips)
 }
 
-func removal(m *machine, loseGroups bool) func(*node.Node, func(*call.Error)) {
+func Removal(m *Machine, loseGroups bool) func(*node.Node, func(*call.Error)) {
 	return func(at *node.Node, done func(*call.Error)) { at.RemoveDead(m.Name, loseGroups, done) }
 }
 
-// startUnmounted starts a machine on an empty folder, and gives what starts it on its own disk again.
-func (m *machine) startUnmounted() (mount func()) {
-	m.crash()
-	own, wentBack := m.disk, m.wentBack
-	m.disk, m.wentBack = newDisk(), false
+// StartUnmounted starts a machine on an empty folder, and gives what starts it on its own disk again.
+func (m *Machine) StartUnmounted() (mount func()) {
+	m.Crash()
+	own, wentBack := m.Disk, m.WentBack
+	m.Disk, m.WentBack = NewDisk(), false
 	m.mayLoseDisk()
-	m.start()
+	m.Start()
 	return func() {
-		joined := m.process != nil && ask(m.process, (*node.Node).JoinedDisk) != 0
-		if m.crash(); !joined { // or its own disk would give way to the one that has taken its name
-			m.disk, m.wentBack = own, wentBack
+		joined := m.Process != nil && Ask(m.Process, (*node.Node).JoinedDisk) != 0
+		if m.Crash(); !joined { // or its own disk would give way to the one that has taken its name
+			m.Disk, m.WentBack = own, wentBack
 		}
-		m.start()
+		m.Start()
 	}
 }
 
 // mayLoseDisk is for a disk that the cluster may retire from now on.
-func (m *machine) mayLoseDisk() {
-	m.oldDisk = true
-	m.stats["disks lost"]++
-	m.records = append(m.records, history.Record{DiskLoss: &history.DiskLoss{Node: m.Name, Start: history.Time(m.now), End: history.Time(time.Hour)}})
+func (m *Machine) mayLoseDisk() {
+	m.OldDisk = true
+	m.Stats["disks lost"]++
+	m.Records = append(m.Records, history.Record{DiskLoss: &history.DiskLoss{Node: m.Name, Start: history.Time(m.Now), End: history.Time(time.Hour)}})
 }
 
 // several gives a machine and one or two more, of which the gate must keep enough.
-func (n *nemesis) several(m *machine) []*machine {
-	others := slices.DeleteFunc(slices.Clone(n.machines), func(other *machine) bool { return other == m })
-	n.rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return append(others[:1+n.rand.IntN(2)], m)
+func (n *Nemesis) several(m *Machine) []*Machine {
+	others := slices.DeleteFunc(slices.Clone(n.Machines), func(other *Machine) bool { return other == m })
+	n.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return append(others[:1+n.Rand.IntN(2)], m)
 }
 
-func (n *nemesis) unmount(m *machine) func() {
+func (n *Nemesis) unmount(m *Machine) func() {
 	if n.damaged != nil {
 		return nil
 	}
 	n.damaged = m
 	var mounts []func()
 	for _, m := range n.several(m) {
-		mounts = append(mounts, m.startUnmounted())
+		mounts = append(mounts, m.StartUnmounted())
 	}
 	return func() {
 		for _, mount := range mounts {
@@ -80,26 +80,26 @@ func (n *nemesis) unmount(m *machine) func() {
 }
 
 // removeSeveral asks for plain removals of edges that are cut off.
-func (n *nemesis) removeSeveral(m *machine) func() {
+func (n *Nemesis) removeSeveral(m *Machine) func() {
 	if n.damaged != nil {
 		return nil
 	}
-	n.damaged, n.removed = m, slices.DeleteFunc(n.several(m), func(m *machine) bool { return m.Kind != member.Edge })
+	n.damaged, n.removed = m, slices.DeleteFunc(n.several(m), func(m *Machine) bool { return m.Kind != member.Edge })
 	for _, m := range n.removed {
 		m.mayLoseDisk()
-		n.anywhere("remove "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Removed, done) })
+		n.Anywhere("remove "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Removed, done) })
 	}
-	return n.cutOff(func(from, to *machine) bool {
+	return n.cutOff(func(from, to *Machine) bool {
 		return slices.Contains(n.removed, from) || slices.Contains(n.removed, to)
 	})
 }
 
 // takeBack reinstates those, once no removal can still be under way.
-func (n *nemesis) takeBack() {
+func (n *Nemesis) takeBack() {
 	if len(n.removed) > 0 {
-		n.pass(3 * call.DefaultTimeout)
+		n.Pass(3 * call.DefaultTimeout)
 	}
 	for _, m := range n.removed {
-		n.demand("reinstating "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Active, done) })
+		n.Demand("reinstating "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Active, done) })
 	}
 }

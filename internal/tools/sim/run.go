@@ -37,18 +37,18 @@ type Result struct {
 
 // What a healed cluster is allowed.
 const (
-	failOverWithin = 6 * time.Second // with one node still failing
-	progressWithin = 20 * time.Second
-	convergeWithin = 30 * time.Second
-	repairWithin   = 40 * time.Second
+	FailOverWithin = 6 * time.Second // with one node still failing
+	ProgressWithin = 20 * time.Second
+	ConvergeWithin = 30 * time.Second
+	RepairWithin   = 40 * time.Second
 )
 
 // Run plays one seed. If trace isn't nil, it gets a line for all that happens.
-func Run(seed uint64, trace io.Writer) Result { return runOn(seed, trace, false) }
+func Run(seed uint64, trace io.Writer) Result { return RunOn(seed, trace, false) }
 
-func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
+func RunOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	p := drawPlan(rng)
+	p := DrawPlan(rng)
 	switch {
 	case seed >= ClocksFrom:
 		p = planWrongClocks(rng)
@@ -69,37 +69,37 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	case seed >= TwoDisksFrom:
 		p = p.withTwoBadDisks(rng)
 	}
-	p.lanes = lanesOf(seed)
-	w := newWorld(p, rng, trace)
-	w.onGoroutines, w.watchesLanes = goroutines, seed%watchedEvery == 0 && !goroutines
-	w.tracef("world", "plan: %+v", w.plan)
-	failure := w.try(func() {
-		if w.found(); seed >= ClocksFrom {
+	p.Lanes = LanesOf(seed)
+	w := NewWorld(p, rng, trace)
+	w.OnGoroutines, w.watchesLanes = goroutines, seed%watchedEvery == 0 && !goroutines
+	w.Tracef("world", "plan: %+v", w.Plan)
+	failure := w.Try(func() {
+		if w.Found(); seed >= ClocksFrom {
 			w.upsetClocks()
 			return
 		} else if w.recovers {
 			w.playRecoveries()
 			return
 		}
-		for _, kind := range w.kinds {
+		for _, kind := range w.Kinds {
 			release := 0
 			if seed%3 == 0 {
 				release = 3
 			}
-			w.addGroupAt(release, seed%4 == 1, kind.function, kind.level)
+			w.addGroupAt(release, seed%4 == 1, kind.Function, kind.Level)
 		}
-		if seed%5 < 2 && slices.ContainsFunc(w.kinds, func(k groupKind) bool { return k.level == call.Causal }) {
-			w.slowRadio()
+		if seed%5 < 2 && slices.ContainsFunc(w.Kinds, func(k GroupKind) bool { return k.Level == call.Causal }) {
+			w.SlowRadio()
 		}
 		if w.twoBadDisks {
 			w.placeOnFive()
 		}
-		var feeds *follower
+		var feeds *Follower
 		var traders *trade
 		if w.trades {
-			traders = w.follow().openTrade()
-		} else if w.fed {
-			feeds = w.follow()
+			traders = w.Follow().openTrade()
+		} else if w.Fed {
+			feeds = w.Follow()
 			feeds.meddle()
 		}
 		if w.otherLevels && seed%3 == 1 {
@@ -110,18 +110,18 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			visitors = w.openPlaces(feeds)
 		}
 		checkTime := w.watchTime()
-		w.nemesis.begin(w)
-		w.nemesis.allowSlips()
+		w.Nemesis.Begin(w)
+		w.Nemesis.allowSlips()
 		if w.visited {
 			visitors.begin()
 		}
-		for range w.players {
-			w.newClient(pick(rng, w.machines...)).play()
+		for range w.Players {
+			w.NewClient(Pick(rng, w.Machines...)).Play()
 		}
-		w.within(time.Hour, func() bool { return w.now >= w.nemesis.until })
+		w.Within(time.Hour, func() bool { return w.Now >= w.Nemesis.Until })
 		checkTime()
-		w.nemesis.heal()
-		w.nemesis.takeBack()
+		w.Nemesis.Heal()
+		w.Nemesis.takeBack()
 		if w.answerDoubts(); w.trades {
 			traders.mend()
 		}
@@ -129,33 +129,33 @@ func runOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			w.judgeFirstReads()
 		}
 		for _, name := range w.outages {
-			w.serveThrough(name, pick(rng, w.machines...))
+			w.serveThrough(name, Pick(rng, w.Machines...))
 		}
 		var plazas []call.Group
-		if w.conclude(); w.visited {
+		if w.Conclude(); w.visited {
 			plazas = visitors.conclude()
 		}
 		switch {
 		case w.trades:
 			traders.settle()
-			traders.catchUp(doomedTrader)
-		case w.fed:
-			feeds.catchUp(plazas...)
+			traders.CatchUp(doomedTrader)
+		case w.Fed:
+			feeds.CatchUp(plazas...)
 		case seed%lotteryEvery == 0:
-			w.playLottery(pick(rng, w.machines...), pick(rng, w.machines...))
-		case seed%lifespansEvery == 1 && !w.wrongClocks:
-			w.playLifespans()
-		case seed%restoreEvery == 2 && w.machines[0].disk.format() >= version.Fourth:
+			w.PlayLottery(Pick(rng, w.Machines...), Pick(rng, w.Machines...))
+		case seed%lifespansEvery == 1 && !w.WrongClocks:
+			w.PlayLifespans()
+		case seed%restoreEvery == 2 && w.Machines[0].Disk.Format() >= version.Fourth:
 			w.playRestore()
 		case seed%ladderEvery == 0:
 			w.playLadder()
 		}
 	})
-	return Result{Seed: seed, Failure: failure, Simulated: w.now - w.skipped, Stats: w.stats, Digest: w.digest}
+	return Result{Seed: seed, Failure: failure, Simulated: w.Now - w.skipped, Stats: w.Stats, Digest: w.digest}
 }
 
-// try gives the failure that ends a story, be it a node's panic.
-func (w *world) try(story func()) (failed string) {
+// Try gives the failure that ends a story, be it a node's panic.
+func (w *World) Try(story func()) (failed string) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -165,99 +165,99 @@ func (w *world) try(story func()) (failed string) {
 		default:
 			failed = fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())
 		}
-		w.tracef("world", "FAILS: %s", failed)
+		w.Tracef("world", "FAILS: %s", failed)
 	}()
 	story()
 	return ""
 }
 
-// found starts the cluster, and deploys the functions that its plan needs.
-func (w *world) found() {
-	for _, m := range w.machines {
-		if w.wrongClocks {
-			m.rate = pick(w.rand, 0.99, 1.01, 0.99+0.02*w.rand.Float64())
-			w.setClock(m, pick(w.rand, 0, w.drawSkew()))
+// Found starts the cluster, and deploys the functions that its plan needs.
+func (w *World) Found() {
+	for _, m := range w.Machines {
+		if w.WrongClocks {
+			m.Rate = Pick(w.Rand, 0.99, 1.01, 0.99+0.02*w.Rand.Float64())
+			w.SetClock(m, Pick(w.Rand, 0, w.DrawSkew()))
 		}
-		m.boot(m.Name == w.seeds[0].Name)
+		m.Boot(m.Name == w.Seeds[0].Name)
 	}
-	w.await(progressWithin, w.weakness)
+	w.Await(ProgressWithin, w.Weakness)
 }
 
-func deployment(name string, release int) func(*node.Node, func(*call.Error)) {
-	return new(plan).deployment(name, release)
+func Deployment(name string, release int) func(*node.Node, func(*call.Error)) {
+	return new(Plan).Deployment(name, release)
 }
 
-func (p *plan) deployment(name string, release int) func(*node.Node, func(*call.Error)) {
+func (p *Plan) Deployment(name string, release int) func(*node.Node, func(*call.Error)) {
 	return func(at *node.Node, done func(*call.Error)) {
 		code := function.Code{Module: "release" + strconv.Itoa(release), Export: exportOf(name, release)}
-		manifest := functions[code.Export].manifest()
+		manifest := Functions[code.Export].Manifest()
 		if _, hooked := manifest.Methods[function.MigrateMethod]; hooked { // no such code can be rolled back to, so it is built anew
 			code.Module += fmt.Sprint(" of ", at.Time().UnixMicro())
 		}
-		manifest.Feed, manifest.FeedReaders = p.fed, p.feedReaders
+		manifest.Feed, manifest.FeedReaders = p.Fed, p.FeedReaders
 		at.Deploy(name, code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}
 }
 
-// command runs an operator's command at a node, and the world until it ends.
-func (w *world) command(at *machine, run func(*node.Node, func(*call.Error))) *call.Error {
-	return outcome(w, func(done func(*call.Error)) { at.operate(run, done) })
+// Command runs an operator's command at a node, and the world until it ends.
+func (w *World) Command(at *Machine, run func(*node.Node, func(*call.Error))) *call.Error {
+	return Outcome(w, func(done func(*call.Error)) { at.Operate(run, done) })
 }
 
-// demand repeats a command until it works.
-func (w *world) demand(what string, run func(*node.Node, func(*call.Error))) {
-	w.await(progressWithin, func() string {
-		if err := w.command(pick(w.rand, w.machines...), run); err != nil {
+// Demand repeats a command until it works.
+func (w *World) Demand(what string, run func(*node.Node, func(*call.Error))) {
+	w.Await(ProgressWithin, func() string {
+		if err := w.Command(Pick(w.Rand, w.Machines...), run); err != nil {
 			return fmt.Sprintf("%s fails: %v", what, err)
 		}
 		return ""
 	})
 }
 
-// addGroup leaves a group to be born by its first call, if its level allows that.
-func (w *world) addGroup(function string, level call.Level) *group {
+// AddGroup leaves a group to be born by its first call, if its level allows that.
+func (w *World) AddGroup(function string, level call.Level) *TrackedGroup {
 	return w.addGroupAt(0, false, function, level)
 }
 
 // addGroupAt is addGroup for a function that begins with the given release. The name is minted if that is wanted and the level allows.
-func (w *world) addGroupAt(release int, minted bool, function string, level call.Level) *group {
-	if len(w.groupsOf(function)) == 0 {
-		w.demand("deploy", w.deployment(function, release))
+func (w *World) addGroupAt(release int, minted bool, function string, level call.Level) *TrackedGroup {
+	if len(w.GroupsOf(function)) == 0 {
+		w.Demand("deploy", w.Deployment(function, release))
 	}
-	name := "g" + strconv.Itoa(len(w.groups))
-	if minted && level == functions[function].level {
-		name = w.mint(pick(w.rand, w.machines...), function)
+	name := "g" + strconv.Itoa(len(w.Groups))
+	if minted && level == Functions[function].Level {
+		name = w.Mint(Pick(w.Rand, w.Machines...), function)
 	}
-	return w.addNamed(call.Group{Function: function, Name: name}, level)
+	return w.AddNamed(call.Group{Function: function, Name: name}, level)
 }
 
-func (w *world) addNamed(name call.Group, level call.Level) *group {
-	g := &group{Group: name, level: level}
-	if level != functions[name.Function].level {
-		w.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g.Group, level, done) })
+func (w *World) AddNamed(name call.Group, level call.Level) *TrackedGroup {
+	g := &TrackedGroup{Group: name, Level: level}
+	if level != Functions[name.Function].Level {
+		w.Demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(g.Group, level, done) })
 	}
-	w.groups = append(w.groups, g)
-	w.records = append(w.records, history.Record{Group: &history.Group{Name: g.String(), Level: level}})
+	w.Groups = append(w.Groups, g)
+	w.Records = append(w.Records, history.Record{Group: &history.Group{Name: g.String(), Level: level}})
 	return g
 }
 
-// weakness names something that keeps the cluster from being whole.
-func (w *world) weakness() string {
+// Weakness names something that keeps the cluster from being whole.
+func (w *World) Weakness() string {
 	var members []member.Member
 	var catalog uint64
-	for _, m := range w.machines {
-		if m.process == nil {
+	for _, m := range w.Machines {
+		if m.Process == nil {
 			return m.Name + " is down"
 		}
-		status := ask(m.process, (*node.Node).Status)
+		status := Ask(m.Process, (*node.Node).Status)
 		if !status.Ready || status.Isolated || status.UnderStrength > 0 || status.Remnants > 0 || len(status.Awaiting) > 0 {
 			return fmt.Sprintf("%s has status %+v", m.Name, status)
 		}
-		known := ask(m.process, (*node.Node).Members)
+		known := Ask(m.Process, (*node.Node).Members)
 		if slices.ContainsFunc(known, func(k member.Member) bool { return k.Name == m.Name && k.Standing == member.Removed }) {
 			continue // it hears no news, and status asks nothing of it
 		}
-		if len(known) != len(w.machines) || members != nil && !reflect.DeepEqual(known, members) {
+		if len(known) != len(w.Machines) || members != nil && !reflect.DeepEqual(known, members) {
 			return fmt.Sprintf("%s knows the members as %+v, but another as %+v", m.Name, known, members)
 		}
 		if catalog = cmp.Or(catalog, status.Catalog); status.Catalog != catalog {
@@ -269,71 +269,71 @@ func (w *world) weakness() string {
 }
 
 // serveThrough demands that, while one node goes on failing, the others serve every group.
-func (w *world) serveThrough(fault string, failing *machine) {
+func (w *World) serveThrough(fault string, failing *Machine) {
 	// A node that has restarted, or a group that has lost a disk, needs to hear from the failing node first.
-	if w.stats["crashes"] > 0 || w.stats["disks lost"] > 0 {
-		w.pass(time.Second)
-		for _, g := range w.groups {
-			w.await(repairWithin, func() string { return w.misplacement(g) })
+	if w.Stats["crashes"] > 0 || w.Stats["disks lost"] > 0 {
+		w.Pass(time.Second)
+		for _, g := range w.Groups {
+			w.Await(RepairWithin, func() string { return w.Misplacement(g) })
 		}
-		w.await(repairWithin, w.weakness)
+		w.Await(RepairWithin, w.Weakness)
 	}
-	w.tracef("world", "OUTAGE: %s at %s", fault, failing.Name)
-	end := faults[fault](&w.nemesis, failing)
-	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == failing || m == w.nemesis.drained })
-	for _, g := range w.groups {
+	w.Tracef("world", "OUTAGE: %s at %s", fault, failing.Name)
+	end := Faults[fault](&w.Nemesis, failing)
+	others := slices.DeleteFunc(slices.Clone(w.Machines), func(m *Machine) bool { return m == failing || m == w.Nemesis.Drained })
+	for _, g := range w.Groups {
 		for _, write := range []bool{true, false} {
-			c := w.stranger()
-			c.must(c.invent(g, write), pick(w.rand, others...), failOverWithin)
+			c := w.Stranger()
+			c.Must(c.Invent(g, write), Pick(w.Rand, others...), FailOverWithin)
 		}
 	}
-	w.pass(w.outageLingers)
-	w.tracef("world", "END of the outage")
+	w.Pass(w.outageLingers)
+	w.Tracef("world", "END of the outage")
 	end()
 }
 
-// conclude holds a healed cluster to all its promises.
-func (w *world) conclude() {
-	drained := w.nemesis.drained
+// Conclude holds a healed cluster to all its promises.
+func (w *World) Conclude() {
+	drained := w.Nemesis.Drained
 	if w.clocksWereWrong { // a removed node is told no time
-		w.returnToClocks(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == drained }))
+		w.returnToClocks(slices.DeleteFunc(slices.Clone(w.Machines), func(m *Machine) bool { return m == drained }))
 	}
 	if w.trades {
-		w.await(settledWithin, w.post.asleep)
+		w.Await(settledWithin, w.Post.Asleep)
 	} else {
-		w.await(progressWithin, w.post.asleep)
+		w.Await(ProgressWithin, w.Post.Asleep)
 	}
 	if drained != nil {
-		w.demand("reinstating "+drained.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(drained.Name, member.Active, done) })
+		w.Demand("reinstating "+drained.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(drained.Name, member.Active, done) })
 		if w.clocksWereWrong {
-			w.returnToClocks(w.machines)
+			w.returnToClocks(w.Machines)
 		}
 	}
-	for _, g := range w.groups {
-		c := pick(w.rand, w.clients...)
-		c.mustSave(c.invent(g, true))
+	for _, g := range w.Groups {
+		c := Pick(w.Rand, w.Clients...)
+		c.MustSave(c.Invent(g, true))
 	}
-	w.await(repairWithin, w.weakness)
+	w.Await(RepairWithin, w.Weakness)
 	w.serveEveryClient()
 	w.awaitAudit()
-	for _, g := range w.groups {
-		w.await(repairWithin, func() string { return w.misplacement(g) })
+	for _, g := range w.Groups {
+		w.Await(RepairWithin, func() string { return w.Misplacement(g) })
 	}
 
-	for _, g := range w.groups {
-		if entry := pick(w.rand, w.machines...); g.level == call.Causal && w.policy != placement.Regional && entry != w.nemesis.drained {
-			w.mustServeLocally(g, entry)
+	for _, g := range w.Groups {
+		if entry := Pick(w.Rand, w.Machines...); g.Level == call.Causal && w.Policy != placement.Regional && entry != w.Nemesis.Drained {
+			w.MustServeLocally(g, entry)
 		}
 	}
 
 	// Most runs have converged long before they must, so the wait is spent only on those that seem not to have.
-	lastWrite := w.now
-	for _, wait := range []time.Duration{100 * time.Millisecond, 3 * time.Second, convergeWithin} {
-		w.pass(max(lastWrite+wait-w.now, 0))
+	lastWrite := w.Now
+	for _, wait := range []time.Duration{100 * time.Millisecond, 3 * time.Second, ConvergeWithin} {
+		w.Pass(max(lastWrite+wait-w.Now, 0))
 		// A run with feeds goes on and is judged again, so no read is final while a write may yet be answered.
-		early := w.fed && w.openWrites > 0 && wait < convergeWithin
-		finals := w.finalReads()
-		report := w.judge()
+		early := w.Fed && w.openWrites > 0 && wait < ConvergeWithin
+		finals := w.FinalReads()
+		report := w.Judge()
 		if report.Passed() && !early {
 			w.tally(report)
 			return
@@ -342,72 +342,72 @@ func (w *world) conclude() {
 			op.Final = false
 		}
 		if report.Passed() {
-			w.stats["final reads beside a write"]++
-		} else if rule := report.Findings[0].Rule; wait == convergeWithin || rule == check.CausalOrder || rule == check.Linearizable {
-			w.failf("%s", report.Findings[0])
+			w.Stats["final reads beside a write"]++
+		} else if rule := report.Findings[0].Rule; wait == ConvergeWithin || rule == check.CausalOrder || rule == check.Linearizable {
+			w.Failf("%s", report.Findings[0])
 		}
 	}
 }
 
-// mustServeLocally demands that an entry which keeps being called comes to answer by itself, and that little is copied for it.
-func (w *world) mustServeLocally(g *group, entry *machine) {
+// MustServeLocally demands that an entry which keeps being called comes to answer by itself, and that little is copied for it.
+func (w *World) MustServeLocally(g *TrackedGroup, entry *Machine) {
 	copied := func() (bytes int64) {
-		for _, m := range w.machines {
-			if m.process != nil {
-				bytes += int64(ask(m.process, (*node.Node).Status).Counters.BytesCopied)
+		for _, m := range w.Machines {
+			if m.Process != nil {
+				bytes += int64(Ask(m.Process, (*node.Node).Status).Counters.BytesCopied)
 			}
 		}
 		return bytes
 	}
 	before := copied()
-	w.await(failOverWithin, func() string {
-		c := w.stranger()
-		if op := c.must(c.invent(g, false), entry, progressWithin); op.Node != entry.Name {
+	w.Await(FailOverWithin, func() string {
+		c := w.Stranger()
+		if op := c.Must(c.Invent(g, false), entry, ProgressWithin); op.Node != entry.Name {
 			return fmt.Sprintf("reads of %s at %s still run at %s", g.Group, entry.Name, op.Node)
 		}
 		return ""
 	})
 	// Other copies and voters may still be catching up.
 	const recordBytes = 200
-	size := int64(len(w.groups)*w.keys*w.valueBytes + w.serial*recordBytes + 64<<10)
-	if spent := copied() - before; spent > 2*size*int64(len(w.machines)) {
-		w.failf("%d bytes were copied while %s got a copy of %s", spent, entry.Name, g.Group)
+	size := int64(len(w.Groups)*w.Keys*w.ValueBytes + w.Serial*recordBytes + 64<<10)
+	if spent := copied() - before; spent > 2*size*int64(len(w.Machines)) {
+		w.Failf("%d bytes were copied while %s got a copy of %s", spent, entry.Name, g.Group)
 	}
 }
 
-// judge checks the history so far. Attempts still in flight count as unanswered.
-func (w *world) judge() check.Report {
-	return check.Records(context.Background(), append(w.functionRecords(), w.records...), check.Options{MinAnswered: -1})
+// Judge checks the history so far. Attempts still in flight count as unanswered.
+func (w *World) Judge() check.Report {
+	return check.Records(context.Background(), append(w.functionRecords(), w.Records...), check.Options{MinAnswered: -1})
 }
 
-// must makes a call until it gets an answer which needs no retry.
-func (c *client) must(r *request, entry *machine, limit time.Duration) (op *history.Op) {
-	c.await(limit, func() string {
-		reply := outcome(c.world, func(then func(call.Reply)) { op = c.attempt(r, entry, 2*time.Second, then) })
-		if reply.Saved == call.SavedLocal || !isFinal(reply) {
-			return fmt.Sprintf("%s of %s at %s gets error %v, saved=%d", r.method, r.Group, op.Entry, reply.Err, reply.Saved)
+// Must makes a call until it gets an answer which needs no retry.
+func (c *Client) Must(r *Request, entry *Machine, limit time.Duration) (op *history.Op) {
+	c.Await(limit, func() string {
+		reply := Outcome(c.World, func(then func(call.Reply)) { op = c.Attempt(r, entry, 2*time.Second, then) })
+		if reply.Saved == call.SavedLocal || !IsFinal(reply) {
+			return fmt.Sprintf("%s of %s at %s gets error %v, saved=%d", r.Method, r.Group, op.Entry, reply.Err, reply.Saved)
 		}
 		return ""
 	})
 	return op
 }
 
-func (c *client) mustSave(r *request) { c.must(r, pick(c.rand, c.machines...), progressWithin) }
+func (c *Client) MustSave(r *Request) { c.Must(r, Pick(c.Rand, c.Machines...), ProgressWithin) }
 
 // serveEveryClient demands that no token has become one that is refused for ever.
-func (w *world) serveEveryClient() {
-	for _, c := range w.clients {
-		for _, g := range w.groups {
-			if entry := pick(w.rand, w.machines...); g.level == call.Causal {
-				c.must(c.invent(g, false), entry, progressWithin)
+func (w *World) serveEveryClient() {
+	for _, c := range w.Clients {
+		for _, g := range w.Groups {
+			if entry := Pick(w.Rand, w.Machines...); g.Level == call.Causal {
+				c.Must(c.Invent(g, false), entry, ProgressWithin)
 			}
 		}
 	}
 }
 
-// misplacement says what is wrong with where a group is.
-func (w *world) misplacement(g *group) string {
-	info, err := w.inspect(pick(w.rand, w.machines...), g)
+// Misplacement says what is wrong with where a group is.
+func (w *World) Misplacement(g *TrackedGroup) string {
+	info, err := w.Inspect(Pick(w.Rand, w.Machines...), g)
 	if err != nil && err.Code == call.NotFound && len(g.tokens) == 0 {
 		return "" // no call has reached it yet
 	} else if err != nil {
@@ -415,18 +415,18 @@ func (w *world) misplacement(g *group) string {
 	}
 	domains, crowded, regional := map[string]int{}, false, false
 	for _, name := range info.Replicas {
-		m := w.byName[name]
+		m := w.ByName[name]
 		domains[m.Domain]++
 		crowded, regional = crowded || domains[m.Domain] > len(info.Replicas)/2, regional || m.Kind == member.Regional
 	}
-	if len(domains) < 3 || crowded || len(slices.Compact(slices.Sorted(slices.Values(info.Replicas)))) < len(info.Replicas) || !regional || !slices.Contains(info.Replicas, info.Owner) || info.Consistency != g.level {
+	if len(domains) < 3 || crowded || len(slices.Compact(slices.Sorted(slices.Values(info.Replicas)))) < len(info.Replicas) || !regional || !slices.Contains(info.Replicas, info.Owner) || info.Consistency != g.Level {
 		return fmt.Sprintf("%s is placed badly: %+v", g.Group, info)
 	}
-	return cmp.Or(w.needlessVoter(g, info.Replicas), w.staleDirectory(g, info.Replicas))
+	return cmp.Or(w.NeedlessVoter(g, info.Replicas), w.StaleDirectory(g, info.Replicas))
 }
 
-func (w *world) inspect(at *machine, g *group) (info service.GroupInfo, err *call.Error) {
-	err = w.command(at, func(n *node.Node, done func(*call.Error)) {
+func (w *World) Inspect(at *Machine, g *TrackedGroup) (info service.GroupInfo, err *call.Error) {
+	err = w.Command(at, func(n *node.Node, done func(*call.Error)) {
 		n.Inspect(g.Group, func(got service.GroupInfo, err *call.Error) {
 			info = got
 			done(err)
@@ -435,39 +435,39 @@ func (w *world) inspect(at *machine, g *group) (info service.GroupInfo, err *cal
 	return info, err
 }
 
-// finalReads reads every group whole and with no token: a causal one at every node, since each may be a site.
-func (w *world) finalReads() (ops []*history.Op) {
-	for _, g := range w.groups {
-		entries := w.machines
-		if g.level == call.Strict {
-			entries = []*machine{pick(w.rand, w.machines...)}
+// FinalReads reads every group whole and with no token: a causal one at every node, since each may be a site.
+func (w *World) FinalReads() (ops []*history.Op) {
+	for _, g := range w.Groups {
+		entries := w.Machines
+		if g.Level == call.Strict {
+			entries = []*Machine{Pick(w.Rand, w.Machines...)}
 		}
 		for _, entry := range entries {
-			r := &request{group: g, method: functions[g.Function].whole, arg: argument{Limit: 1000}}
-			op := w.stranger().must(r, entry, progressWithin)
+			r := &Request{TrackedGroup: g, Method: Functions[g.Function].Whole, Arg: Argument{Limit: 1000}}
+			op := w.Stranger().Must(r, entry, ProgressWithin)
 			op.Final, ops = true, append(ops, op)
 		}
 	}
 	return ops
 }
 
-func (w *world) tally(report check.Report) {
+func (w *World) tally(report check.Report) {
 	for level := call.Strict; level <= call.Causal; level++ {
-		w.stats[level.String()+" requests"] += report.Level(level).Requests
-		w.stats[level.String()+" answered"] += report.Level(level).Answered
+		w.Stats[level.String()+" requests"] += report.Level(level).Requests
+		w.Stats[level.String()+" answered"] += report.Level(level).Answered
 	}
-	for _, m := range w.machines {
+	for _, m := range w.Machines {
 		m.tallyProcess()
 	}
 }
 
 // tallyProcess adds what a process has counted to the run's stats, as it ends.
-func (m *machine) tallyProcess() {
-	if m.process == nil || m.process.node == nil {
+func (m *Machine) tallyProcess() {
+	if m.Process == nil || m.Process.Node == nil {
 		return
 	}
-	counters := ask(m.process, (*node.Node).Status).Counters
+	counters := Ask(m.Process, (*node.Node).Status).Counters
 	for name, n := range map[string]uint64{"moves": counters.Moves, "takeovers": counters.Takeovers, "repairs": counters.Repairs, "evictions": counters.Evictions} {
-		m.stats[name] += int64(n)
+		m.Stats[name] += int64(n)
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 // runner is a function.Runner for the native functions of functions.go. A module's name is its release: all hold the same code.
 type runner struct {
-	*process
+	*Process
 	loaded map[string]bool
 }
 
@@ -24,13 +24,13 @@ func (r *runner) Loaded(module string) bool { return r.loaded[module] }
 
 func (r *runner) Load(module string, done func(error)) {
 	r.mustBeInTurn()
-	r.after(between(r.rand, time.Millisecond, r.loadTime), func() {
-		r.post(func() {
-			if r.cantLoad {
+	r.After(Between(r.Rand, time.Millisecond, r.LoadTime), func() {
+		r.Post(func() {
+			if r.CantLoad {
 				done(errors.New("no space left on device"))
 				return
 			}
-			if r.chance(r.net.drop) {
+			if r.Chance(r.Net.drop) {
 				done(errors.New("the module could not be fetched"))
 				return
 			}
@@ -41,60 +41,60 @@ func (r *runner) Load(module string, done func(error)) {
 }
 
 func (r *runner) Try(inv *function.Invocation) (function.Outcome, bool) {
-	return r.try(inv, r.chance(r.slowCalls))
+	return r.try(inv, r.Chance(r.SlowCalls))
 }
 
 func (r *runner) try(inv *function.Invocation, slow bool) (function.Outcome, bool) {
 	r.mustBeInTurn()
 	if slow {
 		if inv.MayStepAside && inv.Seed%2 == 0 {
-			inv.Aside = r.slowTime
+			inv.Aside = r.SlowTime
 		}
 		return function.Outcome{}, false
 	}
-	r.work(r.cpu.costOf(inv))
+	r.work(r.Cpu.costOf(inv))
 	return r.run(inv), true
 }
 
 func (r *runner) Run(inv *function.Invocation, done func(function.Outcome)) {
 	r.mustBeInTurn()
-	r.stats["slow calls"]++
-	r.after(between(r.rand, r.slowTime/8, r.slowTime), func() {
+	r.Stats["slow calls"]++
+	r.After(Between(r.Rand, r.SlowTime/8, r.SlowTime), func() {
 		if r.alive() {
 			outcome := r.run(inv)
-			r.post(func() { done(outcome) })
+			r.Post(func() { done(outcome) })
 		}
 	})
 }
 
 func (r *runner) run(inv *function.Invocation) function.Outcome {
 	if !r.loaded[inv.Code.Module] {
-		r.failf("%s ran module %q before loading it", r.Name, inv.Code.Module)
+		r.Failf("%s ran module %q before loading it", r.Name, inv.Code.Module)
 	}
-	m, ok := functions[inv.Code.Export].methods[inv.Method]
-	if !ok || m.write != inv.Write {
-		r.failf("%s ran %s of %s with write=%v", r.Name, inv.Method, inv.Code.Export, inv.Write)
+	m, ok := Functions[inv.Code.Export].Methods[inv.Method]
+	if !ok || m.Write != inv.Write {
+		r.Failf("%s ran %s of %s with write=%v", r.Name, inv.Method, inv.Code.Export, inv.Write)
 	}
 	keys := &readState{State: inv.State}
-	c := &invocation{Invocation: inv, world: r.world, State: keys}
-	if err := json.Unmarshal(inv.Argument, &c.arg); err != nil {
-		r.failf("%s ran %s with argument %q: %v", r.Name, inv.Method, inv.Argument, err)
+	c := &Invocation{Invocation: inv, World: r.World, State: keys}
+	if err := json.Unmarshal(inv.Argument, &c.Arg); err != nil {
+		r.Failf("%s ran %s with argument %q: %v", r.Name, inv.Method, inv.Argument, err)
 	}
-	result := m.run(c)
+	result := m.Run(c)
 	if result != nil {
 		c.tag(result)
 	}
-	r.tracef(r.Name, "runs %s %s %.80s: %.80s", inv.Group, inv.Method, inv.Argument, encode(result))
-	if c.overruns {
+	r.Tracef(r.Name, "runs %s %s %.80s: %.80s", inv.Group, inv.Method, inv.Argument, Encode(result))
+	if c.Overruns {
 		return function.Outcome{Err: call.Errorf(call.Overloaded, "it ran for too long"), Overran: true}
 	}
 	if result == nil {
-		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused%s", c.reason), Observed: c.observed}
+		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused%s", c.Reason), Observed: c.observed}
 	}
-	return function.Outcome{Result: encode(result), Effects: c.effects, Shareable: !c.personal, Observed: c.observed, Blind: !keys.read && !c.askedTime}
+	return function.Outcome{Result: Encode(result), Effects: c.Effects, Shareable: !c.personal, Observed: c.observed, Blind: !keys.read && !c.askedTime}
 }
 
-func encode(value any) []byte {
+func Encode(value any) []byte {
 	text, err := json.Marshal(value)
 	if err != nil {
 		panic(err)
@@ -102,19 +102,19 @@ func encode(value any) []byte {
 	return text
 }
 
-// invocation is what a native method sees. It doesn't see its own effects.
-type invocation struct {
+// Invocation is what a native method sees. It doesn't see its own effects.
+type Invocation struct {
 	*function.Invocation
 	State   function.State
-	world   *world
-	arg     argument
-	effects []function.Effect
+	World   *World
+	Arg     Argument
+	Effects []function.Effect
 
 	personal  bool
 	observed  int64
 	askedTime bool
-	reason    string // of a refusal
-	overruns  bool   // the limit on its time
+	Reason    string // of a refusal
+	Overruns  bool   // the limit on its time
 }
 
 // readState notes whether a run has read a key.
@@ -140,67 +140,67 @@ func (s *readState) Entries(prefix, from string, visit func(key []byte, e entry.
 	s.reading().Entries(prefix, from, visit)
 }
 
-func (c *invocation) now() int64 {
+func (c *Invocation) Millis() int64 {
 	c.askedTime = true
-	return c.endOf(0)
+	return c.EndOf(0)
 }
 
-// endOf dates a lifetime, which leaves a run blind.
-func (c *invocation) endOf(lifetime int64) int64 {
+// EndOf dates a lifetime, which leaves a run blind.
+func (c *Invocation) EndOf(lifetime int64) int64 {
 	c.observed = c.Now.UnixMilli()
 	return c.observed + lifetime
 }
 
-func (c *invocation) caller() call.Caller {
+func (c *Invocation) CalledBy() call.Caller {
 	c.personal = true
 	return c.Caller
 }
 
-func (c *invocation) emit(e function.Effect) { c.effects = append(c.effects, e) }
+func (c *Invocation) Emit(e function.Effect) { c.Effects = append(c.Effects, e) }
 
-func (c *invocation) text(key string) *string {
+func (c *Invocation) Text(key string) *string {
 	if value, ok := c.State.Get(key); ok {
 		return new(string(value))
 	}
 	return nil
 }
 
-func (c *invocation) count(key string) int64 {
+func (c *Invocation) Count(key string) int64 {
 	value, _ := c.State.Get(key)
 	return function.Counter(value)
 }
 
-func (c *invocation) put(key, value string) {
-	c.emit(function.Effect{Op: function.Put, Key: key, Value: []byte(value)})
+func (c *Invocation) Put(key, value string) {
+	c.Emit(function.Effect{Op: function.Put, Key: key, Value: []byte(value)})
 }
 
-func (c *invocation) setCount(key string, n int64) {
-	c.put(key, string(binary.LittleEndian.AppendUint64(nil, uint64(n))))
+func (c *Invocation) SetCount(key string, n int64) {
+	c.Put(key, string(binary.LittleEndian.AppendUint64(nil, uint64(n))))
 }
 
-func (c *invocation) add(key string, n int64) int64 {
+func (c *Invocation) Add(key string, n int64) int64 {
 	old, _ := c.State.Entry(key)
-	c.emit(function.Effect{Op: function.Add, Key: key, N: n, At: old.Expires})
-	return c.count(key) + n
+	c.Emit(function.Effect{Op: function.Add, Key: key, N: n, At: old.Expires})
+	return c.Count(key) + n
 }
 
-// collect gives the keys under a prefix, without it. Among them are those that have ended and wait for the sweep,
+// Collect gives the keys under a prefix, without it. Among them are those that have ended and wait for the sweep,
 // so that an audit can demand their removal. No call may see those.
-func collect[T any](c *invocation, prefix string, read func([]byte) T) map[string]T {
+func Collect[T any](c *Invocation, prefix string, read func([]byte) T) map[string]T {
 	found, order := map[string]T{}, []string{}
 	c.State.Scan(prefix, "", func(key, value []byte) bool {
 		found[string(key[len(prefix):])], order = read(value), append(order, string(key))
 		return true
 	})
 	if !slices.IsSorted(order) || len(order) != len(found) {
-		c.world.failf("a scan of %s gave keys out of order, or twice: %q", c.Group, order)
+		c.World.Failf("a scan of %s gave keys out of order, or twice: %q", c.Group, order)
 	}
 	c.checkIndex(prefix)
 	if values, ok := c.Invocation.State.(*state.Values); ok {
 		state.Values{Keys: values.Keys}.Entries(prefix, "", func(key []byte, e entry.Entry) bool {
 			if e.Ended(c.Now.UnixMilli()) {
 				if slices.Contains(order, string(key)) {
-					c.world.failf("a scan of %s gave %q after its end", c.Group, key)
+					c.World.Failf("a scan of %s gave %q after its end", c.Group, key)
 				}
 				found[string(key[len(prefix):])] = read(e.Bytes)
 			}

@@ -9,30 +9,30 @@ import (
 
 // shareID now and then has another client use the ID of a new write to a causal group, at about the same time.
 // It makes the same call, or another. Such an ID isn't fresh.
-func (c *client) shareID(r *request) {
-	other := c.clients[int(c.id)%len(c.clients)]
-	if r.level != call.Causal || r.sent || other == c || !c.chance(0.15) {
+func (c *Client) shareID(r *Request) {
+	other := c.Clients[int(c.id)%len(c.Clients)]
+	if r.Level != call.Causal || r.sent || other == c || !c.Chance(0.15) {
 		return
 	}
 	r.sent = true
 	again := new(*r)
-	if c.chance(0.4) {
-		again = other.invent(r.group, true)
-		again.id, again.sent = r.id, true
+	if c.Chance(0.4) {
+		again = other.Invent(r.TrackedGroup, true)
+		again.ID, again.sent = r.ID, true
 	}
-	c.stats["shared IDs"]++
-	c.after(between(c.rand, time.Microsecond, 300*time.Millisecond), func() {
-		other.attempt(again, other.entry, other.timeout(), func(reply call.Reply) {
+	c.Stats["shared IDs"]++
+	c.After(Between(c.Rand, time.Microsecond, 300*time.Millisecond), func() {
+		other.Attempt(again, other.Entry, other.timeout(), func(reply call.Reply) {
 			if reply.Err != nil && reply.Err.Code == call.Conflict {
-				c.stats["conflicts"]++
+				c.Stats["conflicts"]++
 			}
 		})
 	})
 }
 
 // functionRecords tells the checker that the simulator's samples have no local keys. Places has, and its own audit.
-func (w *world) functionRecords() (records []history.Record) {
-	for _, g := range w.groups {
+func (w *World) functionRecords() (records []history.Record) {
+	for _, g := range w.Groups {
 		records = append(records, history.Record{Function: &history.Function{Name: g.Function, NoLocalWrites: g.Function != places}})
 	}
 	return records

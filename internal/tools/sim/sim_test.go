@@ -1,35 +1,17 @@
-package sim
+package sim_test
 
 import (
-	"flag"
 	"io"
 	"maps"
-	"os"
-	"runtime"
 	"testing"
-)
 
-var (
-	seeds = flag.Uint64("sim.seeds", 300, "how many seeds TestSeeds plays")
-	large = flag.Bool("sim.large", false, "also simulate 1,240 nodes")
+	"tagalong/internal/tools/sim"
+	"tagalong/internal/tools/sim/stage"
 )
-
-// sweep says how to trace a failure here: the tests add functions, so a seed plays otherwise under cmd/simulate.
-func sweep(t *testing.T, first, count uint64) Summary {
-	if *traceStory != 0 {
-		Run(*traceStory, os.Stdout)
-		t.Skip("only traced")
-	}
-	return Sweep(t.Context(), first, count, runtime.GOMAXPROCS(0), func(r Result) {
-		if r.Failure != "" {
-			t.Errorf("go test -v -run '^%s$' -sim.trace %d\n%s", t.Name(), r.Seed, r.Failure)
-		}
-	})
-}
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	summary := sweep(t, 1, *seeds)
+	summary := stage.Sweep(t, 1, *stage.Seeds)
 	t.Logf("\n%s", summary)
 	// A cluster to which nothing happens, or which answers nothing, breaks no promise.
 	for _, name := range []string{"faults", "moves", "takeovers", "repairs", "evictions", "disks lost", "disks condemned",
@@ -48,8 +30,8 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= max(*seeds/10, 1); seed++ {
-		first, again := Run(seed, nil), Run(seed, io.Discard)
+	for seed := uint64(1); seed <= max(*stage.Seeds/10, 1); seed++ {
+		first, again := sim.Run(seed, nil), sim.Run(seed, io.Discard)
 		if first.Digest != again.Digest || first.Simulated != again.Simulated || !maps.Equal(first.Stats, again.Stats) {
 			t.Errorf("seed %d played in two ways:\n%+v\n%+v", seed, first, again)
 		}
@@ -58,19 +40,19 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 func TestCrashKeepsWholeTurnsAndAllThatWasSynced(t *testing.T) {
 	t.Parallel()
-	d := newDisk()
+	d := sim.NewDisk()
 	d.Set([]byte("a"), []byte("1"))
-	synced := d.endTurn()
+	synced := d.EndTurn()
 	d.Set([]byte("a"), []byte("2"))
 	d.Set([]byte("b"), []byte("2"))
-	d.endTurn()
-	d.syncTo(synced)
+	d.EndTurn()
+	d.SyncTo(synced)
 	d.DeleteRange([]byte("a"), []byte("b"))
-	d.endTurn()
+	d.EndTurn()
 	d.Set([]byte("c"), []byte("in a turn that never ends"))
 	for turns, want := range []string{"a1", "a2b2", "b2"} {
 		got := ""
-		d.afterCrash(turns).Scan(nil, []byte("z"), func(key, value []byte) bool {
+		d.AfterCrash(turns).Scan(nil, []byte("z"), func(key, value []byte) bool {
 			got += string(key) + string(value)
 			return true
 		})

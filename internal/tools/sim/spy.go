@@ -15,10 +15,10 @@ import (
 )
 
 // spy is a node's log. It tells the world what the node sends and receives, and writes the trace.
-type spy struct{ *process }
+type spy struct{ *Process }
 
 // overhear, if set, is told of every message that any node takes.
-var overhear func(wire.Message)
+var Overhear func(wire.Message)
 
 func (spy) Enabled(context.Context, slog.Level) bool { return true }
 func (s spy) WithAttrs([]slog.Attr) slog.Handler     { return s }
@@ -37,18 +37,18 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 				message = a.Value.Any().(wire.Message)
 			}
 		}
-		if overhear != nil && record.Message == "<-" {
-			overhear(message)
+		if Overhear != nil && record.Message == "<-" {
+			Overhear(message)
 		}
 		s.work(messageCost)
 		s.diskMu.Lock()
 		defer s.diskMu.Unlock()
 		s.noteMessage(record.Message, peer, message)
 	}
-	if record.Message == core.DroppedAsDamaged && !s.oldDisk && !s.spoilt {
+	if record.Message == core.DroppedAsDamaged && !s.OldDisk && !s.Spoilt {
 		for a := range record.Attrs {
 			if a.Key == "values" && a.Value.Bool() {
-				s.after(0, func() { s.failf("%s finds damaged values on a sound disk", s.Name) })
+				s.After(0, func() { s.Failf("%s finds damaged values on a sound disk", s.Name) })
 			}
 		}
 	}
@@ -70,12 +70,12 @@ func (s spy) traceRecord(record slog.Record) {
 			line += " " + a.Value.String()
 		}
 	}
-	s.tracef(s.Name, "%.900s", s.named(line))
+	s.Tracef(s.Name, "%.900s", s.named(line))
 }
 
 // named puts the nodes' names in place of their IDs.
-func (w *world) named(text string) string {
-	for _, m := range w.machines {
+func (w *World) named(text string) string {
+	for _, m := range w.Machines {
 		text = strings.ReplaceAll(text, strconv.Itoa(int(member.IDOf(m.Name))), m.Name)
 	}
 	return text

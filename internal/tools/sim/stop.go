@@ -2,30 +2,30 @@ package sim
 
 import "time"
 
-// stop ends the process cleanly, as a signal would, and then calls stopped. A crash meanwhile ends the attempt.
-func (m *machine) stop(stopped func()) {
-	p := m.process
+// Stop ends the process cleanly, as a signal would, and then calls stopped. A crash meanwhile ends the attempt.
+func (m *Machine) Stop(stopped func()) {
+	p := m.Process
 	if p == nil {
 		return
 	}
-	m.tracef(m.Name, "IS TOLD TO STOP")
+	m.Tracef(m.Name, "IS TOLD TO STOP")
 	end := func() {
-		m.after(0, func() {
+		m.After(0, func() {
 			if p.alive() {
-				m.stats["clean stops"]++
-				m.crash()
+				m.Stats["clean stops"]++
+				m.Crash()
 				stopped()
 			}
 		})
 	}
-	p.post(func() {
-		ready := p.node.Leave()
+	p.Post(func() {
+		ready := p.Node.Leave()
 		var poll func()
 		poll = func() {
 			if ready() {
-				p.node.Stop(end)
+				p.Node.Stop(end)
 			} else {
-				m.after(10*time.Millisecond, func() { p.post(poll) })
+				m.After(10*time.Millisecond, func() { p.Post(poll) })
 			}
 		}
 		poll()
@@ -33,21 +33,21 @@ func (m *machine) stop(stopped func()) {
 }
 
 // stop keeps a copy of the disk, shutdown record and all, which may be put back after later runs.
-func (n *nemesis) stop(m *machine) (undo func()) {
-	p, over := m.process, false
-	m.stop(func() {
-		if n.copies[m] = append(n.copies[m], m.disk.afterCrash(0)); over {
-			m.start()
+func (n *Nemesis) stop(m *Machine) (undo func()) {
+	p, over := m.Process, false
+	m.Stop(func() {
+		if n.copies[m] = append(n.copies[m], m.Disk.AfterCrash(0)); over {
+			m.Start()
 		}
 	})
 	// Nothing may still be stopping once the faults have ended: the outages that follow come one at a time.
 	n.undo = append(n.undo, func() {
-		if m.process == p {
-			m.crash()
+		if m.Process == p {
+			m.Crash()
 		}
 	})
 	return func() {
 		over = true
-		m.start()
+		m.Start()
 	}
 }

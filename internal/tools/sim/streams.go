@@ -6,20 +6,20 @@ import (
 	"tagalong/internal/env"
 )
 
-// streams carry frames as Linux's TCP does over a network that loses packets: none is lost or passes another, but some wait.
+// Streams carry frames as Linux's TCP does over a network that loses packets: none is lost or passes another, but some wait.
 // A packet is sent again once the peer has acknowledged a later one and a tick of the kernel has passed, or else after a timeout.
-type streams struct {
-	loss    float64       // of packets
-	timeout time.Duration // beyond the round trip; Linux's is 200 ms
-	of      map[streamID]*stream
+type Streams struct {
+	Loss    float64       // of packets
+	Timeout time.Duration // beyond the round trip; Linux's is 200 ms
+	Of      map[StreamID]*Stream
 }
 
-type streamID struct {
-	from, to *machine
+type StreamID struct {
+	from, to *Machine
 	lane     env.Priority
 }
 
-type stream struct {
+type Stream struct {
 	waiting []*segment
 	lost    bool // since the sender last asked
 }
@@ -29,16 +29,16 @@ type segment struct {
 	arrived, owing bool // owing: it was lost, and has not been sent again
 }
 
-func (w *world) stream(id streamID) *stream {
-	if w.net.streams.of[id] == nil {
-		w.net.streams.of[id] = &stream{}
+func (w *World) stream(id StreamID) *Stream {
+	if w.Net.Streams.Of[id] == nil {
+		w.Net.Streams.Of[id] = &Stream{}
 	}
-	return w.net.streams.of[id]
+	return w.Net.Streams.Of[id]
 }
 
-func (w *world) sendOnStream(id streamID, size int, deliver func()) {
+func (w *World) sendOnStream(id StreamID, size int, deliver func()) {
 	const packetBytes, kernelTick = 1400, 4 * time.Millisecond
-	s, trip := w.stream(id), w.city.RoundTrip(id.from.Profile, id.to.Profile)
+	s, trip := w.stream(id), w.City.RoundTrip(id.from.Profile, id.to.Profile)
 	var transmit func(*segment)
 	resend := func(seg *segment) {
 		if seg.owing {
@@ -47,9 +47,9 @@ func (w *world) sendOnStream(id streamID, size int, deliver func()) {
 		}
 	}
 	transmit = func(seg *segment) {
-		if w.chance(w.net.streams.loss) {
+		if w.Chance(w.Net.Streams.Loss) {
 			seg.owing = true
-			w.after(trip+w.net.streams.timeout+w.upTo(kernelTick), func() { resend(seg) })
+			w.After(trip+w.Net.Streams.Timeout+w.UpTo(kernelTick), func() { resend(seg) })
 			return
 		}
 		var earlier []*segment
@@ -58,12 +58,12 @@ func (w *world) sendOnStream(id streamID, size int, deliver func()) {
 				earlier = append(earlier, other)
 			}
 		}
-		w.after(w.transit(id.from, id.to, env.Prompt, min(size, packetBytes)), func() {
+		w.After(w.transit(id.from, id.to, env.Prompt, min(size, packetBytes)), func() {
 			for seg.arrived = true; len(s.waiting) > 0 && s.waiting[0].arrived; s.waiting = s.waiting[1:] {
 				s.waiting[0].deliver()
 			}
 			for _, other := range earlier {
-				w.after(trip/2+w.upTo(kernelTick), func() { resend(other) })
+				w.After(trip/2+w.UpTo(kernelTick), func() { resend(other) })
 			}
 		})
 	}
@@ -78,11 +78,11 @@ func (w *world) sendOnStream(id streamID, size int, deliver func()) {
 }
 
 // LostPackets is part of env.Network. Bad weather counts too, so that doubled frames meet every fault.
-func (p *process) LostPackets(peer string) (lost bool) {
-	if p.net.streams == nil {
-		return p.net.lossy || p.net.drop > 0.02
+func (p *Process) LostPackets(peer string) (lost bool) {
+	if p.Net.Streams == nil {
+		return p.Net.Lossy || p.Net.drop > 0.02
 	}
-	s := p.stream(streamID{p.machine, p.byName[peer], env.Prompt})
+	s := p.stream(StreamID{p.Machine, p.ByName[peer], env.Prompt})
 	lost, s.lost = s.lost, false
 	return lost
 }

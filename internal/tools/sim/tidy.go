@@ -14,24 +14,24 @@ import (
 // No client would notice a needless voter or a stale directory until much later, when disks fill up or every hint is gone.
 // So the world looks for both on the disks.
 
-func (w *world) needlessVoter(g *group, replicas []string) string {
-	for _, m := range w.machines {
-		if m.disk.voterOf(g.Group) != nil && !slices.Contains(replicas, m.Name) {
+func (w *World) NeedlessVoter(g *TrackedGroup, replicas []string) string {
+	for _, m := range w.Machines {
+		if m.Disk.VoterOf(g.Group) != nil && !slices.Contains(replicas, m.Name) {
 			return fmt.Sprintf("%s keeps a voter of %s, which is on %v", m.Name, g.Group, replicas)
 		}
 	}
 	return ""
 }
 
-func (w *world) staleDirectory(g *group, replicas []string) string {
+func (w *World) StaleDirectory(g *TrackedGroup, replicas []string) string {
 	var ids []member.ID
 	for _, name := range replicas {
 		ids = append(ids, member.IDOf(name))
 	}
 	slices.Sort(ids)
 	listed, suffix := false, []byte("g"+g.String())
-	for _, m := range w.machines {
-		m.disk.Scan(keyspace.Data.Start(), keyspace.Data.End(), func(key, value []byte) bool {
+	for _, m := range w.Machines {
+		m.Disk.Scan(keyspace.Data.Start(), keyspace.Data.End(), func(key, value []byte) bool {
 			var entry directory.Entry
 			// A stored value begins with its expiry, which is one byte here.
 			listed = bytes.HasSuffix(key, suffix) && len(value) > 0 && wire.Decode(value[1:], &entry) == nil &&

@@ -30,47 +30,47 @@ const settledWithin = 2 * time.Minute
 var doomedTrader = call.Group{Function: trader, Name: "doomed"}
 
 // withTraders gives some plans the disks' faults that otherwise have seeds of their own.
-func (p plan) withTraders(rng *rand.Rand) plan {
+func (p Plan) withTraders(rng *rand.Rand) Plan {
 	switch rng.IntN(8) {
 	case 0:
 		p = p.withTwoBadDisks(rng)
 	case 1:
 		p = p.withTrustedDisks()
 	}
-	p.trades, p.fed, p.kinds, p.pause = true, true, p.kinds[:rng.IntN(2)], max(p.pause, 50*time.Millisecond)
+	p.trades, p.Fed, p.Kinds, p.Pause = true, true, p.Kinds[:rng.IntN(2)], max(p.Pause, 50*time.Millisecond)
 	for range 1 + rng.IntN(3) {
-		level := pick(rng, call.Strict, call.Strict, call.Bounded, call.Causal, call.Causal)
+		level := Pick(rng, call.Strict, call.Strict, call.Bounded, call.Causal, call.Causal)
 		if p.twoBadDisks {
 			level = min(level, call.Bounded)
 		}
-		p.kinds = append(p.kinds, groupKind{trader, level})
+		p.Kinds = append(p.Kinds, GroupKind{trader, level})
 	}
 	return p
 }
 
 // withPursuedUpgrade gives some seeds an operator who finishes an upgrade. About as many others draw the fault by itself,
 // which seldom gets that far, so their releases stay mixed.
-func (p plan) withPursuedUpgrade(seed uint64) plan {
-	if p.pursued = seed%6 == 0; p.pursued && !slices.Contains(p.faults, "upgrade") {
-		p.faults = append(p.faults, "upgrade")
+func (p Plan) withPursuedUpgrade(seed uint64) Plan {
+	if p.pursued = seed%6 == 0; p.pursued && !slices.Contains(p.Faults, "upgrade") {
+		p.Faults = append(p.Faults, "upgrade")
 	}
 	return p
 }
 
 // trade plays the service that traders call, and the operator who meddles with them.
 type trade struct {
-	*follower
+	*Follower
 	keys map[string]string // under which each parcel has come to the service
 }
 
-func (f *follower) openTrade() *trade {
-	t := &trade{follower: f, keys: map[string]string{}}
-	t.service = t.serve
-	t.demand("name the endpoints", naming(steadyEndpoint, fickleEndpoint))
-	t.demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(doomedTrader, call.Strict, done) })
+func (f *Follower) openTrade() *trade {
+	t := &trade{Follower: f, keys: map[string]string{}}
+	t.Service = t.serve
+	t.Demand("name the endpoints", naming(steadyEndpoint, fickleEndpoint))
+	t.Demand("create", func(at *node.Node, done func(*call.Error)) { at.Create(doomedTrader, call.Strict, done) })
 	t.sometime("delete a trader", func(at *node.Node, done func(*call.Error)) { at.Delete(doomedTrader, done) })
-	for range t.rand.IntN(3) {
-		g := pick(t.rand, t.groupsOf(trader)...)
+	for range t.Rand.IntN(3) {
+		g := Pick(t.Rand, t.GroupsOf(trader)...)
 		t.sometime("remove an endpoint", naming(steadyEndpoint))
 		t.sometime("name it again", naming(steadyEndpoint, fickleEndpoint))
 		t.sometime("retry what has failed", func(at *node.Node, done func(*call.Error)) {
@@ -78,14 +78,14 @@ func (f *follower) openTrade() *trade {
 		})
 	}
 	if t.pursued {
-		t.after(t.upTo(t.length/2), t.nemesis.pursueUpgrade)
+		t.After(t.UpTo(t.Length/2), t.Nemesis.pursueUpgrade)
 	}
 	return t
 }
 
 // sometime gives a command amid the faults.
 func (t *trade) sometime(what string, command func(*node.Node, func(*call.Error))) {
-	t.after(t.upTo(t.length), func() { t.nemesis.anywhere(what, command) })
+	t.After(t.UpTo(t.Length), func() { t.Nemesis.Anywhere(what, command) })
 }
 
 func naming(endpoints ...string) func(*node.Node, func(*call.Error)) {
@@ -93,38 +93,38 @@ func naming(endpoints ...string) func(*node.Node, func(*call.Error)) {
 	for _, name := range endpoints {
 		table.Endpoints[name] = outbound.Endpoint{}
 	}
-	return func(at *node.Node, done func(*call.Error)) { at.SetSetting(outbound.Setting, encode(table), done) }
+	return func(at *node.Node, done func(*call.Error)) { at.SetSetting(outbound.Setting, Encode(table), done) }
 }
 
 // mend names both endpoints, once no removal is still on its way. After a longer absence, a request that fails again may rightly wait for minutes.
 func (t *trade) mend() {
-	t.pass(call.DefaultTimeout)
-	t.demand("name the endpoints", naming(steadyEndpoint, fickleEndpoint))
+	t.Pass(call.DefaultTimeout)
+	t.Demand("name the endpoints", naming(steadyEndpoint, fickleEndpoint))
 }
 
 func (t *trade) serve(r *outbound.Request) (outbound.Response, time.Duration) {
 	var p parcel
 	if err := json.Unmarshal(r.Body, &p); err != nil || len(r.Context) > 0 {
-		t.failf("the service gets %+v: %v", r, err)
+		t.Failf("the service gets %+v: %v", r, err)
 	}
 	t.admit(p, r.Key)
-	response, wait := outbound.Response{Status: 200, Body: []byte(p.String())}, between(t.rand, time.Millisecond, 200*time.Millisecond)
+	response, wait := outbound.Response{Status: 200, Body: []byte(p.String())}, Between(t.Rand, time.Millisecond, 200*time.Millisecond)
 	switch heard := r.Path != "/"; {
-	case t.post.refuses(p.String(), p.Failures):
-		t.stats["requests failed"]++
-		response = pick(t.rand, outbound.Response{Status: 503}, outbound.Response{Status: 307}, outbound.Response{Status: 429, RetryAfter: 2 * time.Second},
-			outbound.Response{Failure: "its answer broke off"}, outbound.Response{Failure: "no answer", TimedOut: t.chance(0.2)})
+	case t.Post.refuses(p.String(), p.Failures):
+		t.Stats["requests failed"]++
+		response = Pick(t.Rand, outbound.Response{Status: 503}, outbound.Response{Status: 307}, outbound.Response{Status: 429, RetryAfter: 2 * time.Second},
+			outbound.Response{Failure: "its answer broke off"}, outbound.Response{Failure: "no answer", TimedOut: t.Chance(0.2)})
 		if response.TimedOut {
 			wait = outbound.Timeout
 		}
-		if t.post.failedAt == nil {
-			t.post.failedAt = map[string]time.Duration{}
+		if t.Post.failedAt == nil {
+			t.Post.failedAt = map[string]time.Duration{}
 		}
-		t.post.failedAt[string(r.Body)] = t.now + wait
+		t.Post.failedAt[string(r.Body)] = t.Now + wait
 	case heard:
-		response.Status = pick[uint32](t.rand, 200, 200, 404)
+		response.Status = Pick[uint32](t.Rand, 200, 200, 404)
 	default:
-		t.post.woke(p.Sender, strconv.Itoa(p.Tag))
+		t.Post.woke(p.Sender, strconv.Itoa(p.Tag))
 	}
 	return response, wait
 }
@@ -135,25 +135,25 @@ func (t *trade) admit(p parcel, key string) {
 	disks := bits.OnesCount64(t.holders[p.Tag])
 	switch {
 	case disks < 2:
-		t.failf("the request %s leaves while its write is durable on %d disks", p, disks)
+		t.Failf("the request %s leaves while its write is durable on %d disks", p, disks)
 	case repeats && key != first:
-		t.failf("the request %s has left under two keys", p)
+		t.Failf("the request %s has left under two keys", p)
 	case repeats:
-		t.stats["requests repeated"]++
+		t.Stats["requests repeated"]++
 	case p.Number > 1 && p.Receiver == steadyEndpoint && t.keys[p.previous().String()] == "":
-		t.failf("the request %s leaves out of order", p)
+		t.Failf("the request %s leaves out of order", p)
 	default:
-		t.stats["requests sent"]++
+		t.Stats["requests sent"]++
 		t.keys[p.String()] = key
 	}
 }
 
 // settle demands that just the requests which committed have left, and that each response and message has run once.
 func (t *trade) settle() {
-	t.await(settledWithin, func() string {
+	t.Await(settledWithin, func() string {
 		owed := t.owed(t.books())
 		if owed != "" {
-			t.pass(time.Second)
+			t.Pass(time.Second)
 		}
 		return owed
 	})
@@ -166,7 +166,7 @@ func (t *trade) books() (values map[string]string, counts map[string]int64) {
 	if doomed.Deleted {
 		keys = t.lastFed(doomedTrader)
 	}
-	for _, g := range t.groupsOf(trader) {
+	for _, g := range t.GroupsOf(trader) {
 		keys = append(keys, t.dump(g.Group).Keys...)
 	}
 	values, counts = map[string]string{}, map[string]int64{}
@@ -186,9 +186,9 @@ func (t *trade) owed(values map[string]string, counts map[string]int64) (owed st
 		kind, p, _ := strings.Cut(key, "/")
 		switch _, sent := values["sent/"+p]; {
 		case kind == "wrong":
-			t.failf("at a trader, %s", p)
+			t.Failf("at a trader, %s", p)
 		case (kind == "answered" || kind == "ended") && counts[key] > 1:
-			t.failf("%s was %s %d times", p, kind, counts[key])
+			t.Failf("%s was %s %d times", p, kind, counts[key])
 		case kind == "asked" && t.keys[p] == "":
 			owed = fmt.Sprintf("the request %s has committed, and not left", p)
 		case kind == "awaited" && counts["answered/"+p] == 0:

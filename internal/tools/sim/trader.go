@@ -39,92 +39,92 @@ func (p parcel) previous() parcel {
 }
 
 func init() {
-	functions[trader] = native{call.Strict, "audit", map[string]method{
-		"audit": postMethods["audit"],
+	Functions[trader] = Native{call.Strict, "audit", map[string]Method{
+		"audit": PostMethods["audit"],
 		"ask":   packing(requesting("answered")),
 		"tell":  packing(requesting("")),
-		"burst": packing(func(c *invocation, p parcel) {
-			c.put("sent/"+p.String(), "")
-			c.emit(function.Effect{Op: function.Send, To: call.Group{Function: trader, Name: p.Receiver}, Method: "receive", Value: encode(p), Key: "returned"})
+		"burst": packing(func(c *Invocation, p parcel) {
+			c.Put("sent/"+p.String(), "")
+			c.Emit(function.Effect{Op: function.Send, To: call.Group{Function: trader, Name: p.Receiver}, Method: "receive", Value: Encode(p), Key: "returned"})
 		}),
-		"answered": taking(func(c *invocation, r typed.Response[parcel]) parcel {
+		"answered": taking(func(c *Invocation, r typed.Response[parcel]) parcel {
 			if r.Body != r.Context.String() {
-				c.add("wrong/a response is another request's", 1)
+				c.Add("wrong/a response is another request's", 1)
 			}
-			c.add("answered/"+r.Context.String(), 1)
+			c.Add("answered/"+r.Context.String(), 1)
 			return r.Context
 		}),
-		"receive": taking(func(c *invocation, p parcel) parcel {
-			if p.Number > 1 && c.count("ended/"+p.previous().String()) == 0 {
-				c.add("wrong/a message came out of order: "+p.String(), 1)
+		"receive": taking(func(c *Invocation, p parcel) parcel {
+			if p.Number > 1 && c.Count("ended/"+p.previous().String()) == 0 {
+				c.Add("wrong/a message came out of order: "+p.String(), 1)
 			}
-			c.add("ended/"+p.String(), 1)
+			c.Add("ended/"+p.String(), 1)
 			return p
 		}),
-		"returned": taking(func(c *invocation, r typed.Returned[parcel]) parcel {
-			c.world.stats["messages returned"]++
-			c.add("ended/"+r.Argument.String(), 1)
+		"returned": taking(func(c *Invocation, r typed.Returned[parcel]) parcel {
+			c.World.Stats["messages returned"]++
+			c.Add("ended/"+r.Argument.String(), 1)
 			return r.Argument
 		}),
 	}}
 }
 
 // packing makes a write that sends N parcels. They go on with the group's own stream, unless the call names a new one. Half of those are blind.
-func packing(send func(*invocation, parcel)) method {
-	return method{true, func(c *invocation) object {
-		p := parcel{Sender: c.Group.Name, Receiver: c.arg.Key, Stream: c.arg.Item, Tag: c.arg.Tag}
-		if p.Stream == "" || c.arg.Tag%2 == 0 {
-			p.Number = c.add("last/"+p.Receiver+"/"+p.Stream, c.arg.N) - c.arg.N
+func packing(send func(*Invocation, parcel)) Method {
+	return Method{true, func(c *Invocation) Object {
+		p := parcel{Sender: c.Group.Name, Receiver: c.Arg.Key, Stream: c.Arg.Item, Tag: c.Arg.Tag}
+		if p.Stream == "" || c.Arg.Tag%2 == 0 {
+			p.Number = c.Add("last/"+p.Receiver+"/"+p.Stream, c.Arg.N) - c.Arg.N
 		}
-		for i := range c.arg.N {
-			if p.Number, p.Failures = p.Number+1, 0; i == c.arg.N/2 {
-				p.Failures = c.arg.Limit
+		for i := range c.Arg.N {
+			if p.Number, p.Failures = p.Number+1, 0; i == c.Arg.N/2 {
+				p.Failures = c.Arg.Limit
 			}
 			send(c, p)
 		}
-		return object{}
+		return Object{}
 	}}
 }
 
-func requesting(onResponse string) func(*invocation, parcel) {
-	return func(c *invocation, p parcel) {
-		key := fmt.Sprint(c.Seed, "-", len(c.effects)) // as in the sandbox, each run has its own
-		if c.put("asked/"+p.String(), key); onResponse != "" {
-			c.put("awaited/"+p.String(), "")
+func requesting(onResponse string) func(*Invocation, parcel) {
+	return func(c *Invocation, p parcel) {
+		key := fmt.Sprint(c.Seed, "-", len(c.Effects)) // as in the sandbox, each run has its own
+		if c.Put("asked/"+p.String(), key); onResponse != "" {
+			c.Put("awaited/"+p.String(), "")
 		}
-		r := outbound.Request{Key: key, Method: "POST", Path: "/" + onResponse, Body: encode(p), Context: encode(p)}
-		c.emit(function.Effect{Op: function.Send, To: call.Group{Function: outbound.Function, Name: p.Receiver}, Method: r.Method, Value: r.Bytes(), Key: onResponse})
+		r := outbound.Request{Key: key, Method: "POST", Path: "/" + onResponse, Body: Encode(p), Context: Encode(p)}
+		c.Emit(function.Effect{Op: function.Send, To: call.Group{Function: outbound.Function, Name: p.Receiver}, Method: r.Method, Value: r.Bytes(), Key: onResponse})
 	}
 }
 
 // taking makes a write that is brought a parcel, and refuses it at first if the parcel says so.
-func taking[T any](take func(*invocation, T) parcel) method {
-	return method{true, func(c *invocation) object {
+func taking[T any](take func(*Invocation, T) parcel) Method {
+	return Method{true, func(c *Invocation) Object {
 		var in T
 		if err := json.Unmarshal(c.Argument, &in); err != nil {
-			c.world.failf("%s of %s is given %q: %v", c.Method, c.Group, c.Argument, err)
+			c.World.Failf("%s of %s is given %q: %v", c.Method, c.Group, c.Argument, err)
 		}
 		p := take(c, in)
-		if c.world.post.refuses(c.Method+p.String(), p.Failures) {
+		if c.World.Post.refuses(c.Method+p.String(), p.Failures) {
 			return nil
 		}
-		c.world.post.woke(p.Sender, strconv.Itoa(p.Tag))
-		return object{}
+		c.World.Post.woke(p.Sender, strconv.Itoa(p.Tag))
+		return Object{}
 	}}
 }
 
-func (c *client) traderCall(g *group) (string, argument) {
-	arg := argument{Key: pick(c.rand, steadyEndpoint, fickleEndpoint), N: pick[int64](c.rand, 1, 1, 2)}
-	if g.level == call.Causal { // its sites can't agree on a parcel's number
-		arg.Item = strconv.Itoa(c.unique())
+func (c *Client) traderCall(g *TrackedGroup) (string, Argument) {
+	arg := Argument{Key: Pick(c.Rand, steadyEndpoint, fickleEndpoint), N: Pick[int64](c.Rand, 1, 1, 2)}
+	if g.Level == call.Causal { // its sites can't agree on a parcel's number
+		arg.Item = strconv.Itoa(c.Unique())
 	}
-	if c.chance(0.05) {
-		arg.Limit = pick(c.rand, 1, 1, 2)
+	if c.Chance(0.05) {
+		arg.Limit = Pick(c.Rand, 1, 1, 2)
 	}
-	if c.chance(0.6) {
-		return pick(c.rand, "ask", "ask", "tell"), arg
+	if c.Chance(0.6) {
+		return Pick(c.Rand, "ask", "ask", "tell"), arg
 	}
-	if arg.Key, arg.N = pick(c.rand, c.groupsOf(trader)...).Name, pick[int64](c.rand, 1, 3, 12); c.chance(0.2) {
+	if arg.Key, arg.N = Pick(c.Rand, c.GroupsOf(trader)...).Name, Pick[int64](c.Rand, 1, 3, 12); c.Chance(0.2) {
 		arg.Key = doomedTrader.Name
 	}
 	return "burst", arg

@@ -6,8 +6,8 @@ import "slices"
 const TrustedDisksFrom = 2 * TwoDisksFrom
 
 // withTrustedDisks has the power cut wherever a disk would have gone back, and makes each crash a machine's.
-func (p plan) withTrustedDisks() plan {
-	p.trustsDisks, p.keepsMemory = true, false
-	p.faults = append(slices.DeleteFunc(p.faults, func(name string) bool { return name == "old disk" || name == "damage" }), "power cut", "restart", "crash")
+func (p Plan) withTrustedDisks() Plan {
+	p.TrustsDisks, p.KeepsMemory = true, false
+	p.Faults = append(slices.DeleteFunc(p.Faults, func(name string) bool { return name == "old disk" || name == "damage" }), "power cut", "restart", "crash")
 	return p
 }

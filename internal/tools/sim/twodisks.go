@@ -19,56 +19,56 @@ import (
 const TwoDisksFrom = 1 << 32
 
 // withTwoBadDisks leaves out all that could give a group three voters, and causal groups, whose writes are saved on two disks.
-func (p plan) withTwoBadDisks(rng *rand.Rand) plan {
-	p.twoBadDisks, p.policy, p.outageLingers = true, placement.Static, 0
-	p.city = smallCity(pick(rng, city.Near, city.Far), 1, 3, 4+rng.IntN(3), 1)
-	for i := range p.kinds {
-		if p.kinds[i].level == call.Causal {
-			p.kinds[i] = groupKind{"kv", call.Strict}
+func (p Plan) withTwoBadDisks(rng *rand.Rand) Plan {
+	p.twoBadDisks, p.Policy, p.outageLingers = true, placement.Static, 0
+	p.City = SmallCity(Pick(rng, city.Near, city.Far), 1, 3, 4+rng.IntN(3), 1)
+	for i := range p.Kinds {
+		if p.Kinds[i].Level == call.Causal {
+			p.Kinds[i] = GroupKind{"kv", call.Strict}
 		}
 	}
-	p.faults = slices.DeleteFunc(p.faults, func(name string) bool { return slices.Contains([]string{"move", "drain", "remove"}, name) })
-	p.faults = append(p.faults, "old disk", "old disk", pick(rng, "partition", "isolate", "stop", "power cut"))
+	p.Faults = slices.DeleteFunc(p.Faults, func(name string) bool { return slices.Contains([]string{"move", "drain", "remove"}, name) })
+	p.Faults = append(p.Faults, "old disk", "old disk", Pick(rng, "partition", "isolate", "stop", "power cut"))
 	return p
 }
 
 // placeOnFive gives every group five voters, and waits until no other voter is left.
-func (w *world) placeOnFive() {
-	for _, g := range w.groups {
-		c := w.stranger()
-		c.mustSave(c.invent(g, true))
-		var voters []*machine
-		for !slices.ContainsFunc(voters, func(m *machine) bool { return m.Kind == member.Regional }) {
+func (w *World) placeOnFive() {
+	for _, g := range w.Groups {
+		c := w.Stranger()
+		c.MustSave(c.Invent(g, true))
+		var voters []*Machine
+		for !slices.ContainsFunc(voters, func(m *Machine) bool { return m.Kind == member.Regional }) {
 			voters = w.drawVoters()[:5]
 		}
-		w.await(repairWithin, func() string {
-			w.voter(g, voters...)
-			if w.pass(500 * time.Millisecond); slices.ContainsFunc(voters, func(m *machine) bool {
-				voter := m.disk.voterOf(g.Group)
+		w.Await(RepairWithin, func() string {
+			w.Voter(g, voters...)
+			if w.Pass(500 * time.Millisecond); slices.ContainsFunc(voters, func(m *Machine) bool {
+				voter := m.Disk.VoterOf(g.Group)
 				return voter == nil || voter.Unsettled() || len(voter.Header.Config.Voters) < 5
 			}) {
 				return "the group doesn't move"
 			}
-			return w.misplacement(g)
+			return w.Misplacement(g)
 		})
 	}
 }
 
 // accomplice gives another machine whose disk may go bad together with this one's. The root has only three voters.
-func (n *nemesis) accomplice(m *machine) *machine {
-	return pick(n.rand, slices.DeleteFunc(slices.Clone(n.machines), func(other *machine) bool {
+func (n *Nemesis) accomplice(m *Machine) *Machine {
+	return Pick(n.Rand, slices.DeleteFunc(slices.Clone(n.Machines), func(other *Machine) bool {
 		return other == m || other.Kind == member.Regional && m.Kind == member.Regional
 	})...)
 }
 
 // mostOfAGroup reports whether two machines are no minority of some group, by the newest config on any disk.
 // A repair gives a group three voters if too few nodes are in reach for five.
-func (w *world) mostOfAGroup(a, b *machine) bool {
-	return slices.ContainsFunc(w.groups, func(g *group) bool {
+func (w *World) mostOfAGroup(a, b *Machine) bool {
+	return slices.ContainsFunc(w.Groups, func(g *TrackedGroup) bool {
 		var newest state.Config
-		for _, m := range w.machines {
+		for _, m := range w.Machines {
 			var voter core.Voter
-			record, _ := m.disk.Get(keyspace.Voter.Key(g.String()))
+			record, _ := m.Disk.Get(keyspace.Voter.Key(g.String()))
 			if wire.Decode(record, &voter) == nil && voter.Header.Config.Number > newest.Number { // it may be damaged
 				newest = voter.Header.Config
 			}
@@ -80,24 +80,24 @@ func (w *world) mostOfAGroup(a, b *machine) bool {
 }
 
 // loseSecondDisk puts back a copy of another machine's disk, or wipes it. Either machine may have been booted.
-func (n *nemesis) loseSecondDisk(first *machine) (start func()) {
-	m, replacement := n.accomplice(first), newDisk()
-	if copies := n.copies[m]; n.chance(0.85) {
-		replacement = pick(n.rand, copies[0], copies[len(copies)-1], pick(n.rand, copies...)).afterCrash(0)
+func (n *Nemesis) loseSecondDisk(first *Machine) (start func()) {
+	m, replacement := n.accomplice(first), NewDisk()
+	if copies := n.copies[m]; n.Chance(0.85) {
+		replacement = Pick(n.Rand, copies[0], copies[len(copies)-1], Pick(n.Rand, copies...)).AfterCrash(0)
 	}
 	if n.mostOfAGroup(first, m) {
-		n.stats["second disks spared"]++
-		return first.start
+		n.Stats["second disks spared"]++
+		return first.Start
 	}
-	n.stats["pairs of disks lost"]++
-	m.replaceDisk(replacement)
-	for _, m := range []*machine{first, m} {
-		if n.chance(0.7) {
-			m.watermark.Run = 0
+	n.Stats["pairs of disks lost"]++
+	m.ReplaceDisk(replacement)
+	for _, m := range []*Machine{first, m} {
+		if n.Chance(0.7) {
+			m.Watermark.Run = 0
 		}
 	}
 	return func() {
-		first.start()
-		m.start()
+		first.Start()
+		m.Start()
 	}
 }

@@ -21,42 +21,42 @@ import (
 	"tagalong/internal/tools/history"
 )
 
-// epoch is the true wall time at which every world begins.
-var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+// Epoch is the true wall time at which every world begins.
+var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// world is a cluster and all around it.
-type world struct {
+// World is a cluster and all around it.
+type World struct {
 	watchesLanes bool       // see boundary.go
-	onGoroutines bool       // forked lanes really run at once
+	OnGoroutines bool       // forked lanes really run at once
 	forkMu       sync.Mutex // for what they then do to the world
 	diskMu       sync.Mutex // and to a disk. It is taken second
 
-	plan
-	rand        *rand.Rand
-	unmarked    bool // no client marks an ID as fresh
-	now         time.Duration
-	wokeAt      time.Duration // when the whole world last skipped ahead
+	Plan
+	Rand        *rand.Rand
+	Unmarked    bool // no client marks an ID as fresh
+	Now         time.Duration
+	WokeAt      time.Duration // when the whole world last skipped ahead
 	skipped     time.Duration // in all
 	agenda      agenda
-	steps       uint64
-	machines    []*machine
-	byName      map[string]*machine
-	seeds       []member.Profile
-	net         network
-	records     []history.Record
+	Steps       uint64
+	Machines    []*Machine
+	ByName      map[string]*Machine
+	Seeds       []member.Profile
+	Net         network
+	Records     []history.Record
 	openWrites  int // above zero while a client awaits the answer to a write, or is about to repeat one
-	groups      []*group
-	clients     []*client
+	Groups      []*TrackedGroup
+	Clients     []*Client
 	untraceable int            // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
 	holders     map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
 	puts        map[int]string // for each put's tag, its value, if there is a feed
 	states      map[positionOf]summary
 	badDisks    uint64 // a bit for each machine that has lost one
-	post        postOffice
-	service     outside
-	nemesis     nemesis
-	stats       Stats
-	serial      int // the last unique number
+	Post        postOffice
+	Service     outside
+	Nemesis     Nemesis
+	Stats       Stats
+	Serial      int // the last unique number
 
 	clocksWereWrong bool // so the time must find its way back
 
@@ -67,87 +67,87 @@ type world struct {
 // failure ends a run, by way of a panic.
 type failure string
 
-func newWorld(p plan, rng *rand.Rand, trace io.Writer) *world {
-	w := &world{plan: p, rand: rng, trace: trace, byName: map[string]*machine{}, stats: Stats{}, holders: map[int]uint64{}, puts: map[int]string{}, states: map[positionOf]summary{}}
-	for _, profile := range p.city.Nodes {
-		if m := w.addMachine(profile); m.Kind == member.Regional && len(w.seeds) < city.MinRegionals {
-			w.seeds = append(w.seeds, member.Profile{Name: m.Name, Address: m.Address})
+func NewWorld(p Plan, rng *rand.Rand, trace io.Writer) *World {
+	w := &World{Plan: p, Rand: rng, trace: trace, ByName: map[string]*Machine{}, Stats: Stats{}, holders: map[int]uint64{}, puts: map[int]string{}, states: map[positionOf]summary{}}
+	for _, profile := range p.City.Nodes {
+		if m := w.AddMachine(profile); m.Kind == member.Regional && len(w.Seeds) < city.MinRegionals {
+			w.Seeds = append(w.Seeds, member.Profile{Name: m.Name, Address: m.Address})
 		}
 	}
 	return w
 }
 
-func (w *world) addMachine(profile member.Profile) *machine {
-	profile.Versions, _ = w.releases()
+func (w *World) AddMachine(profile member.Profile) *Machine {
+	profile.Versions, _ = w.Releases()
 	profile.Address = profile.Name
-	m := &machine{world: w, Profile: profile, index: len(w.machines), disk: newDisk(), rate: 1}
-	w.machines, w.byName[m.Name] = append(w.machines, m), m
+	m := &Machine{World: w, Profile: profile, index: len(w.Machines), Disk: NewDisk(), Rate: 1}
+	w.Machines, w.ByName[m.Name] = append(w.Machines, m), m
 	return m
 }
 
-func (w *world) failf(format string, args ...any) { panic(failure(fmt.Sprintf(format, args...))) }
+func (w *World) Failf(format string, args ...any) { panic(failure(fmt.Sprintf(format, args...))) }
 
-func (w *world) tracef(who, format string, args ...any) {
+func (w *World) Tracef(who, format string, args ...any) {
 	if w.trace != nil {
-		_, _ = fmt.Fprintf(w.trace, "%11.6f %-8s %s\n", w.now.Seconds(), who, fmt.Sprintf(format, args...))
+		_, _ = fmt.Fprintf(w.trace, "%11.6f %-8s %s\n", w.Now.Seconds(), who, fmt.Sprintf(format, args...))
 	}
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (w *world) absorb(data []byte) {
-	w.digest = crc32.Update(w.digest^uint32(w.now), castagnoli, data)
+func (w *World) absorb(data []byte) {
+	w.digest = crc32.Update(w.digest^uint32(w.Now), castagnoli, data)
 }
 
-func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+func (w *World) Chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
 
-// upTo draws a duration evenly.
-func (w *world) upTo(most time.Duration) time.Duration {
-	return time.Duration(w.rand.Int64N(int64(most) + 1))
+// UpTo draws a duration evenly.
+func (w *World) UpTo(most time.Duration) time.Duration {
+	return time.Duration(w.Rand.Int64N(int64(most) + 1))
 }
 
-// between draws a duration whose order of magnitude is even, since races hide at every scale.
-func between(rng *rand.Rand, least, most time.Duration) time.Duration {
+// Between draws a duration whose order of magnitude is even, since races hide at every scale.
+func Between(rng *rand.Rand, least, most time.Duration) time.Duration {
 	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), rng.Float64()))
 }
 
-func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
+func Pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
 
-func (w *world) after(delay time.Duration, do func()) {
+func (w *World) After(delay time.Duration, do func()) {
 	w.agenda.made++
-	heap.Push(&w.agenda, &event{w.now + delay, w.agenda.made, do})
+	heap.Push(&w.agenda, &event{w.Now + delay, w.agenda.made, do})
 }
 
-// pass lets time go by.
-func (w *world) pass(d time.Duration) { w.within(d, func() bool { return false }) }
+// Pass lets time go by.
+func (w *World) Pass(d time.Duration) { w.Within(d, func() bool { return false }) }
 
-// within runs the world until a condition holds, and reports whether it came to that in time.
-func (w *world) within(limit time.Duration, holds func() bool) bool {
-	deadline := w.now + limit
+// Within runs the world until a condition holds, and reports whether it came to that in time.
+func (w *World) Within(limit time.Duration, holds func() bool) bool {
+	deadline := w.Now + limit
 	for !holds() {
 		if len(w.agenda.events) == 0 || w.agenda.events[0].at > deadline {
-			w.now = max(w.now, deadline)
+			w.Now = max(w.Now, deadline)
 			return false
 		}
 		next := heap.Pop(&w.agenda).(*event)
-		w.now = max(w.now, next.at)
-		if w.steps++; w.steps > w.maxSteps {
-			w.failf("the nodes are in a frenzy: %d events in %v", w.steps, w.now)
+		w.Now = max(w.Now, next.at)
+		if w.Steps++; w.Steps > w.MaxSteps {
+			w.Failf("the nodes are in a frenzy: %d events in %v", w.Steps, w.Now)
 		}
 		next.do()
 	}
 	return true
 }
 
-// await demands that complaint come to say nothing. It asks now and then, as asking may be dear.
-func (w *world) await(limit time.Duration, complaint func() string) {
-	for deadline := w.now + limit; ; w.pass(50 * time.Millisecond) {
+// Await demands that complaint come to say nothing. It asks now and then, as asking may be dear.
+func (w *World) Await(limit time.Duration, complaint func() string) {
+	for deadline := w.Now + limit; ; w.Pass(50 * time.Millisecond) {
 		wrong := complaint()
 		if wrong == "" {
 			return
 		}
-		if w.now >= deadline {
-			w.failf("stuck: after %v, %s", limit, wrong)
+		if w.Now >= deadline {
+			w.Failf("stuck: after %v, %s", limit, wrong)
 		}
 	}
 }

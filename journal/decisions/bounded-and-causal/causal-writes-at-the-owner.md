@@ -19,7 +19,7 @@ A run is blind if it read no key, and asked for neither time nor randomness. All
 
 ## What each part gives
 
-Simulated, at the player (`go test ./internal/tools/sim -run '^$' -bench 'Presence/far-18-dense$|WideGroup' -benchtime 1x`). On time is within 30 ms.
+Simulated, at the player (`go test ./internal/tools/sim/watches -run '^$' -bench 'Presence/far-18-dense$|WideGroup' -benchtime 1x`). On time is within 30 ms.
 
 | writes | every site runs them | only the owner does (a prototype) | with early answers |
 | --- | --- | --- | --- |

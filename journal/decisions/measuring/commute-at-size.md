@@ -1,6 +1,6 @@
 # A commute at three sizes, simulated
 
-The question was whether anything that a node does grows with the cluster. `go test ./internal/tools/sim -run NONE -bench Commute -timeout 20m` plays the game's own world and traffic,
+The question was whether anything that a node does grows with the cluster. `go test ./internal/tools/sim/placement -run NONE -bench Commute -timeout 20m` plays the game's own world and traffic,
 thinned to 40 players and 25 calls a second for each cell, with one personal group each. Work takes CPU time. There is no outage, and each column is 10 s of one seed.
 
 | | 35 nodes | 413 | 1,240 |

@@ -18,7 +18,7 @@ There is none if over a fifth of the cluster is awaited: a partial backup soon i
 
 ## Results
 
-`go test ./internal/tools/sim -v -run ListsAreWhole`, and with `-sim.large`. Every edge has minted, and outages last 1 to 30 s.
+`go test ./internal/tools/sim/outages -v -run ListsAreWhole`, and with `-sim.large`. Every edge has minted, and outages last 1 to 30 s.
 
 | city | lists | whole | that waited | longest |
 | --- | --- | --- | --- | --- |

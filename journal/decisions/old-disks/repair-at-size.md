@@ -19,7 +19,7 @@ The scrub now sizes its batches to end within about four hours, and asks [at lei
 
 ## What a repair costs
 
-`go test ./internal/tools/sim -run NONE -bench 'Repair$'`: 12 edges, three of which own 10,000 groups, and a processor a third as fast as the simulator's usual one.
+`go test ./internal/tools/sim/moves -run NONE -bench 'Repair$'`: 12 edges, three of which own 10,000 groups, and a processor a third as fast as the simulator's usual one.
 
 | wiped | seats | seconds, before and after | messages a seat | frames a seat |
 | --- | --- | --- | --- | --- |

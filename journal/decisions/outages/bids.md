@@ -26,7 +26,7 @@ own copy of that code for plain writes. This way reads, repeats, refusals and mi
 
 ## Figures
 
-All but the last table are from the simulator, which has no queues for CPU: `go test ./internal/tools/sim -run none -bench Outage -benchtime 1x`.
+All but the last table are from the simulator, which has no queues for CPU: `go test ./internal/tools/sim/outages -run none -bench Outage -benchtime 1x`.
 "In advance" is commit d592429, and "two syncs" is ba0dc12.
 
 What an outage and its return add to the same calls, in a far metro of 12 edges:

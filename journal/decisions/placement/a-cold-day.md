@@ -7,7 +7,7 @@ plain HTTP's, to a group in the wrong place. We printed every call, and read tho
 
 ## Causes and fixes
 
-Each has a test in `internal/tools/sim/following_test.go`, whose share on time is given without its fix and with it.
+Each has a test in `internal/tools/sim/placement/following_test.go`, whose share on time is given without its fix and with it.
 
 | what happened | fix | before | after |
 | --- | --- | --- | --- |

@@ -20,7 +20,7 @@ It begins at cluster version 6, since a node that went back to an earlier releas
 | **one** | 10.2 | 15.6 |
 | a later write, which is the floor | 10.3 | 12.9 |
 
-`go test ./internal/tools/sim -run NoLongerThanAWrite -v` prints the last two.
+`go test ./internal/tools/sim/moves -run NoLongerThanAWrite -v` prints the last two.
 
 **When the first seat is out.** On real nodes (`far-32-dense-2ms`, `commute` at 1,200 calls/s with four times the trades, four cores) 751 of 770 births were then on time. Twelve of the other 19 were in a cell that was out.
 They waited 7 ms for an election, since an unlisted group could not be taken by a bid, for the same wrong reason. Now it can: of that seed's 17 births in such cells none is late, and 767 of the 770 are on time.

@@ -44,7 +44,7 @@ The CPU includes the idle cost of the nodes, which is about 90 µs a birth befor
 | births a second | 4,200 to 5,300 | 15,400 to 16,000 |
 
 Frames are at their floor. CPU is seven times its floor, but the directory's own run is now 5% of it. The rest is system calls (21%), taking the group's seat (19%), the store's
-tables and the table of owners. `go test ./internal/tools/sim -v -run BulkBirths` counts the same in the simulator, at a lower rate: 6.0 frames and 2.9 syncs fall to 1.65 and 0.37.
+tables and the table of owners. `go test ./internal/tools/sim/backups -v -run BulkBirths` counts the same in the simulator, at a lower rate: 6.0 frames and 2.9 syncs fall to 1.65 and 0.37.
 
 ## What went wrong
 
@@ -63,7 +63,7 @@ The window is 2,048 for each regional. A generator gets its players' share of th
 
 A move tells the directory of its new seats by the same relay. That gains far less, since a regional has about 125 moves a second where it has 4,200 births, and most of a move's
 frames are for the group's own seat there. With 12 regionals at that rate, a move costs them 5.6 frames and 2.3 syncs, from 6.9 and 2.5
-(`go test ./internal/tools/sim -run NONE -bench WhatAMove`). At 15 moves a second for each regional, on real processes, the two ways could not be told apart. Old seats go a quarter of a second later.
+(`go test ./internal/tools/sim/moves -run NONE -bench WhatAMove`). At 15 moves a second for each regional, on real processes, the two ways could not be told apart. Old seats go a quarter of a second later.
 It is kept because an edge then speaks to one regional for its moves, and not to forty.
 
 A lookup that a player waits for still goes straight to the shard. A relay would cost it a hop and its short cut.

@@ -20,7 +20,7 @@ The planner remembers the best layout for each entry, which saves nearly every s
 
 ## Results
 
-Ten players make two calls at home, two from 2 to 8 km, and two from 24 to 30 km (`go test ./internal/tools/sim -v -run PlacementHeeds`).
+Ten players make two calls at home, two from 2 to 8 km, and two from 24 to 30 km (`go test ./internal/tools/sim/placement -v -run PlacementHeeds`).
 
 | | voters at birth | moves for the short trip | for the long one |
 | --- | --- | --- | --- |

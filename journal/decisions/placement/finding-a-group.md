@@ -26,7 +26,7 @@ An outage makes thousands, and the old owner is soon back and knows the way.
 
 ## Results
 
-`go test ./internal/tools/sim -v -run 'FirstCallFinds|TableOfOwners'`, and with `-sim.large`:
+`go test ./internal/tools/sim/... -v -run 'FirstCallFinds|TableOfOwners'`, and with `-sim.large`:
 
 | first write, up to 15 km | on time | median | worst |
 | --- | --- | --- | --- |

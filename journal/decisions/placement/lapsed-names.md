@@ -51,7 +51,7 @@ To record a node's whole pool of partners instead would be small, but any two of
 - A node mints for four sets an era, unless none of those has a quorum up. While the root has yet to record its best, it uses one that is recorded, so it goes on while the root is out.
 
 That bounds 1,200 edges to about 9,600 keys of some 30 bytes, whatever the functions, and to 1.3 requests a second for each function that mints.
-In the simulator, 24 edges that mint through 24 outages an era kept 48, 93 and 83 sets in three eras (`go test ./internal/tools/sim -run FewBirthplaces -v`).
+In the simulator, 24 edges that mint through 24 outages an era kept 48, 93 and 83 sets in three eras (`go test ./internal/tools/sim/moves -run FewBirthplaces -v`).
 
 The list gives every name that it has, and fails in place of its last page. So a backup saves all that it can, and a client that reads to the end can't take it for whole.
 
@@ -63,5 +63,5 @@ So a change of level is now refused while one of those nodes is out, and names i
 
 ## Evidence
 
-Each rule has a mutant, and a story in `internal/tools/sim/lapsed_test.go` that catches it, and the seeds send messages to minted names under every fault again.
+Each rule has a mutant, and a story in `internal/tools/sim/moves/lapsed.go` that catches it, and the seeds send messages to minted names under every fault again.
 Two older stories stopped catching theirs, because a seat now refuses earlier. They were changed so that a seat which is behind does the bearing.

@@ -4,7 +4,7 @@
 
 An app that opened far from its groups paid for a lookup, made two calls to be believed, and met the move with its third. Each group paid again.
 These are medians of 40 players in the simulator's far town, with 12 ms of radio and writes 500 ms apart
-(`go test ./internal/tools/sim -v -run GroupsComeTo`). The floor is 18.5 ms at the owner, 29 from 20 km, and 70 from another metro.
+(`go test ./internal/tools/sim/placement -v -run GroupsComeTo`). The floor is 18.5 ms at the owner, 29 from 20 km, and 70 from another metro.
 
 | opening | writes 1 to 4, before | after | another group, 1 s later: before, after |
 | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ Every birth waits for its shard's owner, and an owner for its own disk. A third 
 | Judge by strain, as edges do | A regional that has given its shards away has little strain, so they would come back. Not built |
 | **Four slow syncs in a row put it under pressure, and it hands its system groups to their other voters** | Chosen. It keeps its seats, so it goes on syncing and knows when the disk is well |
 
-`go test ./internal/tools/sim -run GoRoundARegional -v` gives a birth's ninth decile: 96 ms before the fault, 0.4 to 1.2 s in its first five seconds, and 96 ms from then on.
+`go test ./internal/tools/sim/overload -run GoRoundARegional -v` gives a birth's ninth decile: 96 ms before the fault, 0.4 to 1.2 s in its first five seconds, and 96 ms from then on.
 It first waits 2.5 s, which we added after a bulk load on real machines had put regionals under pressure 13 times, mostly for about a second. Then the handoffs themselves wait for the slow disk. New shards are born under another owner, and all go back afterwards. `status` used to need some sixty syncs to name the disk, and now needs four.
 
 ## A path that drops full-size packets

@@ -14,7 +14,7 @@ Half of the machines lose under 1% of their time, and the worst a quarter. We fi
 In the runs below its calls didn't mark their IDs as fresh, so bounded reads went to the owner. That has since been mended, and a calm call takes 2.8 frames.
 `tagalong fault stall` does the same to a real process, but not to its disk or network.
 
-    go test ./internal/tools/sim -run none -bench 'District/^noisy$/far-18$' -benchtime 1x
+    go test ./internal/tools/sim/placement -run none -bench 'District/^noisy$/far-18$' -benchtime 1x
 
 ## Options
 

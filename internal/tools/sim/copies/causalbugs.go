@@ -1,0 +1,3 @@
+package copies
+
+const putCause, putEffect = `{"key":"cause","value":"x"}`, `{"key":"effect","value":"x"}`

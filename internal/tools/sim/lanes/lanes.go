@@ -1,0 +1,20 @@
+package lanes
+
+import (
+	"time"
+
+	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
+)
+
+var _ = Stories.Tell(stage.Story{Name: "a voter's machine crashes, and the survey of one of its voters is held up", Kind: stage.Strict, Play: func(s *stage.Stage) {
+	s.SettleOn(s.Owner, s.A, s.D, s.C, s.B)
+	s.Blind, s.KeepsMemory = false, false
+	s.Drop(s.Owner, s.C, wire.Polled)
+	s.Drop(s.A, s.C, wire.Polled)
+	s.Pass(2 * time.Second)
+	s.Restart(s.C)
+	if s.Pass(10 * time.Second); stage.Status(s.C).UnderStrength == 0 {
+		s.Failf("the node says that all is well")
+	}
+}, Catches: []string{"one lane ends the survey of all"}})

@@ -1,0 +1,89 @@
+package moves
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/tools/sim"
+	"tagalong/internal/tools/sim/stage"
+)
+
+// shardsAt counts the directory's shards that a machine has a voter of, and those that it owns.
+func shardsAt(m *sim.Machine) (voters, owned int) {
+	for n := range directory.Shards {
+		if voter := m.Disk.VoterOf(directory.Shard(n).Public()); voter != nil {
+			if voters++; voter.Promised.Owner == member.IDOf(m.Name) {
+				owned++
+			}
+		}
+	}
+	return voters, owned
+}
+
+// shareWithAdded bears some shards, adds two regionals to the three, and waits for those to have their share.
+func shareWithAdded(s *stage.Stage, meanwhile func(added *sim.Machine)) {
+	for n := range 150 {
+		r := s.Put()
+		r.TrackedGroup = s.AddNamed(stage.Named("kv", "loaded"+strconv.Itoa(n)), s.G.Level)
+		stage.Loader(s.World).Attempt(r, s.C, 5*time.Second, func(call.Reply) {})
+	}
+	s.Pass(3 * time.Second)
+	shards, _ := shardsAt(s.ByName["r1"])
+	added := []*sim.Machine{s.AddRegional("r4", "hall4", "m0"), s.AddRegional("r5", "hall5", "m0")}
+	if !s.Within(time.Minute, func() bool { return added[0].Disk.Keys.Len() > 60 }) {
+		s.Failf("no shard has come")
+	}
+	before, _ := shardsAt(added[0])
+	s.Pass(2 * time.Second)
+	if voters, _ := shardsAt(added[0]); voters-before > 3*5 {
+		s.Failf("%d shards have come in two seconds, from three owners", voters-before)
+	}
+	meanwhile(added[0])
+	for range 90 {
+		s.G = s.AddGroup("kv", s.G.Level)
+		s.MustWriteAt(s.C, sim.ProgressWithin)
+		s.Pass(time.Second)
+	}
+	for _, m := range s.AllOf(member.Regional) {
+		if voters, owned := shardsAt(m); voters < shards*3/5 || voters > shards || owned < shards/6 {
+			s.Failf("%s has %d voters of over %d shards, and owns %d", m.Name, voters, shards, owned)
+		}
+	}
+	settled := func() string { return fmt.Sprint(shardsAt(added[0])) + fmt.Sprint(shardsAt(s.ByName["r1"])) }
+	was := settled()
+	if s.Pass(10 * time.Second); settled() != was {
+		s.Failf("the shards go on moving")
+	}
+	if names, err := s.List(s.C); err != nil || len(names) != len(s.Groups) {
+		s.Failf("the directory lists %d groups of %d: %v", len(names), len(s.Groups), err)
+	}
+}
+
+var _ = Stories.Tell(
+	stage.Story{Name: "two regionals are added", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		shareWithAdded(s, func(added *sim.Machine) {
+			if victim := sim.Pick(s.Rand, nil, added, s.ByName["r1"]); victim != nil {
+				s.Restart(victim)
+			}
+		})
+	}, Catches: []string{"added regionals get no shards"}},
+
+	stage.Story{Name: "a disk is lost after its idle group's other voters have restarted", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.Pass(2 * time.Second)
+		for _, m := range []*sim.Machine{s.Owner, s.A, s.B} {
+			s.RestartCleanly(m)
+			s.Pass(3 * time.Second)
+		}
+		was := s.Owner.Disk.VoterOf(s.G.Group).Header.Config.Number
+		s.A.ReplaceDisk(sim.NewDisk())
+		s.A.Start()
+		s.Pass(2 * time.Second)
+		if s.Await(sim.RepairWithin, s.Weakness); s.Owner.Disk.VoterOf(s.G.Group).Header.Config.Number == was {
+			s.Failf("the group still counts on the lost disk")
+		}
+	}, Catches: []string{"a search notes no fellows"}},
+)

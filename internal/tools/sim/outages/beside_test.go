@@ -1,0 +1,16 @@
+package outages
+
+import (
+	"testing"
+
+	"tagalong/internal/tools/sim/stage"
+)
+
+func TestANodeThatHasBootedExcusesANewVoterThatItHasNeverHeardFrom(t *testing.T) {
+	t.Parallel()
+	stage.MustShow(t, "restart-awaits-voter-never-heard", "stuck: after 12s, put", stage.Story{Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.Remember()
+		s.BootCleanly(s.A)
+		moveToStranger(s, addStranger(s))
+	}})
+}

@@ -1,0 +1,6 @@
+// Package overload tests and measures nodes that are slow, full or overloaded.
+package overload
+
+import "time"
+
+const ms = time.Millisecond

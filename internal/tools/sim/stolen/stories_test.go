@@ -1,0 +1,5 @@
+package stolen
+
+import "testing"
+
+func TestStories(t *testing.T) { Stories.Play(t) }

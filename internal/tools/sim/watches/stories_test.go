@@ -1,0 +1,5 @@
+package watches
+
+import "testing"
+
+func TestStories(t *testing.T) { Stories.Play(t) }
