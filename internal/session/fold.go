@@ -24,7 +24,8 @@ func Fold(text string) string {
 	for range count - keptApart {
 		var part string
 		part, rest, _ = strings.Cut(rest, ",")
-		if part = strings.TrimSpace(part); demandsNothing(part) {
+		part = demandOf(part)
+		if part == "" {
 			continue
 		}
 		t, ok := codec.decode(part)

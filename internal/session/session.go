@@ -21,7 +21,7 @@ const (
 	maxVoters  = 16
 	maxPending = 256
 	maxParts   = 256
-	// The first five releases' clients send again a write that was answered "local", with that answer's token after this mark. It demands nothing.
+	// The first five releases' clients send again a write that was answered "local", with that answer's token after this mark.
 	receiptMark = "~"
 	// Those tokens have their site's signature as a position in this stream.
 	signatureStream = 1 << 56
@@ -135,7 +135,8 @@ func (c *Codec) Parse(text string) (merged Token, err error) {
 	var parts []Past
 	several := strings.Contains(text, ",")
 	for part := range strings.SplitSeq(text, ",") {
-		if part = strings.TrimSpace(part); demandsNothing(part) {
+		part = demandOf(part)
+		if part == "" {
 			continue
 		}
 		t, ok := c.decode(part)
@@ -157,7 +158,15 @@ func (c *Codec) Parse(text string) (merged Token, err error) {
 	return merged, nil
 }
 
-func demandsNothing(part string) bool { return part == "" || strings.HasPrefix(part, receiptMark) }
+// demandOf gives the token that a part of a list demands, or nothing.
+// A receipt demands only a sheet. Its write then waits for that, or is lost with it, and never runs without what it had seen there.
+func demandOf(part string) string {
+	token, isReceipt := strings.CutPrefix(strings.TrimSpace(part), receiptMark)
+	if isReceipt && !NamesSheet(token) {
+		return ""
+	}
+	return token
+}
 
 func (p *Past) tooWide() bool { return len(p.Pending) > maxPending || len(p.Sheets) > maxSheets }
 

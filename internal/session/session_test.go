@@ -112,3 +112,12 @@ func TestAnEarlierReleasesReceiptsAndSignaturesDemandNothing(t *testing.T) {
 		t.Errorf("got %+v and %v", token, err)
 	}
 }
+
+func TestAReceiptDemandsItsSheet(t *testing.T) {
+	sheets := SheetMarks{{SheetName: SheetName{Node: 3, Incarnation: 1}, Count: 2}}
+	sheets[0].Born = 7
+	receipt := receiptMark + new(Token{Past: Past{Born: 7, Sheets: sheets}}).String()
+	if token, err := Parse(new(Token{Past: Past{Born: 7}}).String() + "," + receipt); err != nil || !slices.Equal(token.Past.Sheets, sheets) {
+		t.Errorf("got %+v and %v", token, err)
+	}
+}

@@ -27,12 +27,21 @@ func (d *Draft) Obstacle(s *Stream, w *Write, now int64) string {
 	}
 	trial := NewDraft(d.Header, d)
 	for i, e := range w.Effects {
+		if onValue(e) && isStamped(d, e.Key) {
+			return "a write under this release has since stamped a key that it changes"
+		}
 		if onValue(e) && !w.fits(&e, trial.open(valueKeys+e.Key).item, now) {
 			return "a counter that it changes may have changed since"
 		}
 		trial.Apply(w.Effects[i:i+1], now)
 	}
 	return ""
+}
+
+// isStamped is true of a local key that has been written since the upgrade. Any stamp beats a write that has none.
+func isStamped(keys Keys, key string) bool {
+	own, floored := stampOfKey(keys, key)
+	return own != (stamp{}) && !floored
 }
 
 // fits reports whether an effect does to a value what it did at its site, and takes no add that the site may not have seen.

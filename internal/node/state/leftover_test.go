@@ -27,6 +27,11 @@ func putValue(value string, end int64) function.Effect {
 
 var deletion = function.Effect{Op: function.Delete, Key: "k"}
 
+func stamped(e function.Effect) function.Effect {
+	e.Stamp = stampAt(4000)
+	return e
+}
+
 func shownAt(keys Keys, now int64) string {
 	e, there := Values{keys, now}.Entry("k")
 	if !there {
@@ -57,6 +62,8 @@ func TestALeftoverWriteIsMergedOnlyIfItFits(t *testing.T) {
 		"begins a counter":                   {nil, effects{addFor(2, 9000), addTo(1, 9000)}, "3"},
 		"adds to a counter that has ended":   {nil, effects{addTo(2, 3000)}, "absent"},
 		"replaces text":                      {effects{putValue("a", 0)}, effects{putValue("b", 0)}, "b"},
+		"replaces a stamped value":           {effects{stamped(putValue("a", 0))}, effects{putValue("b", 0)}, kept},
+		"follows a stamped delete":           {effects{stamped(deletion)}, effects{putValue("b", 0)}, kept},
 		"deletes text":                       {effects{putValue("a", 0)}, effects{deletion}, "absent"},
 		"deletes a counter":                  {effects{addTo(5, 0)}, effects{deletion}, kept},
 		"replaces a counter":                 {effects{addTo(5, 0)}, effects{putValue("b", 0)}, kept},

@@ -25,6 +25,7 @@ The owner merges a stream in order, and skips the requests that it has recorded.
 
 | a write doesn't fit if | or else |
 | --- | --- |
+| It changes a key that has since been stamped | A tester saw it replace a later put that was answered `yes`. Any stamp beats a write that has none |
 | It puts or deletes a counter | It would take adds that its site never saw |
 | It puts a number that had an end, or gives it one | It may prolong a counter that has since expired, without that counter's adds |
 | It adds to text, to a counter with another end, or past 64 bits | The add would be dropped, or end at the wrong time |
