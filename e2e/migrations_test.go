@@ -191,3 +191,16 @@ func TestARestoreTurnsMigrationsBack(t *testing.T) {
 	listed.mustDeploy(`migrations: [step("a"), step("good")],`)
 	listed.want("ann", "written a written good")
 }
+
+func TestCodeWithAHookComesBackAfterARestore(t *testing.T) {
+	c, file := up(t), filepath.Join(t.TempDir(), "backup")
+	d := diary{t, c, "hooked"}
+	d.mustDeploy(hook("one"))
+	d.write("ann")
+	c.Must("backup", file)
+	d.mustDeploy(hook("two"))
+	c.Must("restore", file, "--overwrite")
+	d.mustDeploy(hook("two"))
+	d.want("ann", "written two:1")
+	wantFailure(t, d.deploy(hook("one")), "can't be rolled back")
+}

@@ -35,12 +35,12 @@ func CheckNext(versions []Deployment, next *Deployment) *call.Error {
 	if len(versions) == 0 {
 		return nil
 	}
-	last := len(versions) - 1
-	return CheckSuccessor(&versions[last], next, slices.ContainsFunc(versions[:last], func(d Deployment) bool { return d.Code == next.Code }))
+	current := &versions[len(versions)-1]
+	return CheckSuccessor(current, next, slices.ContainsFunc(versions[:current.Original()-1], func(d Deployment) bool { return d.Code == next.Code }))
 }
 
 // CheckSuccessor refuses a function's next version unless it can take every state that the current one may have written.
-// RollsBack says that an earlier version had the same code.
+// RollsBack says that its code was first deployed before the current code was. After a restore, code that comes back may be the newer.
 func CheckSuccessor(current, next *Deployment, rollsBack bool) *call.Error {
 	had, has := current.steps(), next.steps()
 	switch {

@@ -263,16 +263,27 @@ func (r root) stands(name string, notice []byte) bool {
 	return len(notice) > 0 && bytes.Equal(decodeEntry(stored).Value, notice)
 }
 
+// deployedFirst reports whether some code was among the versions under a prefix before another was.
+func (r root) deployedFirst(prefix string, code, other function.Code) (first bool) {
+	own, others := toJSON(code), toJSON(other)
+	r.Scan(entryKeys+prefix, "", func(_, stored []byte) bool {
+		if bytes.Contains(stored, others) {
+			return false
+		}
+		first = bytes.Contains(stored, own)
+		return !first
+	})
+	return first
+}
+
 func (r root) deploy(req deployRequest) function.Outcome {
 	if r.overtaken(req.Restoring) {
 		return refuse(call.Conflict, stepIsOver)
 	}
 	next := req.Deployment
 	var stored []byte
-	rollsBack, code := false, toJSON(next.Code)
 	prefix := functionNames + next.Name + "/"
 	r.Scan(entryKeys+prefix, "", func(_, value []byte) bool {
-		rollsBack = rollsBack || bytes.Contains(stored, code)
 		stored = append(stored[:0], value...)
 		return true
 	})
@@ -291,7 +302,7 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		return refuse(call.Conflict, "version %d of %q was deployed meanwhile", current.Version, next.Name)
 	}
 	// A restore replaces the groups too. One that it misses is refused by its own count.
-	if err := function.CheckSuccessor(&current, &next, rollsBack); err != nil && req.Restoring == 0 && !mutant.On("a deploy may drop a migration") {
+	if err := function.CheckSuccessor(&current, &next, r.deployedFirst(prefix, next.Code, current.Code)); err != nil && req.Restoring == 0 && !mutant.On("a deploy may drop a migration") {
 		return function.Outcome{Err: err}
 	}
 	if current.Version > 0 && current.Manifest.Level != next.Manifest.Level {
