@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tagalong/internal/tools/localtest"
@@ -190,6 +191,41 @@ func TestARestoreTurnsMigrationsBack(t *testing.T) {
 	hooked.want("ann", "written written")
 	listed.mustDeploy(`migrations: [step("a"), step("good")],`)
 	listed.want("ann", "written a written good")
+}
+
+func TestGroupsThatARestoreHasMissedTakeNoCallsAndAreBackedUpWhole(t *testing.T) {
+	c, before, after := up(t), filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
+	histories := []struct{ name, first, second, had, want string }{
+		{"listed", "", `migrations: [step("a")],`, `the migrations [\"a\"]`, "written a written"},
+		{"hooked", "", hook("two"), "the hook of version 2", "written two:1 written two:2"},
+		{"rehooked", hook("one"), hook("two"), "the hook of version 2", "written two:1 written two:2"},
+	}
+	for _, h := range histories {
+		diary{t, c, h.name}.mustDeploy(h.first)
+		diary{t, c, h.name}.write("ann")
+	}
+	c.Must("backup", before)
+	for _, h := range histories {
+		diary{t, c, h.name}.mustDeploy(h.second)
+		diary{t, c, h.name}.write("ann")
+	}
+	restore, _ := restoreUntil(t, c, "/v1/bulk/import", before, "--overwrite")
+	restore.Stop(syscall.SIGKILL)
+	c.Must("restore", "--abandon")
+	c.Must("backup", after)
+	fresh := localtest.Up(t, "", "--placement", "static")
+	fresh.Must("restore", after)
+
+	for _, c := range []*localtest.Cluster{c, fresh} {
+		for _, h := range histories {
+			d := diary{t, c, h.name}
+			if r := c.Call("e1", d.group("ann"), "write", ""); !strings.Contains(r.Body, h.had) || !strings.Contains(r.Body, "tagalong rollback "+h.name+" 2") {
+				t.Errorf("%s gives %v", h.name, r)
+			}
+			c.Must("rollback", h.name, "2")
+			d.want("ann", h.want)
+		}
+	}
 }
 
 func TestCodeWithAHookComesBackAfterARestore(t *testing.T) {

@@ -81,6 +81,8 @@ type Deployment struct {
 	rollsBackTo uint64
 	// lastHook is LastHook. Append sets it.
 	lastHook uint64
+	// hooks says which hooks its states have had, and which its code takes. Append sets it.
+	hooks hookRange
 	// shared takes the place of the Manifest's Methods once Append has added a later version. See Method and Whole.
 	shared *sharedMethods
 }

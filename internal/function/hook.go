@@ -26,6 +26,35 @@ func (d *Deployment) declaresHook() bool {
 // LastHook is the latest version up to this one that HasHook, or zero. Only Append's versions know it.
 func (d *Deployment) LastHook() uint64 { return d.lastHook }
 
+// A hookRange names each hook by the first version that had its code.
+type hookRange struct {
+	had   uint64 // the last that a state of this version has had, or zero
+	takes uint64 // the code may run on a state whose last hook is no later than this
+}
+
+// hooksOf trusts a new hook with every earlier state, since it is told that state's version. Code that comes back is what it was.
+func hooksOf(earlier []Deployment, next *Deployment) (r hookRange) {
+	if parent := next.parent(); parent != 0 && parent <= uint64(len(earlier)) {
+		r = earlier[parent-1].hooks
+	}
+	if next.HasHook() {
+		r.had = next.Original()
+	}
+	// An earlier release rolled back across hooks, and its groups have been served so ever since.
+	if !next.Listed || next.declaresHook() && next.rollsBackTo == 0 {
+		r.takes = next.Version
+	}
+	return r
+}
+
+// LackedHook gives the hook that a state of some version has had and this code lacks, or zero. Only a restore brings that about.
+func (d *Deployment) LackedHook(versions []Deployment, written uint64) uint64 {
+	if written == 0 || versions[written-1].hooks.had <= d.hooks.takes {
+		return 0
+	}
+	return versions[written-1].hooks.had
+}
+
 // HooksAfter lists the versions that have a hook, after one and up to another.
 func HooksAfter(versions []Deployment, after, upTo uint64) (hooks []uint64) {
 	for v := after + 1; v <= min(upTo, uint64(len(versions))); v++ {

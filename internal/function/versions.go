@@ -17,5 +17,6 @@ func Append(versions []Deployment, next Deployment) []Deployment {
 	if next.HasHook() {
 		next.lastHook = next.Version
 	}
+	next.hooks = hooksOf(versions, &next)
 	return append(versions, next)
 }

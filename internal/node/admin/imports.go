@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -125,11 +126,14 @@ func (s importer) importPart(group call.Group, data []byte, part *state.Archive,
 	}
 }
 
-// checkMigrations asks a restore nothing about hooks, since that brings back the versions too.
+// checkMigrations takes from a restore whatever some version has written, since that brings back the versions too.
 func (s importer) checkMigrations(name string, part *state.Archive) *call.Error {
 	versions := s.catalog.Versions(name)
 	if len(versions) == 0 {
 		return nil // the import is refused for that
+	}
+	if s.barrier != 0 && part.Ahead && part.VersionAmong(versions) != 0 && !mutant.On("a restore refuses a group that is ahead of its code") {
+		return nil
 	}
 	if err := part.CheckMigrations(&versions[len(versions)-1]); err != nil || s.barrier != 0 && !part.NamesNoWriter() {
 		return err

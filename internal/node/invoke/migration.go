@@ -17,7 +17,7 @@ const (
 	fits      fit = iota
 	skipsHook     // it has missed a hook that was dropped before lists, and goes without. A copy can't tell if its owner's state has too
 	lacksSteps
-	hasOtherSteps // which only a restore can have taken off the list
+	isAhead // it has had a step or a hook that the code lacks, which only a restore can have taken back
 )
 
 // fitOf compares a state with the last of some versions, which include its writer.
@@ -27,8 +27,8 @@ func fitOf(versions []function.Deployment, header *state.Header) fit {
 		return fits
 	}
 	switch had := header.Migrations(versions); {
-	case !function.Follows(d.Manifest.Migrations, had):
-		return hasOtherSteps
+	case header.IsAhead(versions):
+		return isAhead
 	case len(had) < len(d.Manifest.Migrations), d.HasHook():
 		return lacksSteps
 	case len(had) == 0 && d.LastHook() > header.Form() && !mutant.On("copy overlooks a dropped hook"):
@@ -40,13 +40,21 @@ func fitOf(versions []function.Deployment, header *state.Header) fit {
 // judge says what must happen to a state before a job's code may run on it, or refuses the job if nothing can.
 func (job *Job) judge(versions []function.Deployment, header *state.Header) *route.Answer {
 	f := fitOf(versions, header)
-	if f == hasOtherSteps && !mutant.On("code runs on a state with other steps") {
-		return route.Refusal(call.FunctionError, "%q has had the migrations %q, and a restore has since left its function with %q: import or restore the group, or deploy those steps again",
-			job.Group, []string(header.Migrations(versions)), versions[len(versions)-1].Manifest.Migrations)
+	if f == isAhead && !mutant.On("code runs on a state with other steps") {
+		return refuseAhead(job.Group, versions, header)
 	}
 	job.Outdated = f == lacksSteps || header.MayOweHooks()
 	job.Doubtful = (job.Outdated || f == skipsHook) && !mutant.On("a copy answers from a state that lacks a step")
 	return nil
+}
+
+func refuseAhead(group call.Group, versions []function.Deployment, header *state.Header) *route.Answer {
+	d, had := &versions[len(versions)-1], header.Migrations(versions)
+	lacked := fmt.Sprintf("the migrations %q, and a restore has since left its function with %q", []string(had), d.Manifest.Migrations)
+	if function.Follows(d.Manifest.Migrations, had) {
+		lacked = fmt.Sprintf("the hook of version %d, and a restore has since left its function with earlier code", d.LackedHook(versions, header.Form()))
+	}
+	return route.Refusal(call.FunctionError, "%q has had %s: import or restore the group, or bring its code back with `tagalong rollback %s %d`", group, lacked, d.Name, header.Form())
 }
 
 // bindStep makes a job the next migration of an outdated state: the current code's, or the hook of an earlier version unless that is zero.

@@ -34,6 +34,8 @@ type Archive struct {
 	HandedOver bool
 	// Migrations are the steps that the state has had.
 	Migrations Steps
+	// Ahead says that it has had a step or a hook which its function lacked, so it took no calls. A restore brings it back so.
+	Ahead bool
 	// Postponed says that it has yet to get some hooks that may no longer be deployed. Owed lists their versions, in the group's cluster.
 	// In the fourth release's archives it is empty, and they are all since the writer's.
 	Postponed bool
@@ -88,7 +90,7 @@ func (a *Archive) Code(c *wire.Coder) {
 	wire.Optional(c, &a.Home)
 	var keep, owes bool // of the fifth release
 	lacking, named, lists, migrated := a.Unheard != "", a.Source != "", len(a.Owed) > 0, len(a.Migrations) > 0
-	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Conditional, &a.Lasting, &a.undone, &a.Mortal, &a.migrate, &keep, &owes, &lists, &a.Answered, &migrated); lacking {
+	if wire.Flags(c, &a.Exact, &a.HandedOver, &lacking, &named, &a.Postponed, &a.Conditional, &a.Lasting, &a.undone, &a.Mortal, &a.migrate, &keep, &owes, &lists, &a.Answered, &migrated, &a.Ahead); lacking {
 		wire.String(c, &a.Unheard)
 	}
 	if named {

@@ -29,7 +29,7 @@ type Header struct {
 	Postponed  bool      // it may have OwedHooks
 	Unwritten  bool      // no call has written it since it was born or emptied, whatever its other fields say
 	Moves      uint32
-	SkippedTo  uint32 // a later version than FunctionVersion, which takes the keys though they have missed a hook
+	SkippedTo  uint32 // a later version than FunctionVersion, which takes the keys though they have missed a hook, or had one that it lacks
 	Unmigrated uint32 // how many of FunctionVersion's migrations, from the last, the keys have yet to get
 	Undone     bool   // a rollback has undone a postponed hook, which is among its OwedHooks if a deploy has brought it back
 	Revocable  bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third

@@ -115,7 +115,7 @@ func (a *Archive) CheckHooks(versions []function.Deployment) *call.Error {
 	case writer != 0 && len(missed) > 0:
 		return call.Errorf(call.Conflict, "the archive has not had the hooks of versions %v, which later deploys have dropped or replaced. "+
 			"Name those that its keys need, as in `tagalong import --hooks %d`, or give `--hooks current`. The current version's migrations run either way", missed, missed[0])
-	case undone != 0 && !versions[latest-1].Migrates():
+	case undone != 0 && (!versions[latest-1].Migrates() || versions[latest-1].LackedHook(versions, writer) != 0):
 		return call.Errorf(call.Conflict, "the archive has had the hook of version %d, and the function has since gone back to earlier code: "+
 			"deploy code that takes the archive's keys, or give `--hooks current` if the present code does", undone)
 	case a.Postponed && (writer == latest || !versions[latest-1].Migrates()):

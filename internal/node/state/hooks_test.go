@@ -13,7 +13,7 @@ import (
 // history makes a version for each letter, which names its code. Those from h to k have a hook, and a capital was deployed at version.Fourth.
 func history(letters string) (versions []function.Deployment) {
 	for i, letter := range letters {
-		d := function.Deployment{Name: "f", Version: uint64(i + 1), Code: function.Code{Module: string(letter)}, Listed: unicode.IsUpper(letter)}
+		d := function.Deployment{Name: "f", Version: uint64(i + 1), Code: function.Code{Module: strings.ToLower(string(letter))}, Listed: unicode.IsUpper(letter)}
 		if strings.ContainsRune("hijk", unicode.ToLower(letter)) {
 			d.Manifest.Methods = map[string]function.Method{function.MigrateMethod: {Write: true}}
 		}
@@ -106,6 +106,42 @@ func TestARestoreKeepsTheHooksThatItsArchiveOwed(t *testing.T) {
 		group.change(0, func(d *Draft) { d.TakeMigrations(archive, versions, true) })
 		if got := OwedHooks(&group.header, group.keys, versions); !slices.Equal(got, test.want) {
 			t.Errorf("%+v owes %v", test, got)
+		}
+	}
+}
+
+func TestAStateIsAheadOfCodeThatLacksItsHook(t *testing.T) {
+	for _, test := range []struct {
+		history string
+		writer  uint64
+		ahead   bool
+	}{
+		{"AHA", 2, true},
+		{"AHAB", 2, true},
+		{"HIH", 2, true},
+		{"ahbA", 3, true}, // the code that dropped the hook takes its keys
+		{"AHA", 1, false},
+		{"AHABA", 3, false},
+		{"AHAH", 2, false},
+		{"HIHI", 3, false},
+		{"AHAI", 2, false}, // a new hook is told the version
+		{"aha", 2, false},  // as an earlier release left it
+		{"ahaB", 2, false},
+	} {
+		versions, group := history(test.history), newReplica()
+		header := Header{Version: 1, FunctionVersion: test.writer}
+		if header.IsAhead(versions) != test.ahead {
+			t.Errorf("%+v is judged otherwise", test)
+		}
+		// Whatever the versions say, a restored group is served if it was at the backup.
+		for _, was := range []bool{false, test.ahead} {
+			group.change(0, func(d *Draft) {
+				d.Header.Version, d.Header.FunctionVersion = 1, test.writer
+				d.TakeMigrations(&Archive{Ahead: was}, versions, true)
+			})
+			if group.header.IsAhead(versions) != was {
+				t.Errorf("%+v changes in a restore, from %v", test, was)
+			}
 		}
 	}
 }

@@ -28,13 +28,23 @@ func (h *Header) Migrations(versions []function.Deployment) Steps {
 // Form is the latest version of the function that is known to take a state's keys as they are.
 func (h *Header) Form() uint64 { return max(h.FunctionVersion, uint64(h.SkippedTo)) }
 
+// IsAhead reports whether a state has had a step or a hook that the last of some versions lacks. They must include its Form.
+func (h *Header) IsAhead(versions []function.Deployment) bool {
+	if h.Form() == 0 || h.NeverWritten() {
+		return false
+	}
+	d := &versions[len(versions)-1]
+	lacksHook := d.LackedHook(versions, h.Form()) != 0 && !mutant.On("code runs on a state with a later hook")
+	return lacksHook || !function.Follows(d.Manifest.Migrations, h.Migrations(versions))
+}
+
 // NameWriter says in a new archive which code its state is of, and which migrations that has had.
 func (a *Archive) NameWriter(header *Header, keys Keys, versions []function.Deployment) {
 	if a.WriterVersion > 0 {
 		a.Writer = versions[a.WriterVersion-1].Code
 	}
 	a.Migrations, a.Owed = header.Migrations(versions), OwedHooks(header, keys, versions)
-	a.Postponed = len(a.Owed) > 0
+	a.Postponed, a.Ahead = len(a.Owed) > 0, header.IsAhead(versions)
 }
 
 // CheckMigrations refuses an archive that has had steps which a function's current version lacks.
@@ -62,6 +72,10 @@ func (d *Draft) TakeMigrations(a *Archive, versions []function.Deployment, resto
 	if h.Unmigrated, h.SkippedTo = 0, 0; h.FunctionVersion != 0 && !mutant.On("an import counts as migrated") {
 		h.Unmigrated = uint32(max(len(versions[h.FunctionVersion-1].Manifest.Migrations)-len(a.Migrations), 0))
 	}
+	// The backup's cluster ran this code on it, or an operator has said that the code takes it.
+	if latest := len(versions); latest > 0 && versions[latest-1].LackedHook(versions, h.FunctionVersion) != 0 && !(restores && a.Ahead) {
+		h.SkippedTo = uint32(latest)
+	}
 	// An empty archive makes the group new, whatever messages it keeps.
 	h.Unwritten = h.FunctionVersion == 0 && a.From == "" && !slices.ContainsFunc(a.Keys, isValueOrTimer) && !mutant.On("an emptied group is migrated")
 	d.OweHooks(a.owedHooks(versions, restores))
@@ -71,7 +85,7 @@ func isValueOrTimer(ch Change) bool { return ch.Key[:1] == valueKeys || ch.Key[:
 
 // Needs is the least version of a cluster that can take the archive, or zero if any can.
 func (a *Archive) Needs() version.Cluster {
-	if len(a.Migrations) > 0 || len(a.Owed) > 0 || a.Postponed || a.migrate {
+	if len(a.Migrations) > 0 || len(a.Owed) > 0 || a.Postponed || a.Ahead || a.migrate {
 		return version.Fourth
 	}
 	return 0

@@ -143,4 +143,7 @@ func TestMissingVersions(t *testing.T) {
 	if _, err := missingVersions(history("b"), history("a migrating b"), true); err == nil {
 		t.Error("a postponed migration was left out")
 	}
+	if _, err := missingVersions(history("a migrating"), history("b"), false); err == nil {
+		t.Error("another cluster's code took the place of a hook")
+	}
 }

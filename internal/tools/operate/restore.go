@@ -120,8 +120,8 @@ func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
 		for _, to := range archive.Receivers() {
 			backup.receivers[to] = true
 		}
-		if archive.Postponed {
-			backup.postponed[g.Function] = true
+		if archive.Postponed || archive.Ahead {
+			backup.byVersion[g.Function] = true
 		}
 		return nil
 	})

@@ -42,7 +42,7 @@ func (r *restore) planDeploys(ctx context.Context, overwrite bool) (deploys []de
 		if len(have) > 0 && len(want) > 1 && have[0].Code.Module == samples.Hash() && r.backup.beganWithSample(f.Name) {
 			r.standIns[f.Name], want[0].Code = have[0].Code, have[0].Code
 		}
-		missing, err := missingVersions(have, want, r.backup.postponed[f.Name])
+		missing, err := missingVersions(have, want, r.backup.byVersion[f.Name])
 		if err != nil {
 			return nil, err
 		}
@@ -118,15 +118,17 @@ func versionsOf(all []client.Deployment, name string) []client.Deployment {
 
 // missingVersions gives what to deploy so that a function runs the backup's code, under the same version
 // numbers if it can. A function that has a hook, or owes one, goes by those numbers, so for it nothing less will do.
-func missingVersions(have, want []client.Deployment, postponed bool) (missing []deployStep, _ error) {
+func missingVersions(have, want []client.Deployment, byVersion bool) (missing []deployStep, _ error) {
 	shared, latest := min(len(have), len(want)), want[len(want)-1]
 	agree := slices.EqualFunc(have[:shared], want[:shared], func(a, b client.Deployment) bool { return a.Code == b.Code })
+	// Code that is new here would pass for a successor of the hook, and run on any group that the restore missed.
+	dropsHook := function.MayHaveMigrated(have[max(len(have)-1, 0):], 0) && !slices.ContainsFunc(have, func(d client.Deployment) bool { return d.Code == latest.Code })
 	switch {
 	case agree && len(have) <= len(want):
 		for i := len(have); i < len(want); i++ {
 			missing = append(missing, deployStep{Deployment: want[i], numbered: true})
 		}
-	case !agree && (function.MayHaveMigrated(want[len(want)-1:], 0) || postponed):
+	case !agree && (function.MayHaveMigrated(want[len(want)-1:], 0) || byVersion || dropsHook):
 		return nil, fmt.Errorf("%s migrates its state by version, and this cluster has other versions of it than the backup: restore into a cluster without it", latest.Name)
 	case have[len(have)-1].Code != latest.Code: // a rollback, as a rule
 		missing = []deployStep{{Deployment: latest}}

@@ -31,9 +31,15 @@ func climb(s *stage.Stage, rung int, module string) {
 
 // deployUnchecked ships a ladder with no list, as a restore may, and as earlier releases let anyone.
 func deployUnchecked(s *stage.Stage, export string) {
-	next := function.Deployment{Name: sim.LadderFunction, Code: function.Code{Module: fmt.Sprint(s.Unique()), Export: export}, Manifest: sim.Functions[export].Manifest()}
+	restoreCode(s, function.Code{Module: fmt.Sprint(s.Unique()), Export: export})
+}
+
+// restoreCode gives the barrier of a restore that has deployed some code.
+func restoreCode(s *stage.Stage, code function.Code) uint64 {
+	next := function.Deployment{Name: sim.LadderFunction, Code: code, Manifest: sim.Functions[code.Export].Manifest()}
+	name := fmt.Sprint(s.Unique())
 	s.MustWork(s.Command(s.B, func(at *node.Node, done func(*call.Error)) {
-		at.RaiseBarrier(service.RestoreStep{Restore: next.Code.Module, Step: 1, After: at.Barrier()}, func(barrier uint64, err *call.Error) {
+		at.RaiseBarrier(service.RestoreStep{Restore: name, Step: 1, After: at.Barrier()}, func(barrier uint64, err *call.Error) {
 			next.Barrier = barrier
 			done(err)
 		})
@@ -41,6 +47,7 @@ func deployUnchecked(s *stage.Stage, export string) {
 	s.MustWork(s.Command(s.B, func(at *node.Node, done func(*call.Error)) {
 		at.DeployVersion(next, func(_ function.Deployment, err *call.Error) { done(err) })
 	}))
+	return next.Barrier
 }
 
 func mustBeRefused(g stage.Aside, entry *sim.Machine, cause string) {
@@ -114,6 +121,29 @@ var _ = Stories.Tell(
 		climb(s, 2, "sound")
 		g.MustCount(1)
 	}, Catches: []string{"code runs on a state with other steps"}},
+
+	stage.Story{Name: "a restore goes back before a hook, and misses a group that has had it", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g, hooked := ladderAt(s, call.Strict), function.Code{Module: "hooked", Export: "hooked ladder"}
+		restoreCode(s, hooked)
+		g.MustCount(1)
+		restoreCode(s, function.Code{Module: "first", Export: sim.LadderExport(0)})
+		mustBeRefused(g, s.Owner, "has had the hook of version 2")
+		restoreCode(s, hooked)
+		g.MustCount(1)
+	}, Catches: []string{"code runs on a state with a later hook"}},
+
+	stage.Story{Name: "a restore brings back a group that was ahead of its code", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g := ladderAt(s, call.Strict)
+		climb(s, 1, "sound")
+		g.MustCount(1)
+		barrier := restoreCode(s, function.Code{Module: "first", Export: sim.LadderExport(0)})
+		s.Pass(time.Second)
+		archive := g.Export()
+		s.MustWork(s.Command(s.B, func(at *node.Node, done func(*call.Error)) { at.Under(barrier).Import(g.Group, archive.Bytes(), done) }))
+		mustBeRefused(g, s.Owner, `has had the migrations ["1"]`)
+		climb(s, 1, "sound")
+		g.MustCount(1)
+	}, Catches: []string{"a restore refuses a group that is ahead of its code"}},
 
 	stage.Story{Name: "a group with an unsent message is replaced by one that was never written", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		g, empty := ladderAt(s, call.Strict), stage.Aside{Stage: s, Group: stage.Named(sim.LadderFunction, "empty")}
