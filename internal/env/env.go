@@ -133,6 +133,8 @@ type Watermark struct{ Run, Synced, Promised uint64 }
 type OldDiskNote interface {
 	WentBack() bool
 	SetWentBack(bool)
+	// Stamp is that with which an operator has last accepted a loss, or empty.
+	Stamp() string
 }
 
 // PromiseLog holds the promises that a run has made ahead of its disk, in a page for each sync that they await.

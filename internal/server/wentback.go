@@ -9,6 +9,8 @@ import (
 	"regexp"
 
 	"golang.org/x/sys/unix"
+
+	"tagalong/internal/node/state"
 )
 
 // To accept that folders went back is to begin another history. A node that still has the old one would expose them, and they would give up
@@ -38,6 +40,8 @@ func AcceptLoss(stamp, dataDir string) error {
 	}
 	if own := keys.get(); own.Stamp == stamp && own.WentBack {
 		return fmt.Errorf("%s has had the stamp %q since an earlier loss: choose a new one, and give it to every folder", dataDir, stamp)
+	} else if own.Stamp != stamp && state.HistoryOf(own.Stamp) == state.HistoryOf(stamp) {
+		return fmt.Errorf("by a rare chance, groups can't tell %q from the earlier stamp %q: choose another, and give it to every folder", stamp, own.Stamp)
 	}
 	// The watermark would only show again that the folder went back.
 	if err := errors.Join(dropWatermark(f.dir, holder.Name), os.RemoveAll(f.wentBack())); err != nil {
@@ -82,3 +86,6 @@ func (l *life) SetWentBack(wentBack bool) {
 		l.cfg.Log.Error("can't note whether the folder went back", "cause", err)
 	}
 }
+
+// Stamp is part of env.OldDiskNote.
+func (l *life) Stamp() string { return l.keys.get().Stamp }

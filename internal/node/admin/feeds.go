@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/groups/feed"
+	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/version"
 )
@@ -32,13 +33,15 @@ func (s *Service) resolveFeed(function, reader string, done func(feed.Policy, *c
 	})
 }
 
+func (s *Service) history() state.History { return s.mesh.Guard.HistoryAt(s.mesh.Links.Version) }
+
 // ReadFeed implements service.Changes.
 func (s *Service) ReadFeed(function string, q service.FeedQuery, done func(service.PageDecoder, *call.Error)) {
 	s.resolveFeed(function, q.As, func(_ feed.Policy, err *call.Error) {
 		if err != nil {
 			done(nil, err)
 		} else {
-			feed.Send(s.lanes.Send).Read(function, q, done)
+			feed.Send(s.lanes.Send).Read(function, s.history(), q, done)
 		}
 	})
 }
@@ -49,7 +52,7 @@ func (s *Service) AcknowledgeFeed(function, reader, cursor string, done func(*ca
 		if err != nil {
 			done(err)
 		} else {
-			feed.Send(s.lanes.Send).Acknowledge(function, reader, cursor, done)
+			feed.Send(s.lanes.Send).Acknowledge(function, s.history(), reader, cursor, done)
 		}
 	})
 }

@@ -49,6 +49,9 @@ func (k *Keeper) Merge(v *View) {
 	v.wantsPoll, v.urgesPoll = false, false
 }
 
+// Latest is Now without its lag, which no earlier run of the cluster has passed.
+func (v *View) Latest() time.Time { return v.Now().Add(v.Lag()) }
+
 // Now is the cluster's time, as this node knows it.
 func (v *View) Now() time.Time {
 	k := v.keeper

@@ -18,7 +18,7 @@ func (r *Replica) leadFirstBallot() {
 	if state.BornMinted(first.Born) && t.Listener.MintedBeforeThisRun(r.Group) && !mutant.On("later run leads a minted name's first round") {
 		return
 	}
-	r.takeLead(state.Ballot{Round: r.firstRound(), Run: t.Run, Owner: t.Self}, first, nil)
+	r.takeLeadInHistory(state.Ballot{Round: r.firstRound(), Run: t.Run, Owner: t.Self}, first)
 	if r.newborn() {
 		r.lead.synced = &first // the name holds it
 	}

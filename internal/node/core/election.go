@@ -211,7 +211,7 @@ func (r *Replica) win() {
 	r.campaign = nil
 	t.countTakeover(c.cause)
 	revoked := header.Config.Number != r.Header.Config.Number
-	if r.takeLead(c.ballot, header, nil); revoked {
+	if r.takeLeadInHistory(c.ballot, header); revoked {
 		r.relink()
 	}
 	r.linkAnswers(c)

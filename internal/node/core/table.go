@@ -51,6 +51,8 @@ type Listener interface {
 	MustList(group state.Group) bool
 	// MayBearUnlisted is true of a minted name only until this node could have said that it is unused.
 	MayBearUnlisted(group state.Group) bool
+	// EverFed reports whether any version of the group's function has a feed.
+	EverFed(group state.Group) bool
 	// Vet asks the directory whether the voter's group has moved on.
 	Vet(r *Replica)
 	// Stored says that the voter has changed, and has been written to the disk.

@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/feed"
 	"tagalong/internal/node/groups/moves"
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/mutant"
@@ -51,6 +52,11 @@ func (s *Server) wake(r *core.Replica) {
 	} else {
 		s.audit(r, nil)
 	}
+}
+
+// EverFed implements core.Listener.
+func (s *Server) EverFed(name state.Group) bool {
+	return feed.EverOn(s.Catalog.Versions(name.Public().Function))
 }
 
 // Doubt implements core.Listener.

@@ -65,6 +65,8 @@ type Guard struct {
 	whole                          bool // the disk then held all that it had said
 	wentBack                       bool // for certain, and not every fellow voter has vouched since
 
+	history state.History
+
 	watermark                    *env.Watermark // may be nil
 	promises                     promises
 	ready                        *shutdownRecord // as stored for a crash

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 )
 
 // knowledge is the methods of a Guard that change nothing.
@@ -28,6 +29,7 @@ type knowledge interface {
 	WholeAtStop(confirmed uint32) bool
 	Lineage() uint64
 	LineageInDoubt() bool
+	HistoryAt(version.Cluster) state.History
 }
 
 // A View is a lane's access to the Guard. What the lane relies on waits here, and must be merged

@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // A disk that is behind its watermark has gone back for certain, though no peer may know. That is harmless while the others
@@ -18,7 +19,7 @@ type OldDisks interface {
 
 func (g *Guard) openWentBack() {
 	if note := g.turns.OldDiskNote; note != nil {
-		g.wentBack = note.WentBack()
+		g.wentBack, g.history = note.WentBack(), state.HistoryOf(note.Stamp())
 	}
 }
 
@@ -62,4 +63,12 @@ func (g *Guard) WentBackWith() []string {
 // Nodes of two histories must exchange no frame: each would show the other's disk to be old.
 func History(stamp string) string {
 	return mutant.Zero("a node is heard from before an accepted loss", stamp)
+}
+
+// HistoryAt gives the one that headers and cursors name. They can name none before version.Fourth.
+func (g *Guard) HistoryAt(cluster version.Cluster) state.History {
+	if cluster < version.Fourth {
+		return 0
+	}
+	return g.history
 }

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/rollback"
+	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
 
@@ -19,3 +20,6 @@ type View struct {
 	Time   *clustertime.View
 	Guard  *rollback.View
 }
+
+// History is the cluster's, since the last loss that was accepted.
+func (v *View) History() state.History { return v.Guard.HistoryAt(v.Links.Version()) }

@@ -35,7 +35,8 @@ type Header struct {
 	Revocable  bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
 	TimeEra    uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
 
-	HasBarrier bool // a restore has reached it, so the keys hold a Barrier. False before version.Fourth
+	HasBarrier bool    // a restore has reached it, so the keys hold a Barrier. False before version.Fourth
+	History    History // the cluster's, when the group was last elected an owner. Zero before version.Fourth
 
 	Epoch, Version  uint64
 	TakenAt         int64 // Unix milliseconds, like all wall times here
@@ -70,8 +71,13 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
 	fed, skipped, dated := h.Backlog != Backlog{}, h.SkippedTo != 0, h.TimeEra != 0
-	unmigrated := h.Unmigrated != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier, &unmigrated)
+	unmigrated, stamped := h.Unmigrated != 0, h.History != 0
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier, &unmigrated, &stamped)
+	if stamped {
+		wire.Uint(c, &h.History)
+	} else {
+		h.History = 0
+	}
 	if unmigrated {
 		wire.Uint(c, &h.Unmigrated)
 	} else {

@@ -58,7 +58,7 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	h, r := &d.Header, &d.Header.Requests
 	h.Importing, h.FunctionVersion, h.Unwritten = true, functionVersion, false
 	// The group went on counting after it was saved, perhaps in a cluster that is gone, but never as fast as the clock.
-	h.Epoch, h.Version = max(h.Epoch, part.Epoch, uint64(max(now, 0)))+1, max(h.Version, part.Version, versionAt(now))+1
+	h.Epoch, h.Version = max(h.Epoch, part.Epoch, epochAt(now))+1, max(h.Version, part.Version, versionAt(now))+1
 	r.Horizon, r.MintedHorizon = max(r.Horizon, part.Horizon), max(r.MintedHorizon, part.Horizon)
 	d.Descend(part.Lineage)
 	d.importLife(part)
@@ -66,7 +66,8 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	return nil
 }
 
-func versionAt(now int64) uint64 { return uint64(max(now, 0)) * 1000 }
+func epochAt(now int64) uint64   { return uint64(max(now, 0)) }
+func versionAt(now int64) uint64 { return epochAt(now) * 1000 }
 
 // Leap takes the version past all that an earlier group of its name can have had, as an import does, unless it has leapt before.
 func (d *Draft) Leap(now int64) {

@@ -39,10 +39,10 @@ func (d *Draft) TakeAsSound() {
 	}
 }
 
-// Recover makes the state the first of a RecoveryConfig, written under a ballot of that generation.
-func (d *Draft) Recover(group Group, config Config, ballot Ballot, now int64) {
+// Recover makes the state the first of a RecoveryConfig, written under a ballot of that generation. Fed is as for Enter.
+func (d *Draft) Recover(group Group, config Config, ballot Ballot, fed bool, now int64) {
 	h, floor := &d.Header, config.Generation().Floor()
-	d.goBack(group, floor, now)
+	d.goBack(group, floor, fed, now)
 	h.Position = Position{Ballot: ballot, Seq: floor + 1}
 	// An unsettled voter wakes by itself, and its owner syncs before it sends.
 	h.Base, h.Config, h.Published, h.Former, h.Revocable = h.Position, config, floor+1, nil, false

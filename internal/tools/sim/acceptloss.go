@@ -7,17 +7,41 @@ import (
 	"tagalong/internal/call"
 )
 
-// AcceptLossWithout puts every folder back but that of one edge, which returns once the operator has accepted the loss.
+// AcceptLossWithout demands that no epoch or version is used again after a loss, and that sessions learn of it.
 func (w *World) AcceptLossWithout(out *Machine) {
+	strict, causal := w.AddCounted(call.Strict), w.AddCounted(call.Causal)
+	unborn := &Counted{TrackedGroup: &TrackedGroup{Group: call.Group{Function: "kv", Name: "born twice"}, Level: call.Strict}}
+	w.AddOne(strict, w.Machines...)
+	w.AddOne(causal, w.Machines...)
+	kept := causal.Session
+	w.LoseAndAccept(out, func() {
+		for _, g := range []*Counted{strict, causal, unborn} {
+			w.AddOne(g, out)
+			w.AddOne(g, out)
+			g.Count -= 2
+		}
+	})
+	lost := causal.Session
+	for _, g := range []*Counted{strict, causal, causal, causal, unborn} {
+		w.AddOne(g, w.Machines...)
+	}
+	read := func(session string) *call.Error {
+		return w.CallAt(Pick(w.Rand, w.Machines...), call.Request{Group: causal.Group, Method: "count", Argument: []byte(`{"key":"n"}`), Session: session}).Err
+	}
+	if ofKept, ofLost := read(kept), read(lost); ofKept != nil || ofLost == nil || ofLost.Code != call.SessionLost {
+		w.Failf("a session that has seen only what is kept gets %v, and one that has seen more gets %v", ofKept, ofLost)
+	}
+}
+
+// LoseAndAccept undoes some work, by putting back every folder but that of one edge. That returns once the operator has accepted the loss.
+func (w *World) LoseAndAccept(out *Machine, work func()) {
 	others := slices.DeleteFunc(slices.Clone(w.Machines), func(m *Machine) bool { return m == out })
-	g := w.AddCounted(call.Strict)
-	w.AddOne(g, others...)
 	w.Pass(time.Second)
-	copies, then := map[*Machine]*Disk{}, *g
+	copies := map[*Machine]*Disk{}
 	for _, m := range others {
 		copies[m] = m.Disk.AfterCrash(0)
 	}
-	w.AddOne(g, out)
+	work()
 	w.Pass(Between(w.Rand, time.Second, 3*time.Second))
 	out.Crash()
 	restartOthers := func(meanwhile func(*Machine)) {
@@ -39,5 +63,4 @@ func (w *World) AcceptLossWithout(out *Machine) {
 	out.stamp = "accepted" // its seed's
 	out.Start()
 	w.Await(RepairWithin, w.Weakness)
-	w.AddOne(&then, w.Machines...)
 }

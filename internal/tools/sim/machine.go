@@ -344,6 +344,9 @@ func (p *Process) WentBack() bool { return p.Machine.WentBack }
 // SetWentBack is part of env.OldDiskNote.
 func (p *Process) SetWentBack(wentBack bool) { p.Machine.WentBack = wentBack }
 
+// Stamp is part of env.OldDiskNote.
+func (p *Process) Stamp() string { return p.stamp }
+
 // PromiseLog is part of env.Host.
 func (p *Process) PromiseLog() *env.PromiseLog { return &p.promises }
 

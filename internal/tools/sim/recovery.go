@@ -31,7 +31,7 @@ func (p Plan) withRecoveries(rng *rand.Rand) Plan {
 type Counted struct {
 	*TrackedGroup
 	Count          uint64
-	epoch, version uint64 // the highest that any answer has had
+	epoch, Version uint64 // the highest that any answer has had
 	Session        string
 }
 
@@ -67,10 +67,10 @@ func (w *World) MustFollow(g *Counted, reply call.Reply) {
 	if _ = json.Unmarshal(reply.Result, &result); result.Count != g.Count+1 {
 		w.Failf("%s counts %d at %s, after %d", g.Group, result.Count, reply.Node, g.Count)
 	}
-	if g.Level == call.Strict && (reply.Epoch < g.epoch || reply.Version <= g.version) {
-		w.Failf("%s has fallen from epoch %d and version %d to %d and %d", g.Group, g.epoch, g.version, reply.Epoch, reply.Version)
+	if g.Level == call.Strict && (reply.Epoch < g.epoch || reply.Version <= g.Version) {
+		w.Failf("%s has fallen from epoch %d and version %d to %d and %d", g.Group, g.epoch, g.Version, reply.Epoch, reply.Version)
 	}
-	g.Count, g.epoch, g.version, g.Session = result.Count, reply.Epoch, reply.Version, reply.Session
+	g.Count, g.epoch, g.Version, g.Session = result.Count, reply.Epoch, reply.Version, reply.Session
 }
 
 // readEverywhere demands the group's count at every entry, some of which then keep a copy. No write may be under way.

@@ -62,8 +62,10 @@ func (b *backfill) readCatalog() {
 
 // pass is followed by another if it finds any group, since that may have had no quorum.
 func (b *backfill) pass() *sweep.Pass {
-	self, onSince, found := b.Self, b.onSince, false
-	owes := func(voter *core.Voter) bool { return voter.Promised.Owner == self && owesCopy(&voter.Header) }
+	self, onSince, history, found := b.Self, b.onSince, b.History(), false
+	owes := func(voter *core.Voter) bool {
+		return voter.Promised.Owner == self && (owesCopy(&voter.Header) || voter.Header.Predates(history))
+	}
 	return &sweep.Pass{
 		AtOnce: sweep.FewAtOnce,
 		Sieve:  func() func(*core.Voter) bool { return owes },

@@ -45,7 +45,7 @@ func (send Send) Create(function string, done func(*call.Error)) {
 }
 
 // Read implements ReadFeed of service.Changes.
-func (send Send) Read(function string, q service.FeedQuery, done func(service.PageDecoder, *call.Error)) {
+func (send Send) Read(function string, history state.History, q service.FeedQuery, done func(service.PageDecoder, *call.Error)) {
 	r := &reading{function: function, acceptsGap: q.AcceptGap}
 	if q.Reader == 0 && q.Readers == 0 {
 		q.Reader, q.Readers = 1, 1
@@ -58,10 +58,13 @@ func (send Send) Read(function string, q service.FeedQuery, done func(service.Pa
 		done(nil, errNoCursor(function, q.Cursor))
 		return
 	}
+	if r.cursor.history != history && !mutant.On("a cursor outlasts an accepted loss") { // its positions may have been used again
+		r.cursor, r.page.Gap = cursor{history: history}, q.Cursor != ""
+	}
 	r.turns = r.cursor.drawTurns()
 	awaited := (service.FeedShards-q.Reader)/q.Readers + 1
 	for n := q.Reader - 1; n < service.FeedShards; n += q.Readers {
-		send.readShard(Shard(function, n), r.cursor[n], q.As, func(x *excerpt, absent bool) {
+		send.readShard(Shard(function, n), r.cursor.positions[n], q.As, func(x *excerpt, absent bool) {
 			r.take(n, x, absent)
 			if awaited--; awaited > 0 {
 				return
@@ -148,7 +151,7 @@ func (r *reading) offerLarge(x shardExcerpt) {
 }
 
 func (r *reading) add(x shardExcerpt) {
-	r.cursor[x.shard], r.batches = x.Next, append(r.batches, x.Batches...)
+	r.cursor.positions[x.shard], r.batches = x.Next, append(r.batches, x.Batches...)
 	r.page.Gap, r.page.More = r.page.Gap || x.Gap, r.page.More || x.More
 }
 
@@ -162,24 +165,30 @@ func (r *reading) decode() (service.ChangePage, *call.Error) {
 		page.Gap = page.Gap || !whole
 	}
 	if page.Gap && !r.acceptsGap && !mutant.On("a reader passes a gap unasked") {
-		return service.ChangePage{}, call.Errorf(call.FeedGap, "the feed of %q lacks changes that this reader has yet to get: they were dropped, or its cursor is from another cluster. "+
+		return service.ChangePage{}, call.Errorf(call.FeedGap, "the feed of %q lacks changes that this reader has yet to get: they were dropped or lost, or its cursor is from another cluster. "+
 			"To go on without them, ask again with accept_gap=true (--accept-gap)", r.function)
 	}
 	return page, nil
 }
 
 // cursor is a position in each shard. Its text ends with a checksum, which covers the function's name too.
-type cursor [service.FeedShards]uint64
+type cursor struct {
+	positions [service.FeedShards]uint64
+	history   state.History
+}
 
 func (at *cursor) Code(c *wire.Coder) {
-	for i := range at {
-		wire.Uint(c, &at[i])
+	for i := range at.positions {
+		wire.Uint(c, &at.positions[i])
+	}
+	if wire.More(c, at.history != 0) {
+		wire.Uint(c, &at.history)
 	}
 }
 
 // drawTurns gives an order of the shards, which is drawn anew whenever the cursor has moved.
 func (at *cursor) drawTurns() []int {
-	return rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE(wire.Encode(at))), 0)).Perm(len(at))
+	return rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE(wire.Encode(at))), 0)).Perm(len(at.positions))
 }
 
 func (at *cursor) text(function string) string {
@@ -189,7 +198,7 @@ func (at *cursor) text(function string) string {
 
 func (at *cursor) parse(function, text string) bool {
 	data, _ := base64.RawURLEncoding.DecodeString(text)
-	c := wire.Reading(data)
+	c := wire.Reading(data[:max(len(data)-crc32.Size, 0)])
 	at.Code(&c)
 	return text == "" || at.text(function) == text
 }

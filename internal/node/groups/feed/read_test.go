@@ -34,7 +34,7 @@ func (f testFeed) read(cursor string) (page service.ChangePage) {
 	send := Send(func(c *route.Call, _ route.Options, done func(*route.Answer)) {
 		done(&route.Answer{Result: f[c.Group].run(c.Method, c.Argument)})
 	})
-	send.Read("f", service.FeedQuery{Cursor: cursor}, func(decode service.PageDecoder, _ *call.Error) { page, _ = decode() })
+	send.Read("f", 0, service.FeedQuery{Cursor: cursor}, func(decode service.PageDecoder, _ *call.Error) { page, _ = decode() })
 	return page
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
@@ -34,10 +35,14 @@ func placeOf(position uint64, reader string) []byte {
 }
 
 // Acknowledge implements AcknowledgeFeed of service.Changes. A shard that misses it only keeps its changes for longer.
-func (send Send) Acknowledge(function, reader, text string, done func(*call.Error)) {
+func (send Send) Acknowledge(function string, history state.History, reader, text string, done func(*call.Error)) {
 	var at cursor
 	if text == "" || !at.parse(function, text) {
 		done(errNoCursor(function, text))
+		return
+	}
+	if at.history != history {
+		done(call.Errorf(call.Conflict, "the cursor is from before a loss was accepted, or from another cluster"))
 		return
 	}
 	awaited, failure := 1, (*call.Error)(nil)
@@ -49,7 +54,7 @@ func (send Send) Acknowledge(function, reader, text string, done func(*call.Erro
 			done(failure)
 		}
 	}
-	for n, position := range at {
+	for n, position := range at.positions {
 		if position != 0 {
 			awaited++
 			send(&route.Call{Group: Shard(function, n), Method: ackMethod, Argument: placeOf(position, reader)}, route.Options{Writes: true, Timeout: readTimeout}, ended)

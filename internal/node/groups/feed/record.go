@@ -101,18 +101,19 @@ func (f *Feeder) Refusal(r *core.Replica) *call.Error {
 		r.Group, maxBacklog>>20, r.Group.Public().Function)
 }
 
-// Leap comes before a draft's first write. After a restore, readers may have had changes under the group's name from a cluster that is gone,
-// and they tell repeats by the version alone.
+// Leap comes before a draft's first write. After a restore or an accepted loss, an earlier group of this name may have had any small version.
+// Readers tell repeats by the version alone.
 func (f *Feeder) Leap(r *core.Replica, d *state.Draft) {
-	if f.Feeds(r) {
+	if r.Header.History != 0 || f.Feeds(r) {
 		f.leap(d)
 	}
 }
 
 // leap leaves alone a group that this cluster's feed already follows.
 func (f *Feeder) leap(d *state.Draft) {
-	if f.Catalog.Barrier() != 0 && !d.Header.Backlog.Whole && len(d.Steps) == 0 {
-		d.Leap(f.Time.Now().UnixMilli())
+	wentBack := f.Catalog.Barrier() != 0 || d.Header.History != 0 && !mutant.On("a group that is born again counts from one")
+	if wentBack && !d.Header.Backlog.Whole && len(d.Steps) == 0 {
+		d.Leap(f.Time.Latest().UnixMilli())
 	}
 }
 

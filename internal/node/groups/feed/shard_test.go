@@ -147,7 +147,7 @@ func FuzzBatch(f *testing.F) {
 }
 
 func FuzzCursor(f *testing.F) {
-	f.Add((&cursor{1: 1 << 60}).text("f"))
+	f.Add((&cursor{[service.FeedShards]uint64{1: 1 << 60}, 7}).text("f"))
 	f.Fuzz(func(t *testing.T, text string) {
 		if text != "" && new(cursor).parse("f", text) && new(cursor).parse("g", text) {
 			t.Errorf("%q is a cursor of two functions", text)

@@ -139,9 +139,7 @@ var _ = Stories.Tell(
 	}, Catches: []string{"a recovery keeps every session"}},
 
 	stage.Story{Name: "a group with a feed is recovered without a write that the feed has", Kind: stage.Strict, Play: func(s *stage.Stage) {
-		s.Fed = true
-		s.Demand("deploy", s.Deployment("kv", 1))
-		s.Fed = false // the history has no reader
+		feedKV(s)
 		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
 		lift := s.Drop(s.Owner, s.B, wire.Update)
 		s.AddOne(g, s.Owner)
@@ -150,16 +148,8 @@ var _ = Stories.Tell(
 		lift()
 		mustRecover(s, g.Group, service.Recovery{}, service.WasRecovered, "version 2")
 		s.Await(sim.ProgressWithin, func() string {
-			var changes []service.Change
-			_ = s.Command(s.B, func(at *node.Node, done func(*call.Error)) {
-				at.ReadFeed("kv", service.FeedQuery{AcceptGap: true}, func(decode service.PageDecoder, err *call.Error) {
-					if err == nil {
-						page, _ := decode()
-						changes = slices.DeleteFunc(page.Changes, func(c service.Change) bool { return c.Group != g.Name })
-					}
-					done(err)
-				})
-			})
+			page, _ := readFeed(s, service.FeedQuery{AcceptGap: true})
+			changes := slices.DeleteFunc(page.Changes, func(c service.Change) bool { return c.Group != g.Name })
 			last, hasLost := len(changes)-1, slices.ContainsFunc(changes, func(c service.Change) bool { return c.Version == 3 })
 			return unless(hasLost && changes[last].Gap && changes[last].Reset, fmt.Sprintf("the feed has %+v", changes))
 		})

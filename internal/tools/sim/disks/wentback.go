@@ -14,7 +14,7 @@ var _ = Stories.Tell(
 		s.Remember()
 		s.Blind = false
 		s.AcceptLossWithout(s.D)
-	}, Catches: []string{"a node is heard from before an accepted loss"}},
+	}, Catches: []string{"a node is heard from before an accepted loss", "a group counts on after an accepted loss", "a group that is born again counts from one"}},
 	stage.Story{Name: "every folder goes back beneath its watermark, and the latest are then put in place", Kind: stage.Strict, Play: putEveryFolderBack,
 		Catches: []string{"disks that know they went back vouch for each other", "a restart hides that a disk went back"}},
 )
