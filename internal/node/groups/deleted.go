@@ -10,6 +10,9 @@ import (
 
 // answerDeleted is for an owner that has yet to be released. Only the directory knows whether a restore has revived its group since.
 func (s *Server) answerDeleted(g *group, c *route.Call) {
+	if c.Op == route.Touch && g.Header.Lingers() {
+		s.Moves.Place(&g.moves)
+	}
 	generation := g.Header.Config.Generation()
 	g.Read(core.Committed, func(ok bool) {
 		if !ok || mutant.On("a deleted group's owner answers by itself") {

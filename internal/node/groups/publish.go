@@ -19,6 +19,9 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 			return
 		}
 		done = func(bool) {}
+		if header.Lingers() && !header.Settled() && !header.Config.Joint() && !header.Config.First() {
+			header.Deleted = false // its new voters are told first, since its end may have to wait
+		}
 	}
 	entry, remains := directory.EntryOf(&header), state.Remains(&header, g.Keys())
 	g.publishing = true

@@ -274,6 +274,38 @@ var _ = Stories.Tell(stage.Story{
 		demandStop(f, s.G.Function)
 	},
 }, stage.Story{
+	Name: "a group is deleted while its complete feed is full, and its disks are replaced in turn", Kind: stage.Strict,
+	Catches: []string{"a deleted group is left unrepaired"},
+	Play: func(s *stage.Stage) {
+		f := smallFeed(s, sim.Warehouse)
+		leave(f)
+		writeSlowly(s, 40)
+		g := s.AddCounted(call.Strict)
+		for feed.ShardOf(state.GroupOf(g.Group)) != feed.ShardOf(state.GroupOf(s.G.Group)) {
+			g = s.AddCounted(call.Strict)
+		}
+		own := s.G
+		s.G = g.TrackedGroup
+		s.AddOne(g, s.Owner)
+		s.SettleOn(s.Owner, s.A, s.B)
+		s.G = own
+		_ = s.Command(s.B, func(at *node.Node, done func(*call.Error)) { at.Delete(g.Group, done) })
+		for _, m := range []*sim.Machine{s.A, s.Owner, s.B} {
+			s.Destroy(m)
+			m.Start()
+			s.Pass(10 * time.Second)
+			s.Await(sim.RepairWithin, s.Weakness)
+		}
+		f.Away = false
+		s.Await(sim.RepairWithin, func() string {
+			if last := f.Latest[g.String()]; last.Method != state.DeleteMethod {
+				return "the reader lacks the delete"
+			}
+			return ""
+		})
+		f.CatchUp()
+	},
+}, stage.Story{
 	Name: "a recent feed drops changes that its reader lacks", Kind: stage.Strict, Catches: []string{"a reader passes a gap unasked"},
 	Play: func(s *stage.Stage) {
 		f := smallFeed(s)
