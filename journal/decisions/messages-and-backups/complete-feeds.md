@@ -52,7 +52,7 @@ Deletes, imports, migrations and a cut-off site's writes are taken beyond that l
 ## Gaps
 
 Any gap is a 410 until the request accepts it. That includes a new reader with no cursor, who would otherwise take a replay of what is left for a group's whole story.
-A group that has overflowed or been recovered, or was written while its complete feed was off, marks its next change, and that stops the reader too.
+A group that has overflowed or been recovered, or was written while its complete feed was off, marks its next change, and that stops the reader too. Any complete version since the group's last write counts: at first only the last writer's did, and a tester passed that by making a recent feed complete and then turning it off.
 One that the feed has never followed doesn't: every old group would, when a feed is first turned on. Nor does one whose recent feed was off. We tried that, and it broke a reader that the last release's docs had told to do nothing about such a gap.
 
 ## What it costs

@@ -82,10 +82,14 @@ func (f *Feeder) isComplete(r *core.Replica) bool {
 	return d == nil || d.Version < r.Header.FunctionVersion || len(d.Manifest.FeedReaders) > 0
 }
 
-// wasComplete reports whether the code that last wrote a group had a complete feed.
+// wasComplete reports whether a group's feed has been complete under the code that last wrote it, or since.
 func (f *Feeder) wasComplete(r *core.Replica) bool {
 	versions, last := f.Catalog.Versions(r.Group.Public().Function), r.Header.FunctionVersion
-	return last > 0 && last <= uint64(len(versions)) && len(versions[last-1].Manifest.FeedReaders) > 0 && !mutant.On("a complete feed that was off stops no reader")
+	if mutant.On("only the last writer's feed counts as complete") {
+		versions = versions[:min(last, uint64(len(versions)))]
+	}
+	complete := func(d function.Deployment) bool { return len(d.Manifest.FeedReaders) > 0 }
+	return last > 0 && last <= uint64(len(versions)) && slices.ContainsFunc(versions[last-1:], complete) && !mutant.On("a complete feed that was off stops no reader")
 }
 
 // mayBeKnown reports whether a reader may have heard of a group, though its function may have no feed now.

@@ -274,6 +274,21 @@ var _ = Stories.Tell(stage.Story{
 		demandStop(f, s.G.Function)
 	},
 }, stage.Story{
+	Name: "a feed becomes complete, and is turned off before the group's next write", Kind: stage.Strict,
+	Catches: []string{"only the last writer's feed counts as complete"},
+	Play: func(s *stage.Stage) {
+		f := feedOf(s)
+		s.Do(s.Owner, s.Put())
+		f.CatchUp()
+		leave(f)
+		s.FeedReaders = []string{sim.Warehouse}
+		s.Demand("deploy", s.Deployment(s.G.Function, 0))
+		s.Demand("deploy", sim.Deployment(s.G.Function, 1))
+		s.Do(s.Owner, s.Put())
+		s.Demand("deploy", s.Deployment(s.G.Function, 0))
+		demandStop(f, s.G.Function)
+	},
+}, stage.Story{
 	Name: "a group is deleted while its complete feed is full, and its disks are replaced in turn", Kind: stage.Strict,
 	Catches: []string{"a deleted group is left unrepaired"},
 	Play: func(s *stage.Stage) {
