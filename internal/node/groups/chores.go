@@ -122,6 +122,11 @@ func (s *Server) touch(g *group, c *route.Call) { s.renumber(g, c, nil) }
 
 // renumber is touch, and first gives the config a higher number if that is asked for and needed.
 func (s *Server) renumber(g *group, c *route.Call, r *route.Renumbering) {
+	s.maintain(g, c, r, func(ok bool) { s.settle(g, c, ok, s.answer(g)) })
+}
+
+// maintain does what a touch asks of an owner, and tells done whether a quorum has confirmed it as that.
+func (s *Server) maintain(g *group, c *route.Call, r *route.Renumbering, done func(ok bool)) {
 	if g.Refresh(); g.Promised.Less(c.Ballot) {
 		g.AskAgain(c.Entry)
 	}
@@ -133,7 +138,7 @@ func (s *Server) renumber(g *group, c *route.Call, r *route.Renumbering) {
 			s.tend(g)
 			s.Moves.Place(&g.moves)
 		}
-		s.settle(g, c, ok, s.answer(g))
+		done(ok)
 	})
 }
 

@@ -6,13 +6,24 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
+	"tagalong/internal/wire"
 )
+
+// serveDeleted keeps a group at full strength until its end is published. That takes hours if it has changes for a feed that is full.
+func (s *Server) serveDeleted(g *group, c *route.Call) {
+	var renumbering route.Renumbering
+	switch {
+	case mutant.On("a deleted group is left unrepaired"):
+	case c.Op == route.Touch:
+		s.maintain(g, c, nil, func(bool) {})
+	case c.Op == route.Renumber && wire.Decode(c.Argument, &renumbering) == nil:
+		s.maintain(g, c, &renumbering, func(bool) {})
+	}
+	s.answerDeleted(g, c)
+}
 
 // answerDeleted is for an owner that has yet to be released. Only the directory knows whether a restore has revived its group since.
 func (s *Server) answerDeleted(g *group, c *route.Call) {
-	if c.Op == route.Touch && g.Header.Lingers() {
-		s.Moves.Place(&g.moves)
-	}
 	generation := g.Header.Config.Generation()
 	g.Read(core.Committed, func(ok bool) {
 		if !ok || mutant.On("a deleted group's owner answers by itself") {

@@ -11,17 +11,18 @@ import (
 )
 
 // publish tells the directory of a committed config, and then releases the voters that it leaves out. Done may be nil.
+// Of a deleted group it tells the end. But that may have to wait for long, so a new config goes first, unless the end is awaited.
 func (s *Server) publish(g *group, done func(ok bool)) {
 	header, awaited := g.Header, done != nil
 	if done == nil {
-		news := header.Deleted || !header.Settled() && !header.Config.Joint()
-		if !news || g.publishing || s.publications >= s.Throttled(maxPublications) || s.shedsCounts(g) {
+		newConfig := !header.Settled() && !header.Config.Joint()
+		if newConfig && !mutant.On("a deleted group's new voters stay unlisted") {
+			header.Deleted = false
+		}
+		if !newConfig && !header.Deleted || g.publishing || s.publications >= s.Throttled(maxPublications) || header.Deleted && s.shedsCounts(g) {
 			return
 		}
 		done = func(bool) {}
-		if header.Lingers() && !header.Settled() && !header.Config.Joint() && !header.Config.First() {
-			header.Deleted = false // its new voters are told first, since its end may have to wait
-		}
 	}
 	entry, remains := directory.EntryOf(&header), state.Remains(&header, g.Keys())
 	g.publishing = true
@@ -45,7 +46,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 		consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {
 			listed := stored != nil && stored.Born == entry.Born
 			// The directory had taken this generation's end before it began the next.
-			listed = listed || stored != nil && header.Deleted && stored.Config.Generation() > entry.Config.Generation()
+			listed = listed || stored != nil && g.Header.Deleted && stored.Config.Generation() > entry.Config.Generation()
 			if stored != nil && !listed && stored.Config.Generation() == entry.Config.Generation() {
 				s.Log.Error("the directory has another group of this name", "group", g.Group)
 			}
@@ -59,7 +60,7 @@ func (s *Server) publish(g *group, done func(ok bool)) {
 // shedsCounts reports whether a deleted group has yet to forget counts that are too many for the directory, and sees to that.
 // The fourth release deleted such groups.
 func (s *Server) shedsCounts(g *group) bool {
-	if !g.Header.Deleted || state.RemainsFit(g.Keys()) {
+	if state.RemainsFit(g.Keys()) {
 		return false
 	}
 	if g.obstacle(tidyCounts) == nil && g.QuorumInReach() {

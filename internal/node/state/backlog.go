@@ -3,7 +3,6 @@ package state
 import (
 	"encoding/binary"
 
-	"tagalong/internal/node/mutant"
 	"tagalong/internal/wire"
 )
 
@@ -25,11 +24,6 @@ func (b *Backlog) Code(c *wire.Coder) {
 	wire.Uint(c, &b.Next)
 	wire.Uint(c, &b.Bytes)
 	wire.Flags(c, &b.Whole, &b.Copying, &b.Refers, &b.Lost)
-}
-
-// Lingers reports whether a group is deleted, but may have to keep its voters until its feed has room, which can take hours.
-func (h *Header) Lingers() bool {
-	return h.Deleted && !h.Backlog.Empty() && !mutant.On("a deleted group is left unrepaired")
 }
 
 // Empty reports whether the queue has no change.

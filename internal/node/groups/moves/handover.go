@@ -39,7 +39,7 @@ func (mv *Mover) Successor(config *state.Config) int {
 
 // HandTo passes a group to the voter in a place of its config, and reports whether that is under way. Its voters stay the same.
 func (mv *Mover) HandTo(g *core.Replica, place int, reason string, done func()) bool {
-	if place < 0 || !g.Owns() || g.Reconfiguring() || g.Header.Deleted || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() || len(DeadVoters(g)) > 0 {
+	if place < 0 || !g.Owns() || g.Reconfiguring() || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() || len(DeadVoters(g)) > 0 {
 		return false
 	}
 	voters := state.Nodes(g.Header.Config.Voters)

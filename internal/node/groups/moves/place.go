@@ -127,7 +127,7 @@ func (mv *Mover) Place(g *Group) { mv.placeFor(g, false) }
 
 // placeFor is place, in a hurry if a caller has just turned up.
 func (mv *Mover) placeFor(g *Group, turnedUp bool) {
-	if !g.Owns() || g.Reconfiguring() || g.Header.Deleted && !g.Header.Lingers() || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
+	if !g.Owns() || g.Reconfiguring() || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
 		return
 	}
 	if mv.Crowded() || mv.Guard.Leaving() || mv.awaitsVerdict(g) {

@@ -91,11 +91,11 @@ func (rp *Repairer) unretired() func(state.VoterID) bool {
 	return func(voter state.VoterID) bool { return voter.Incarnation >= firstLive[voter.Node] }
 }
 
-// eachVoter leaves out those of deleted groups.
+// eachVoter includes those of deleted groups, which may have changes left for their feeds.
 func eachVoter(disk env.Reader, visit func(state.Group, *core.Voter)) {
 	disk.Scan(keyspace.Voter.Start(), keyspace.Voter.End(), func(key, value []byte) bool {
 		var voter core.Voter
-		if wire.Decode(value, &voter) == nil && !voter.Header.Deleted {
+		if wire.Decode(value, &voter) == nil {
 			visit(state.Group(key[1:]), &voter)
 		}
 		return true
