@@ -96,9 +96,12 @@ func playerLeavesTheCell(c *city) {
 }
 
 // An ID from a clock that is ahead stamps a key, and other clients must get past it.
+// Each has one entry: a write that was hedged may have run, and staleIDInDoubt has what it must get instead.
 func staleIDs(c *city) {
-	g, first := group{"presence", "stale"}, c.attach(nil, "e1")
-	for lat, next := range []*phone{c.logIn("ann"), c.attach(nil, "e4")} {
+	g, first, ann := group{"presence", "stale"}, c.attach(nil, "e1"), c.logIn("ann")
+	c.setEntries(ann, nil, "e2")
+	ann.awaitEntry("e2")
+	for lat, next := range []*phone{ann, c.attach(nil, "e4")} {
 		first.startWith(g, "update", `{"player":"ann","lat":50,"lon":1}`, timeout, lastIDOf(time.Now().Add(time.Duration(6+2*lat)*time.Second))).must()
 		here := fmt.Sprintf(`{"player":"ann","lat":%d,"lon":1}`, lat)
 		updates := []*command{next.start(g, "update", `{"player":"ann","lat":40,"lon":1}`), next.start(g, "update", here)}
