@@ -43,7 +43,7 @@ func TestAnAttemptThatACommandGaveUpUndoesNoLaterChange(t *testing.T) {
 		delay.Store(true)
 		return localtest.Run(t, append(args, "--url", stalling, "--token", c.Token)...)
 	}
-	if r := run("deploy", source, "--export", "second"); r.Code != 0 {
+	if r := run("deploy", source, "--export", "picky"); r.Code != 0 {
 		t.Fatal(r)
 	}
 	c.Must("rollback", "wallet")

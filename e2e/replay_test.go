@@ -70,7 +70,7 @@ func TestReplay(t *testing.T) {
 		story{"bad flags are refused before anything is played", func(t *testing.T, c *localtest.Cluster) {
 			trace := localtest.WriteFile(t, "t.csv", "time,lat,lon\n0,1,1\n")
 			wantFailure(t, c.Run("replay", "rush"), "unknown scenario")
-			wantFailure(t, c.Run("replay", "steady", "--rate", "-1"), "the rate")
+			wantFailure(t, c.Run("replay", "steady", "--rate", "-1"), `"--rate" flag: it must be above 0`)
 			wantFailure(t, c.Run("replay", "steady", "--players", "1", "--rate", "99"), "10 players")
 			wantFailure(t, c.Run("replay", "steady", "--trace", trace, "--report", trace), "would replace")
 			wantFailure(t, c.Run("replay", "steady", "--report", filepath.Join(trace, "r.json")), "not a directory")

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -149,26 +150,22 @@ func TestOverwritingTurnsTheClusterBack(t *testing.T) {
 func TestAGroupPastEveryLimitIsSavedRestoredAndMoved(t *testing.T) {
 	c, dir := up(t), t.TempDir()
 	const group, perSite, valueBytes = "kv/merged", 12, 480 << 10
-	put := func(node, key string, headers ...string) localtest.Response {
-		return c.MustCall(node, group, "put", fmt.Sprintf(`{"key":%q,"value":%q}`, key, strings.Repeat("v", valueBytes)), headers...)
-	}
-	c.Create("r1", group, "causal")
-	sites := edges[:3]
-	for _, site := range sites {
-		localtest.Eventually(t, func() error {
-			if node := c.MustCall(site, group, "count", countIt).Header.Get("Tagalong-Node"); node != site {
-				return fmt.Errorf("%s ran the call of %s", node, site)
-			}
-			return nil
-		})
-	}
-	c.Fault("partition", sites...) // each then checks the limit alone
-	inParallel(len(sites), len(sites), func(i int) {
+	// Earlier releases' merges made such groups, and an import applies no limit.
+	sites, merged := edges[:3], new(state.Archive)
+	for i, site := range sites {
+		c.Create("r1", "kv/"+site, "causal")
 		for n := range perSite {
-			put(sites[i], fmt.Sprint(sites[i], "-", n), "Idempotency-Key", fmt.Sprint("receipt ", i, n))
+			value := fmt.Sprintf(`{"key":"%s-%d","value":%q}`, site, n, strings.Repeat("v", valueBytes))
+			c.MustCall(site, "kv/"+site, "put", value, "Idempotency-Key", fmt.Sprint("receipt ", i, n))
 		}
-	})
-	c.Fault("heal")
+		part, err := state.ParseArchive([]byte(c.Must("export", "kv/"+site, "-")))
+		if err != nil {
+			t.Fatal(err)
+		}
+		part.Keys, merged = append(part.Keys, merged.Keys...), part
+	}
+	slices.SortFunc(merged.Keys, func(a, b state.Change) int { return strings.Compare(a.Key, b.Key) })
+	c.Must("import", group, localtest.WriteFile(t, "merged", string(merged.Bytes())))
 	wantWhole := func(c *localtest.Cluster, group string) error {
 		if got := c.Inspect("r1", group).Bytes; got < len(sites)*perSite*valueBytes {
 			return fmt.Errorf("%s has only %d bytes", group, got)

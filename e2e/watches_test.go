@@ -60,14 +60,14 @@ func watchAtACutOffSite(t *testing.T, c *localtest.Cluster) {
 	c.Create("r2", group, "causal")
 	keepOnRegionals(t, c, group)
 	awaitCopy(t, c, group, "e1")
-	show := watchAt(t, c, "e1", c.Token, client.Request{Function: "kv", Group: "cut-off", Method: "count", Argument: []byte(countIt)})
-	show(`{"count":0}`)
+	show := watchAt(t, c, "e1", c.Token, client.Request{Function: "kv", Group: "cut-off", Method: "get", Argument: []byte(getLocal)})
+	show(`{"value":null}`)
 	c.Fault("partition", "e1")
 	for n := 1; n <= 3; n++ {
 		if n == 3 {
 			c.Fault("heal")
 		}
-		c.MustCall("e1", group, "add", addOne)
-		show(fmt.Sprintf(`{"count":%d}`, n))
+		c.MustCall("e1", group, "put", fmt.Sprintf(`{"key":"local/k","value":"%d"}`, n), localtest.NewID()...)
+		show(fmt.Sprintf(`{"value":"%d"}`, n))
 	}
 }

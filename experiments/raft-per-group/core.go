@@ -62,7 +62,7 @@ func (*node) Parting(*core.Replica, member.ID) []byte        { return nil }
 func (*node) Arrived(*core.Replica, state.Move, []byte)      {}
 func (*node) Welcome(state.Group) (willing bool, ready bool) { return true, true }
 
-func (n *node) Send(peer string, _ env.Lane, data []byte) {
+func (n *node) Send(peer string, _ env.Priority, data []byte) {
 	n.cluster.sent, n.cluster.bytes = append(n.cluster.sent, frame{n.index, int(peer[0] - '0'), bytes.Clone(data)}), n.cluster.bytes+len(data)
 }
 

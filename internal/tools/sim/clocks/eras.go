@@ -41,15 +41,14 @@ var _ = Stories.Tell(
 
 	stage.Story{Name: "a group with no era moves to a node that has been frozen, and later goes back with the clocks", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		a := stage.NewAuction(s)
+		s.Demand("move", stage.Moving(a.Name, s.A))
+		hear := s.Drop(stage.Anyone, s.A, wire.Ping, wire.Pong) // both tell the time
 		s.Freeze(s.A, func() { s.Pass(20 * time.Second) }, false)
-		before := a.Call(s.Owner, "now", sim.Argument{})
-		stage.Amend(s.Owner, a.Name, func(h *state.Header) { h.TimeEra = 0 })
-		s.Pass(300 * ms)
-		hear := s.Drop(stage.Anyone, s.A, wire.Pong)
-		s.A.Campaign(&sim.TrackedGroup{Group: a.Name, Level: call.Strict})
-		s.Pass(20 * ms)
-		if after, err := a.Try(s.A, "now", sim.Argument{}, sim.Untold); err == nil && after.Now < before.Now {
-			s.Failf("the time has gone back by %d ms", before.Now-after.Now)
+		seen := s.WallMillis()
+		stage.Amend(s.A, a.Name, func(h *state.Header) { h.Time, h.TimeEra = seen, 0 }) // as an earlier release's owner would have handed it over
+		s.Pass(ms)
+		if after, err := a.Try(s.A, "now", sim.Argument{}, sim.Untold); err == nil && after.Now < seen {
+			s.Failf("the time has gone back by %d ms", seen-after.Now)
 		}
 		hear()
 		s.Jump(-time.Hour)

@@ -161,8 +161,11 @@ func operateAsThief(s *stage.Stage, entry *sim.Machine) {
 }
 
 var _ = Stories.Tell(stage.Story{Name: "a stolen edge asks the root for changes", Kind: stage.Strict, Play: func(s *stage.Stage) {
-	regional := s.C.Profile
-	regional.Kind = member.Regional
+	regional, moved, disks := s.C.Profile, s.D.Profile, map[string]uint64{}
+	regional.Kind, moved.Domain = member.Regional, "elsewhere"
+	for _, m := range sim.Ask(s.B.Process, (*node.Node).Members) {
+		disks[m.Name] = m.DiskID
+	}
 	message := rootCall(s, "setting", fields{"Name": "trust", "Value": []byte("x")})
 	message.Op, message.OutboxMessage.Number, message.Caller = route.Deliver, 1, call.Caller{Kind: call.FromGroup, ID: s.G.String()}
 	renumber := thiefsCall(s, directory.Root, "", wire.Encode(&route.Renumbering{Past: 1 << 40}))
@@ -176,6 +179,10 @@ var _ = Stories.Tell(stage.Story{Name: "a stolen edge asks the root for changes"
 		rootCall(s, "standing", fields{"Node": s.D.Name, "Standing": member.Removed, "Incarnation": 1}),
 		rootCall(s, "join", fields{"Profile": s.D.Profile, "DiskID": 2, "Replaces": 1}),
 		rootCall(s, "join", fields{"Profile": regional, "DiskID": 2, "Replaces": 1}),
+		// These retire no disk, so they need no judgement.
+		rootCall(s, "standing", fields{"Node": s.D.Name, "Standing": member.Draining, "Incarnation": 1}),
+		rootCall(s, "join", fields{"Profile": moved, "DiskID": disks[s.D.Name]}),
+		rootCall(s, "join", fields{"Profile": regional, "DiskID": disks[s.C.Name]}),
 		rootCall(s, "add birthplace", fields{"Era": 1 << 40, "Seats": entryOn(1, s.C).Config.Voters}),
 		rootCall(s, "add birthplace", fields{"Seats": []state.VoterID{{Node: 7, Incarnation: 1}}}),
 		message, renumber,

@@ -7,6 +7,8 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/member"
+	"tagalong/internal/node/route"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 	"tagalong/internal/wire"
@@ -86,16 +88,22 @@ func countRuns(s *stage.Stage) (runs uint64) {
 
 func crowdShares(s *stage.Stage) {
 	s.OpenTo(function.AnyPlayer)
+	reads := 0 // and not the renewals of copies, which come at times of their own
+	stage.Overhear(s.Owner, func(_ member.ID, msg wire.Message) {
+		if c, ok := msg.(*route.Call); ok && c.Op == route.Invoke {
+			reads++
+		}
+	})
 	for range 4 {
 		seen := s.ReplyTo(s.Owner, s.Dump())
 		var replies []*call.Reply
-		messages := stage.Status(s.Owner).Messages["call"]
+		reads = 0
 		for i := range 60 {
 			replies = append(replies, s.WatchAs(stage.PlayerNumber(i), []*sim.Machine{s.Owner, s.C, s.D}[i%3], "dump", seen.Version, seen.Session))
 		}
 		s.Pass(100 * ms)
-		if sent := stage.Status(s.Owner).Messages["call"] - messages; sent > 10 {
-			s.Failf("two entries with 20 watchers each sent the owner %d calls", sent)
+		if reads == 0 || reads > 8 {
+			s.Failf("two entries with 20 watchers each sent the owner %d calls", reads)
 		}
 		write, runs := s.Put(), countRuns(s)
 		s.Do(s.Owner, write)
