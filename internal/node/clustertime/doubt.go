@@ -117,8 +117,8 @@ func (k *Keeper) ByClocks() (likely, latest time.Time) {
 		return now, later(max(clocks, own, peers))
 	case k.sure && doubt != "":
 		return now, later(max(clocks, peers))
-	case k.sure:
-		return now, later(clocks)
+	case k.sure: // a regional stays ahead only while most of its edges do, and then it is this node that may have been frozen
+		return now, later(max(clocks, mutant.Zero("tokens ignore a regional that ran on", k.polls.last.latestTime)))
 	case k.carried != 0:
 		guess := later(max(clocks, k.carried))
 		return guess, guess

@@ -78,6 +78,7 @@ type outcome struct {
 	beganAt     time.Duration
 	heardHalf   bool // of the regionals
 	latest      date // of the nodes that are sure
+	latestTime  date // of a regional that is sure
 	latestClock date // of a regional
 }
 
@@ -251,7 +252,9 @@ func (k *Keeper) endPoll() {
 	if unset := heard.clocksAreUnset(); unset || heard.hasMostClocks() {
 		p.clocksUnset = unset
 	}
-	p.last = outcome{p.beganAt, 2*len(heard.clocks()) >= heard.regionals, heard.only(isSure).latest(), slices.Max(append(heard.clocks(), 0))}
+	sure := heard.only(isSure)
+	p.last = outcome{p.beganAt, 2*len(heard.clocks()) >= heard.regionals, sure.latest(), sure.only(isRegional).latest(), slices.Max(append(heard.clocks(), 0))}
+	p.wanted = p.wanted || k.sure && p.last.latestTime-k.date > spread // tokens go by that, so it mustn't outlast its regional's word
 	p.open, p.endedAt, p.readings = false, now, nil
 	k.OnCorroboration()
 }

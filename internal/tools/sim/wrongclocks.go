@@ -69,6 +69,11 @@ func (c *clockmaker) freeze(machines []*Machine) {
 	if kind := Pick(c.Rand, member.Edge, member.Regional); c.sent.Equal(Untold) { // then one of a node's two witnesses must have run on
 		machines = slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m.Kind != kind })
 	}
+	edges := slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m.Kind != member.Edge })
+	if 2*(len(machines)-len(edges)) > len(c.AllOf(member.Regional)) && 2*len(edges) == len(c.AllOf(member.Edge)) {
+		// A tie among the edges goes to the regionals, and these would be most nodes (frozen-node-takes-ended-tokens).
+		machines = slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m == edges[0] })
+	}
 	missed, setAfter := Between(c.Rand, time.Second, 30*time.Second), Pick(c.Rand, 0, c.UpTo(3*time.Second), time.Hour)
 	c.traceFault("freezes", machines, missed)
 	for _, m := range machines {

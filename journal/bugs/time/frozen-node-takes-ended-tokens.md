@@ -15,7 +15,10 @@ The stories "every regional is frozen with its date, and checks tokens" and "a r
 The caller's time is no evidence against the caller.
 
 The seeds with wrong clocks showed one more case. If most regionals and most edges are frozen together, theirs is the cluster's time, and tokens go by it until most regionals' dates are set. To go by the others would let a minority of wrong clocks refuse every player.
-Half of a regional's own neighbours among the edges are enough. The seeds' check excuses only most of all edges, so two of 600 fail by this case; the usual 30 don't.
+Half of the edges are enough, since a tie goes to the regionals. One seed of 600 showed that, with five nodes of seven frozen, so the draws now leave the tie out.
+
+Another seed was first taken for the same case, wrongly: only three nodes of seven were frozen. In one metro the frozen regionals had heard only two edges, and had outvoted the sound one. The other metro's regional kept the right time and said so at every poll, but tokens went by its word only for a moment each time.
+They now go by it for as long as it stands. A regional that is ahead alone steps back within a poll, so its word lasts only if most of its edges agree.
 
 A stricter check then showed the like after a boot, in one seed of 1,186. All nodes but one edge were off, and most regionals' clocks had missed the stop. With no node left running, that looks just like a short stop. One edge's word could make it 503, but one wrong edge could then refuse every player after a power cut.
 

@@ -1,6 +1,7 @@
 package clocks
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -142,6 +143,23 @@ var _ = Stories.Tell(
 		}
 		sim.SetClocks(s.Machines, 0)
 	}, Catches: []string{"a node in doubt takes tokens that its peers' time has ended"}},
+
+	stage.Story{Name: "most regionals are frozen with the edges that they hear, while one runs on with the others", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		regionals, edges := s.AllOf(member.Regional), s.AllOf(member.Edge)
+		frozen := slices.Concat(regionals[1:], edges[:1])
+		rejoin := s.Sever(&sim.Cut{Blocks: func(from, to *sim.Machine) bool { // as in two metros
+			return slices.Contains(frozen, from) != slices.Contains(frozen, to) && (from.Kind == member.Edge || to.Kind == member.Edge)
+		}})
+		s.FreezeTogether(frozen)
+		s.Pass(3 * time.Second)
+		for range 50 {
+			if s.Pass(100 * time.Millisecond); tokensAreLate(regionals[1]) > 2*time.Second {
+				s.Failf("a token would outlive its end by %v", tokensAreLate(regionals[1]))
+			}
+		}
+		sim.SetClocks(s.Machines, 0)
+		rejoin()
+	}, Catches: []string{"tokens ignore a regional that ran on"}},
 
 	stage.Story{Name: "a life span begins as its owner wakes from a freeze", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.DeployBrief("kv", call.Strict, 20*time.Second)
