@@ -19,7 +19,9 @@ func acceptLossCommand() *cobra.Command {
 
 Stop every node, and run this on each folder that was put back. STAMP is a word of your choice that you have never used before,
 such as the date and time. Give all folders the same one: only nodes with the same stamp connect.
-A node that was not put back must not be stamped. Start it with an empty folder and a join token.`,
+A node that was not put back must not be stamped. Start it with an empty folder and a join token.
+
+Afterwards versions jump ahead, and feeds stop their readers with a gap. Messages that were waiting are kept as "may have run": see "tagalong failed".`,
 		Example: "  tagalong accept-loss 2030-01-31T09:00 /var/lib/tagalong",
 		Args:    operands(2, -1),
 		RunE: func(cmd *cobra.Command, args []string) (failures error) {

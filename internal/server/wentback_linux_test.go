@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
+	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
 
@@ -45,7 +47,17 @@ func TestFoldersThatAllGoBackServeOnlyOnceTheLossIsAccepted(t *testing.T) {
 			t.Error("a running node's folder, a bad stamp or a folder of no node is taken")
 		}
 	}
-	whileStopped(func(dir, _ string) error { return AcceptLoss("first", dir) })
+	twin := 0
+	for state.HistoryOf(strconv.Itoa(twin)) != state.HistoryOf("first") {
+		twin++
+	}
+	whileStopped(func(dir, _ string) error {
+		err := AcceptLoss("first", dir)
+		if AcceptLoss(strconv.Itoa(twin), dir) == nil {
+			t.Error("a stamp is taken that groups can't tell from the last")
+		}
+		return err
+	})
 	c.add(c.r1.awaitReady(), "team", 2)
 }
 
