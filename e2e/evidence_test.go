@@ -105,7 +105,7 @@ func TestAnArchiveOfUnknownOriginStopsOnlyTheMessagesThatWereImportedToo(t *test
 	stall := nameless("stall")
 	c.MustCall("e1", "wallet/shop", "pay", "ann") // a later letter has a higher number
 	awaitWallet(t, c, "wallet/ann", "10")
-	do(http.MethodPut, "bob", "archive", nameless("ann"))
+	do(http.MethodPut, "bob", "archive?despite_messages=true", nameless("ann"))
 	do(http.MethodPut, "bob", "hold", `{"for_ms":0}`)
 	awaitWallet(t, c, "wallet/bob", "20")
 
@@ -115,8 +115,8 @@ func TestAnArchiveOfUnknownOriginStopsOnlyTheMessagesThatWereImportedToo(t *test
 	cat := nameless("cat")
 	c = localtest.Up(t, "", "--placement", "static")
 	c.Must("deploy", walletSource(t), "--export", "first")
-	do(http.MethodPut, "cat", "archive", cat)
-	do(http.MethodPut, "stall", "archive", stall)
+	do(http.MethodPut, "cat", "archive?despite_messages=true", cat)
+	do(http.MethodPut, "stall", "archive?despite_messages=true", stall)
 	c.MustCall("e1", "wallet/stall", "pay", "cat")
 	c.MustCall("e1", "wallet/stall", "pay", "cat")
 	awaitWallet(t, c, "wallet/cat", "30")

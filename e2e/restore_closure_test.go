@@ -191,3 +191,28 @@ func TestOnePlayerIsNotImportedAcrossATradeUnasked(t *testing.T) {
 	c.Must("import", "--backup", file, "wallet/ann", "--despite-messages")
 	wantWallet(t, c, "wallet/ann", "100")
 }
+
+func TestALaterFileIsNotImportedIntoARestoredClusterUnasked(t *testing.T) {
+	c, earlier, later := up(t), filepath.Join(t.TempDir(), "earlier"), filepath.Join(t.TempDir(), "later")
+	c.Must("deploy", walletSource(t), "--export", "first")
+	for _, group := range []string{"wallet/ann", "wallet/bob", "wallet/cat"} {
+		c.MustCall("e1", group, "credit", "100")
+	}
+	c.Must("backup", earlier)
+	c.MustCall("e1", "wallet/ann", "pay", "bob")
+	c.MustCall("e1", "wallet/ann", "pay", "newer")
+	c.MustCall("e1", "wallet/cat", "credit", "1")
+	awaitWallet(t, c, "wallet/bob", "110")
+	awaitWallet(t, c, "wallet/newer", "10")
+	c.Must("backup", later)
+
+	fresh := localtest.Up(t, "", "--placement", "static")
+	fresh.Must("restore", earlier)
+	for _, group := range []string{"wallet/ann", "wallet/bob", "wallet/newer"} {
+		wantFailure(t, fresh.Run("import", "--backup", later, group), "--despite-messages")
+	}
+	fresh.Must("import", "--backup", later, "wallet/cat")
+	for group, want := range map[string]string{"wallet/ann": "100", "wallet/bob": "100", "wallet/cat": "101", "wallet/newer": "0"} {
+		wantWallet(t, fresh, group, want)
+	}
+}

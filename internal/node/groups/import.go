@@ -76,7 +76,7 @@ func (s *Server) checkMail(g *group, c *route.Call, part *state.Archive) verdict
 		return goOn
 	}
 	var with string
-	switch peer, moved := part.MailHasMoved(&g.Header, g.Keys()); {
+	switch peer, moved := part.MailHasMoved(g.Group, g.Keys()); {
 	case peer != "":
 		with = strconv.Quote(string(peer))
 	case moved:

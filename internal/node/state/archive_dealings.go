@@ -11,12 +11,13 @@ import (
 
 // MailHasMoved reports whether a group has sent or taken a message that a part of an archive doesn't know of, or the other way round.
 // Importing it would then undo one side of that exchange. The peer is empty if the group has forgotten it.
-func (a *Archive) MailHasMoved(header *Header, keys Keys) (peer Group, moved bool) {
+func (a *Archive) MailHasMoved(group Group, keys Keys) (peer Group, moved bool) {
+	// A copy under another name brings its dealings along. Under its own name, the peers may stand at any moment of them.
+	renamed := a.Source != group && a.Source != ""
 	end := cmp.Or(a.Next, EndOfKeys)
 	own, saved := dealings(keys, a.From, end), dealings(archived(a.Keys), a.From, end)
 	for _, key := range slices.Concat(slices.Sorted(maps.Keys(own)), slices.Sorted(maps.Keys(saved))) {
-		// Another group's archive brings its own dealings along. This group's is ahead only if a restore has undone them at its peers.
-		if own[key] > saved[key] || own[key] < saved[key] && a.Born == header.Born {
+		if own[key] > saved[key] || own[key] < saved[key] && !renamed {
 			return Group(key[1:]), true
 		}
 	}

@@ -3,7 +3,7 @@ package state
 import "testing"
 
 func TestAnArchiveKnowsWhetherItsGroupsMailHasMoved(t *testing.T) {
-	const peer, now = Group("f/bob"), year2030
+	const own, peer, now = Group("f/ann"), Group("f/bob"), year2030
 	send := func(r *replica) { r.apply(now, sending(peer, "gift")) }
 	for name, test := range map[string]struct {
 		before, since func(*replica)
@@ -21,15 +21,19 @@ func TestAnArchiveKnowsWhetherItsGroupsMailHasMoved(t *testing.T) {
 		test.before(r)
 		earlier, earlierKeys := new(NewArchive(&r.header)).Part(r.keys, ""), archived(new(NewArchive(&r.header)).Part(r.keys, "").Keys)
 		test.since(r)
-		if _, moved := earlier.MailHasMoved(&r.header, r.keys); moved != test.moved {
+		if _, moved := earlier.MailHasMoved(own, r.keys); moved != test.moved {
 			t.Errorf("%s: moved is %v", name, moved)
 		}
 		later := new(NewArchive(&r.header)).Part(r.keys, "")
-		if _, moved := later.MailHasMoved(&r.header, earlierKeys); moved != test.moved {
+		if _, moved := later.MailHasMoved(own, earlierKeys); moved != test.moved {
 			t.Errorf("%s, and been turned back: moved is %v", name, moved)
 		}
-		if _, moved := later.MailHasMoved(&Header{Born: later.Born + 1}, archived(nil)); moved {
-			t.Errorf("%s: a new group refuses it", name)
+		later.Source, later.Born = own, later.Born+1
+		if _, moved := later.MailHasMoved(own, earlierKeys); moved != test.moved {
+			t.Errorf("%s, and been restored in another cluster: moved is %v", name, moved)
+		}
+		if _, moved := later.MailHasMoved("f/copy", archived(nil)); moved {
+			t.Errorf("%s: a new group of another name refuses it", name)
 		}
 	}
 }
