@@ -216,3 +216,15 @@ func TestALaterFileIsNotImportedIntoARestoredClusterUnasked(t *testing.T) {
 		wantWallet(t, fresh, group, want)
 	}
 }
+
+// The fifth release's command begins so.
+func TestARestoreThatClosesNothingIsRefused(t *testing.T) {
+	c := up(t)
+	refused := c.Do("r1", http.MethodPost, "/v1/barrier", `{"restore":"earlier","step":1,"after":0}`)
+	if wantRefusal(t, refused, http.StatusBadRequest, "bad_request"); !strings.Contains(refused.Body, "use the tagalong command of the nodes' release") {
+		t.Error(refused)
+	}
+	if now := c.Do("r1", http.MethodGet, "/v1/barrier", ""); decode[struct{ Barrier uint64 }](t, now.Body).Barrier != 0 {
+		t.Error(now)
+	}
+}

@@ -226,7 +226,7 @@ func TestARestoreOvertakesOneThatRaisesABarrierMeanwhile(t *testing.T) {
 	front := inFrontOf(t, c.Node("r1").URL, func(_ http.ResponseWriter, r *http.Request) bool {
 		if r.Method == http.MethodPost && r.URL.Path == "/v1/barrier" {
 			once.Do(func() {
-				if raised := c.Do("r1", http.MethodPost, "/v1/barrier", `{"restore":"earlier","step":1}`); raised.Failure() != nil {
+				if raised := c.Do("r1", http.MethodPost, "/v1/barrier", `{"restore":"earlier","step":1,"close":[]}`); raised.Failure() != nil {
 					t.Error(raised)
 				}
 			})

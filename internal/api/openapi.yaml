@@ -327,6 +327,7 @@ paths:
       operationId: raiseBarrier
       tags: [admin]
       summary: Begin a step of a restore. Its requests carry the barrier as Tagalong-Barrier, and get 409 once the step is over.
+      description: From cluster version 8 on, a first step must have `close`, which may be empty, or `reopen`.
       requestBody:
         required: true
         content:

@@ -25,7 +25,8 @@ func (s *Server) raiseBarrier(x *exchange) *call.Error {
 	}
 	barrier, err := Ask(x.Context(), s, func(n service.Node, done func(uint64, *call.Error)) {
 		after := cmp.Or(body.After, new(n.Barrier()))
-		n.RaiseBarrier(service.RestoreStep{Restore: body.Restore, Step: body.Step, After: *after, Close: body.Close, Reopen: body.Reopen}, done)
+		unaware := body.Step == 1 && body.Close == nil && !body.Reopen
+		n.RaiseBarrier(service.RestoreStep{Restore: body.Restore, Step: body.Step, After: *after, Close: body.Close, Reopen: body.Reopen, Unaware: unaware}, done)
 	})
 	return x.send(schema.Raised{Barrier: barrier}, err)
 }

@@ -29,6 +29,8 @@ type RestoreStep struct {
 	After   uint64
 	Close   []string // functions, beside those that are closed already
 	Reopen  bool     // all of them
+	// Unaware says that it begins a restore which knows nothing of closing, as the fifth release's.
+	Unaware bool
 }
 
 // Importer is the operations by which a restore changes groups and settings. The first four are as Node's.

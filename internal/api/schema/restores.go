@@ -14,8 +14,8 @@ type RestoreStep struct {
 	Step    int    `json:"step"`
 	// After is the barrier that a first step has read, and may follow. Without it, that is the latest when the request arrives.
 	After *uint64 `json:"after,omitempty"`
-	// Close names functions that take nothing from callers until a step says Reopen, which opens all.
-	Close  []string `json:"close,omitempty"`
+	// Close names functions that take nothing from callers until a step says Reopen, which opens all. A first step must have the list, even if empty.
+	Close  []string `json:"close,omitzero"`
 	Reopen bool     `json:"reopen,omitempty"`
 }
 

@@ -25,11 +25,15 @@ type importer struct {
 
 // RaiseBarrier implements service.Restores.
 func (s *Service) RaiseBarrier(step service.RestoreStep, done func(uint64, *call.Error)) {
-	if err := s.needs(version.Fourth, "closing functions for a restore"); err != nil && len(step.Close) > 0 {
-		done(0, err)
-		return
+	switch tooEarly := s.needs(version.Fourth, "closing functions for a restore"); {
+	case tooEarly != nil && len(step.Close) > 0:
+		done(0, tooEarly)
+	case tooEarly == nil && step.Unaware:
+		done(0, call.Errorf(call.BadRequest, `this restore closes no functions, and would erase writes that are answered meanwhile, so nothing was changed: `+
+			`use the tagalong command of the nodes' release (over HTTP, give "close")`))
+	default:
+		s.catalog.RaiseBarrier(step, done)
 	}
-	s.catalog.RaiseBarrier(step, done)
 }
 
 // ClosedFunctions implements service.Restores.

@@ -50,7 +50,7 @@ func (r *restore) reopen(ctx context.Context) (context.Context, error) {
 
 func (r *restore) begin(ctx context.Context, step client.RestoreStep) (context.Context, error) {
 	r.barriers++
-	step.Restore, step.Step = r.name, r.barriers
+	step.Restore, step.Step, step.Close = r.name, r.barriers, append([]string{}, step.Close...) // never nil
 	return Get(ctx, r.Cluster, func(a *client.Admin) (context.Context, error) { return a.RaiseBarrier(ctx, step) })
 }
 
