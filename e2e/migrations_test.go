@@ -211,19 +211,26 @@ func TestGroupsThatARestoreHasMissedTakeNoCallsAndAreBackedUpWhole(t *testing.T)
 	}
 	restore, _ := restoreUntil(t, c, "/v1/bulk/import", before, "--overwrite")
 	restore.Stop(syscall.SIGKILL)
-	c.Must("restore", "--abandon")
+	said := map[*localtest.Cluster]string{c: c.Must("restore", "--abandon")}
 	c.Must("backup", after)
 	fresh := localtest.Up(t, "", "--placement", "static")
-	fresh.Must("restore", after)
+	said[fresh] = fresh.Must("restore", after)
 
-	for _, c := range []*localtest.Cluster{c, fresh} {
+	for c, said := range said {
+		status := c.Run("status").Stdout
 		for _, h := range histories {
-			d := diary{t, c, h.name}
-			if r := c.Call("e1", d.group("ann"), "write", ""); !strings.Contains(r.Body, h.had) || !strings.Contains(r.Body, "tagalong rollback "+h.name+" 2") {
+			d, advice := diary{t, c, h.name}, "tagalong rollback "+h.name+" 2"
+			if !strings.Contains(said, advice) || !strings.Contains(status, advice) || strings.Contains(status, "rollback kv") {
+				t.Errorf("restore says %s, and status says %s", said, status)
+			}
+			if r := c.Call("e1", d.group("ann"), "write", ""); !strings.Contains(r.Body, h.had) || !strings.Contains(r.Body, advice) {
 				t.Errorf("%s gives %v", h.name, r)
 			}
 			c.Must("rollback", h.name, "2")
 			d.want("ann", h.want)
+		}
+		if status := c.Run("status").Stdout; strings.Contains(status, "rollback") {
+			t.Errorf("status still says %s", status)
 		}
 	}
 }
@@ -235,7 +242,9 @@ func TestCodeWithAHookComesBackAfterARestore(t *testing.T) {
 	d.write("ann")
 	c.Must("backup", file)
 	d.mustDeploy(hook("two"))
-	c.Must("restore", file, "--overwrite")
+	if said := c.Must("restore", file, "--overwrite") + c.Run("status").Stdout; strings.Contains(said, "rollback") {
+		t.Errorf("a restore that has missed no group leaves %s", said)
+	}
 	d.mustDeploy(hook("two"))
 	d.want("ann", "written two:1")
 	wantFailure(t, d.deploy(hook("one")), "can't be rolled back")

@@ -1071,6 +1071,10 @@ components:
         stage: {type: string, enum: [closing, importing, releasing, ended]}
         failed: {$ref: "#/components/schemas/Count"}
         barrier: {type: integer, description: That of the step which noted this. The node sets it.}
+        ahead:
+          type: object
+          additionalProperties: {type: integer}
+          description: For each function that has gone back across a migration which some groups may have had, the version that they need.
         mendable: {type: boolean, description: Another run may restore some of the groups that failed.}
         closed: {$ref: "#/components/schemas/Names"}
     FunctionUsage:

@@ -3,12 +3,14 @@ package api
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/service"
 )
 
@@ -79,7 +81,18 @@ func (s *Server) restoreProgress(x *exchange) (schema.RestoreProgress, *call.Err
 	if s.now().After(p.Lapses) && len(p.Closed) == 0 {
 		return schema.RestoreProgress{Barrier: p.Barrier}, err
 	}
+	if len(p.Ahead) > 0 && err == nil {
+		var all []function.Deployment
+		all, err = Look(x.Context(), s, service.Node.Functions)
+		maps.DeleteFunc(p.Ahead, func(name string, version uint64) bool { return !isAhead(all, name, version) })
+	}
 	return p.RestoreProgress, err
+}
+
+// isAhead reports whether a version of a function has a migration that its current code lacks.
+func isAhead(all []function.Deployment, name string, version uint64) bool {
+	versions := slices.DeleteFunc(slices.Clone(all), func(d function.Deployment) bool { return d.Name != name })
+	return version != 0 && version < uint64(len(versions)) && versions[len(versions)-1].Lacks(versions, version)
 }
 
 func (s *Server) showProgress(x *exchange) *call.Error { return x.send(s.restoreProgress(x)) }

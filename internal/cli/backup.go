@@ -153,6 +153,7 @@ Only a new cluster that has no login service gets the backup's.`,
 		}
 		if !*asJSON {
 			printRestored(cmd, result)
+			printGroupsAhead(cmd, cluster)
 			_, _ = listEndpoints(cmd, cluster) // for its warning
 		}
 		if err != nil || len(result.Failed) == 0 {
@@ -176,12 +177,20 @@ func abandonRestore(cmd *cobra.Command, cluster *operate.Cluster, asJSON bool) e
 		if was.Stage == schema.Importing || was.Failed > 0 {
 			printf(cmd, "Some groups may be turned back and others not, so an item in trade may be doubled or lost.\n")
 		}
+		printGroupsAhead(cmd, cluster)
 		_, _ = listEndpoints(cmd, cluster) // for its warning
 	}
 	if err != nil || len(stillHeld) == 0 {
 		return err
 	}
 	return fmt.Errorf("the messages of %d groups may be held for a day; end each hold with PUT /v1/groups/FUNCTION/GROUP/hold%s", len(stillHeld), listFailures(stillHeld))
+}
+
+func printGroupsAhead(cmd *cobra.Command, cluster *operate.Cluster) {
+	problems, _ := cluster.GroupsAhead(cmd.Context()) // status shows them too
+	for _, p := range problems {
+		printf(cmd, "! %s\n  %s\n", printable(p.What), printable(p.Remedy))
+	}
 }
 
 func printRestored(cmd *cobra.Command, result operate.Restored) {

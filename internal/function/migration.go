@@ -30,6 +30,11 @@ func (d *Deployment) AddsMigration(before *Deployment) bool {
 	return d.HasHook() || len(d.Manifest.Migrations) > len(before.Manifest.Migrations)
 }
 
+// Lacks reports whether the states of some version have had a step or a hook that this code lacks.
+func (d *Deployment) Lacks(versions []Deployment, written uint64) bool {
+	return !Follows(d.Manifest.Migrations, versions[written-1].Manifest.Migrations) || d.LackedHook(versions, written) != 0
+}
+
 // CheckNext is CheckSuccessor for one who has all of a function's versions.
 func CheckNext(versions []Deployment, next *Deployment) *call.Error {
 	if len(versions) == 0 {

@@ -43,6 +43,9 @@ type RestoreProgress struct {
 	Failed int          `json:"failed,omitempty"` // groups, which stay held
 	// Mendable says that another run may restore some of those: they are not just missing from the backup.
 	Mendable bool `json:"mendable,omitempty"`
+	// Ahead gives, for each function that some groups may be ahead of, the version that they need.
+	// The node leaves out those whose current code has all of that version's migrations.
+	Ahead map[string]uint64 `json:"ahead,omitempty"`
 	// Barrier is that of the step which noted this. The node sets it.
 	Barrier uint64 `json:"barrier,omitempty"`
 	// Closed are the functions that take nothing from callers. The node sets it.

@@ -84,7 +84,8 @@ type contents struct {
 
 	// A restore's check fills these in.
 	receivers map[call.Group]bool // that messages wait for
-	byVersion map[string]bool     // functions of which some group needs another version than the latest: it owes its hook, or has had its migration
+	postponed map[string]bool     // functions of which some group has yet to get a migration
+	ahead     map[string]uint64   // those of which some group has had one that the code lacks, with the latest such writer
 }
 
 // readArchive visits every group entry of a backup, and fails unless the backup is whole.
@@ -97,7 +98,7 @@ func readArchive(r io.Reader, visit func(c *contents, entry int, g call.Group, s
 	damaged := func(err error) error { return fmt.Errorf("the backup is damaged, or is no backup: %w", err) }
 	c, entry := &contents{
 		modules: map[string][]byte{}, groups: map[call.Group]int{}, deleted: map[call.Group][]byte{},
-		receivers: map[call.Group]bool{}, byVersion: map[string]bool{},
+		receivers: map[call.Group]bool{}, postponed: map[string]bool{}, ahead: map[string]uint64{},
 	}, 0
 	for entries := tar.NewReader(plain); ; {
 		name, data, err := nextEntry(entries)

@@ -120,8 +120,11 @@ func check(file io.Reader) (_ *contents, inDoubt []call.Group, _ error) {
 		for _, to := range archive.Receivers() {
 			backup.receivers[to] = true
 		}
-		if archive.Postponed || archive.Ahead {
-			backup.byVersion[g.Function] = true
+		if archive.Postponed {
+			backup.postponed[g.Function] = true
+		}
+		if archive.Ahead {
+			backup.ahead[g.Function] = max(backup.ahead[g.Function], archive.WriterVersion)
 		}
 		return nil
 	})
@@ -244,6 +247,7 @@ func (r *restore) run(ctx context.Context) error {
 	if err := cmp.Or(r.putBack(ctx), endKeeping()); err != nil {
 		return err
 	}
+	r.reviseAhead()
 	r.result.Mendable = r.anyMendable(ctx) // a hold that then fails to end leaves its group in place
 	if ctx, err = r.raiseBarrier(ctx); err != nil {
 		return err
@@ -260,7 +264,7 @@ func (r *restore) putBack(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.noteProgress(ctx, schema.Importing); err != nil {
+	if err := r.noteLeavingCode(ctx); err != nil {
 		return err
 	}
 	if err := r.restoreCatalog(ctx, deploys); err != nil {

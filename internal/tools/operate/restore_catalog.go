@@ -42,7 +42,7 @@ func (r *restore) planDeploys(ctx context.Context, overwrite bool) (deploys []de
 		if len(have) > 0 && len(want) > 1 && have[0].Code.Module == samples.Hash() && r.backup.beganWithSample(f.Name) {
 			r.standIns[f.Name], want[0].Code = have[0].Code, have[0].Code
 		}
-		missing, err := missingVersions(have, want, r.backup.byVersion[f.Name])
+		missing, err := missingVersions(have, want, r.backup.postponed[f.Name] || r.backup.ahead[f.Name] != 0)
 		if err != nil {
 			return nil, err
 		}

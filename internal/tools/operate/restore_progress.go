@@ -114,4 +114,7 @@ func (h *Health) noteRestore() {
 	case p.Failed > 0:
 		h.note(fmt.Sprintf("%s failed for %d groups, and may hold their messages for a day%s", which, p.Failed, closed), AdviceAfterFailures(p.Mendable))
 	}
+	for _, ahead := range groupsAhead(p) {
+		h.note(ahead.What, ahead.Remedy)
+	}
 }
