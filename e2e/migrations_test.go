@@ -245,7 +245,9 @@ func TestCodeWithAHookComesBackAfterARestore(t *testing.T) {
 	if said := c.Must("restore", file, "--overwrite") + c.Run("status").Stdout; strings.Contains(said, "rollback") {
 		t.Errorf("a restore that has missed no group leaves %s", said)
 	}
+	d.write("bob") // under version 3, which has the code of 1
 	d.mustDeploy(hook("two"))
 	d.want("ann", "written two:1")
+	d.want("bob", "written two:1")
 	wantFailure(t, d.deploy(hook("one")), "can't be rolled back")
 }

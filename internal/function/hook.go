@@ -104,6 +104,15 @@ func PostponedHooks(versions []Deployment, written, first uint64) (hooks []uint6
 	return hooks
 }
 
+// NumberForHooks gives the version that a hook is told a state is of. Code that a restore has brought back keeps its first number,
+// since hooks were written against that. An earlier release's rollbacks keep their own, as its nodes tell them.
+func NumberForHooks(versions []Deployment, written uint64) uint64 {
+	if written == 0 || !versions[written-1].Listed {
+		return written
+	}
+	return versions[written-1].Original()
+}
+
 // Original is the first version that had the same code.
 func (d *Deployment) Original() uint64 { return cmp.Or(d.rollsBackTo, d.Version) }
 

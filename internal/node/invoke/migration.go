@@ -66,7 +66,7 @@ func (job *Job) bindStep(versions []function.Deployment, header *state.Header, h
 	} else if len(rest) > 0 {
 		job.Method, job.Unmigrated = function.MigrationMethod(rest[0]), mutant.Zero("one step counts as all", uint32(len(rest)-1))
 	}
-	job.Argument = fmt.Appendf(nil, `{"from":%d,"to":%d}`, header.FunctionVersion, d.Version)
+	job.Argument = fmt.Appendf(nil, `{"from":%d,"to":%d}`, function.NumberForHooks(versions, header.FunctionVersion), d.Version)
 	return d
 }
 
