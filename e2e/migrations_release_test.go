@@ -2,7 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -117,4 +120,42 @@ func TestHooksOfTheFifthReleaseCarryOver(t *testing.T) {
 	for _, group := range []string{"owed/late", "postponed/late"} {
 		want(fresh, group, "101")
 	}
+}
+
+func TestTheChangelogsStepsGiveAnEarlierGoFolderMigrations(t *testing.T) {
+	if !slices.Contains(strings.Split(*releases, ","), fifthRelease) {
+		t.Skip("needs -releases " + fifthRelease)
+	}
+	c, dir := up(t), filepath.Join(t.TempDir(), "bag")
+	c.Command = otherRelease(t, fifthRelease)
+	if out, err := exec.CommandContext(t.Context(), c.Command, "init", dir).CombinedOutput(); err != nil {
+		t.Fatal(err, string(out))
+	}
+	deploy := func(key, migration string) {
+		source := strings.NewReplacer("KEY", key, "MIGRATION", migration, "MOVE", `{ c.Add("gems", c.Count("gold")); c.Delete("gold"); return nil }`)
+		text := source.Replace(source.Replace(`package main
+			import ("fmt"; "tagalong/guest")
+			var function = guest.Define("bag", guest.Strict)MIGRATION.
+				Write("earn", guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return fmt.Append(nil, c.Add("KEY", 10)), nil })
+			func main() {}`))
+		if err := os.WriteFile(filepath.Join(dir, "main.go"), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		c.Must("deploy", dir)
+	}
+	deploy("gold", "")
+	c.MustCall("e1", "bag/ann", "earn", "")
+	deploy("gems", ".Migrate(func(c *guest.Call, from, to uint64) error MOVE)")
+
+	changelog, err := os.ReadFile("../CHANGELOG.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	step := exec.CommandContext(t.Context(), "sh", "-c", `tagalong() { "$0" "$@"; }; `+string(regexp.MustCompile(`tagalong init .* sdk .*`).Find(changelog)), localtest.Binary(t))
+	step.Dir, c.Command = dir, ""
+	if out, err := step.CombinedOutput(); err != nil {
+		t.Fatal(err, string(out))
+	}
+	deploy("gems", `.Migration("migrate", func(c *guest.Call) error MOVE)`)
+	wantJSON(t, c.MustCall("e1", "bag/ann", "earn", ""), "20")
 }
