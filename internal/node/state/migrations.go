@@ -73,7 +73,7 @@ func (d *Draft) TakeMigrations(a *Archive, versions []function.Deployment, resto
 		h.Unmigrated = uint32(max(len(versions[h.FunctionVersion-1].Manifest.Migrations)-len(a.Migrations), 0))
 	}
 	// The backup's cluster ran this code on it, or an operator has said that the code takes it.
-	if latest := len(versions); latest > 0 && versions[latest-1].LackedHook(versions, h.FunctionVersion) != 0 && !(restores && a.Ahead) {
+	if latest := len(versions); latest > 0 && versions[latest-1].LackedHook(versions, h.FunctionVersion) != 0 && (!restores || !a.Ahead) {
 		h.SkippedTo = uint32(latest)
 	}
 	// An empty archive makes the group new, whatever messages it keeps.
