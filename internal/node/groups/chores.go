@@ -172,7 +172,13 @@ func (s *Server) runDue(g *group) {
 		s.install(g)
 		return
 	}
-	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || !s.Time.Known() || s.feeder.Refusal(g.Replica) != nil {
+	if g.Header.Wake == 0 || g.Header.Deleted || g.Congested() || s.feeder.Refusal(g.Replica) != nil {
+		return
+	}
+	if !s.Time.Known() {
+		if !mutant.On("a node whose time is disputed keeps its timers") {
+			s.Moves.LeaveIfDisputed(&g.moves) // the other voters' wakes lead here
+		}
 		return
 	}
 	g.dueInDoubt = s.doubtOf(g) != ""

@@ -147,7 +147,7 @@ func (s *Server) conclude(g *group, c *route.Call, job *invoke.Job, outcome func
 func (s *Server) dropRun(g *group, c *route.Call, job *invoke.Job) {
 	c.Dated = job.Uncorroborated
 	if v := s.awaitCorroboration(g, c); v == goOn {
-		s.Router.Answer(c, job.Dropped)
+		s.answerUntimely(g, c, job.Dropped)
 	}
 }
 
@@ -184,7 +184,7 @@ func (s *Server) refuse(g *group, c *route.Call, job *invoke.Job, outcome functi
 
 func (s *Server) concludeRead(g *group, c *route.Call, job *invoke.Job, outcome function.Outcome, a *route.Answer) {
 	if job.Dropped != nil {
-		s.Router.Answer(c, new(*job.Dropped))
+		s.answerUntimely(g, c, new(*job.Dropped))
 		return
 	}
 	if v := s.keepTime(g, c, job, outcome.Observed); v == stop {

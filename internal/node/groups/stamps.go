@@ -34,7 +34,7 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	case err == nil:
 		return goOn
 	case err.Code == call.BadRequest && doubt != "":
-		s.Router.Answer(c, s.Invoker.Untimely(doubt))
+		s.answerUntimely(g, c, s.Invoker.Untimely(doubt))
 	case err.Code == call.StaleID && !mutant.On("a stale write is fenced off"): // its client calls again, ahead of those that wait behind it
 		a := s.answer(g)
 		a.Err = err

@@ -92,7 +92,7 @@ func (s *Server) stampTime(g *group, d *state.Draft) {
 // awaitTime is the invoker's check of the time, for a call that stores a date with no run.
 func (s *Server) awaitTime(g *group, c *route.Call) verdict {
 	if doubt := cmp.Or(s.Time.Doubt(), s.doubtOf(g)); doubt != "" {
-		s.Router.Answer(c, s.Invoker.Untimely(doubt))
+		s.answerUntimely(g, c, s.Invoker.Untimely(doubt))
 		return stop
 	}
 	if !s.Time.BorneOut(c.Entry, c.Sent, c.Arrived) {
@@ -100,6 +100,12 @@ func (s *Server) awaitTime(g *group, c *route.Call) verdict {
 		return stop
 	}
 	return goOn
+}
+
+// answerUntimely refuses a call for want of the time. Its next try may find an owner that has it.
+func (s *Server) answerUntimely(g *group, c *route.Call, refusal *route.Answer) {
+	s.Router.Answer(c, refusal)
+	s.Moves.LeaveIfDisputed(&g.moves)
 }
 
 // dated is for the operations that store dates.

@@ -49,7 +49,7 @@ type Group struct {
 	cameFrom       member.ID
 	lender         member.ID // the owner that it was placed at, if an outage has brought it here
 	cameAlone      bool      // from far away, and its player's other groups may still be there
-	heirsAsked     uint8     // see LeaveIfUnloadable
+	heirsAsked     uint8     // see leave
 	cameDiverted   bool      // the planner sent it from an edge that had been sending clients away
 	cameAt, planAt time.Duration
 }
