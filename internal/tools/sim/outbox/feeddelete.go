@@ -24,7 +24,7 @@ func deleteWhileFull(s *stage.Stage, meanwhile func()) {
 	f.Meddled = append(f.Meddled, s.G.Group)
 	leave(f)
 	writeSlowly(s, 45)
-	s.Command(s.Owner, func(at *node.Node, done func(*call.Error)) { at.Delete(s.G.Group, done) })
+	_ = s.Command(s.Owner, func(at *node.Node, done func(*call.Error)) { at.Delete(s.G.Group, done) }) // it times out, and is checked below
 	s.Pass(5 * time.Second)
 	if voter := s.A.Disk.VoterOf(s.G.Group); voter == nil || !voter.Header.Deleted {
 		s.Failf("the deleted group doesn't wait for its feed")
