@@ -118,10 +118,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	}
 	h.noteAwaited(standing)
 	h.noteTimeDoubts()
-	if h.UnderStrength > 0 {
-		h.note(fmt.Sprintf("%d groups are under strength", h.UnderStrength),
-			"they are being repaired; take no other node down until this is over")
-	}
+	h.noteUnderStrength()
 	if regionals := len(activeRegionals(members)); regionals < minRegionals {
 		h.note(fmt.Sprintf("only %d regionals are active, and groups need three", regionals),
 			"start another regional with `tagalong node`, or take back a drained or removed one with `tagalong drain --undo NODE`")
@@ -196,7 +193,7 @@ func (h *Health) noteTroubles(n client.NodeStatus, standing map[string]client.No
 		h.note("still compiling functions", "wait; it passes calls on meanwhile, and compiles first what is called", n.Name)
 	}
 	if n.Standing == member.Draining && n.Status.Holdings() > 0 {
-		h.note("draining, and still holding replicas", "wait; if it lasts, add a node that can take them", n.Name)
+		h.noteDraining(n.Name)
 	}
 	if n.Status.Voters == 0 && n.Status.DrainAwaits != "" {
 		h.note("draining, but "+n.Status.DrainAwaits, "wait; if a node is out, bring it back or remove it", n.Name)

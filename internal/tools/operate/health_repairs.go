@@ -1,0 +1,44 @@
+package operate
+
+import (
+	"fmt"
+	"strings"
+
+	"tagalong/internal/member"
+)
+
+// A replica moves only while its group has a majority in reach. So the advice for repairs and drains depends on whether any node is out.
+
+// nodesOut names the first few members that can't vote now, or is empty.
+func (h *Health) nodesOut() string {
+	const mostNamed = 5
+	var names []string
+	for _, n := range h.Nodes {
+		if n.Standing != member.Removed && (n.Status == nil || n.Status.Isolated || n.Status.DiskHung || n.Status.Held != "") {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) > mostNamed {
+		names = append(names[:mostNamed], "and more")
+	}
+	return strings.Join(names, ", ")
+}
+
+func (h *Health) noteUnderStrength() {
+	if h.UnderStrength == 0 {
+		return
+	}
+	remedy := "they are being repaired"
+	if out := h.nodesOut(); out != "" {
+		remedy = "any that have no majority without the nodes that are out (" + out + ") are stopped until those are back, and only the rest can be repaired"
+	}
+	h.note(fmt.Sprintf("%d groups are under strength", h.UnderStrength), remedy+"; take no other node down until this is over")
+}
+
+func (h *Health) noteDraining(node string) {
+	remedy := "add a node that can take them"
+	if out := h.nodesOut(); out != "" {
+		remedy = "bring back or remove the nodes that are out (" + out + "), since their groups may be unable to move"
+	}
+	h.note("draining, and still holding replicas", "wait; if it lasts, "+remedy, node)
+}
