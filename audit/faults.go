@@ -332,8 +332,12 @@ func (r *run) cutOff() error {
 		if err := r.during("kill", []string{site}, r.linger(time.Second)); err != nil {
 			return err
 		}
-		// Its disk may be an old copy, so it may refuse. The record's check holds any answer, and the final state, to those writes.
-		each(visits, func(v visit) { v.do(v.read(v.group), 2*time.Second) })
+		each(visits, func(v visit) { // only its process has ended, so it goes on
+			done := v.insist(v.read(v.group), takeoverLimit)
+			r.try(localWrites, done.ok(), "after the cut-off site's restart: %v", done)
+			done = v.do(v.writeOfKind(v.group, true), 5*time.Second)
+			r.try(localWrites, done.Saved == "local", "after the cut-off site's restart: %v", done)
+		})
 		return nil
 	})
 }
