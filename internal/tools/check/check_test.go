@@ -257,6 +257,10 @@ var scripts = []struct {
 		1 0 1 add {"key":"k","n":1} {"count":1} id=x node=a
 		1 3 4 add {"key":"k","n":1} {"count":1} id=x node=b
 		0 5 6 count {"key":"k"} {"count":«1|2»} final`},
+	{"read misses a write that was settled before its own answer came", "kv/g", call.Strict, Linearizable, `
+		1 0 9 put {"key":"k","value":"a"} {} id=x
+		1 2 3 put {"key":"k","value":"a"} {} id=x given-up
+		2 5 6 get {"key":"k"} {"value":«"a"|null»}`},
 	{"retry applied twice", "kv/g", 0, AtMostOnce, `
 		1 0 1 add {"key":"k","n":1} timeout? id=x
 		1 2 3 add {"key":"k","n":1} {"count":«1|2»} id=x v=2`},

@@ -24,7 +24,7 @@ type request struct {
 	attempts []*history.Op // by start
 	fate     fate
 	start    history.Time // of the first attempt that may have run
-	answer   *history.Op  // the first success, if possible not as given up, or failing that a spend's refusal
+	answer   *history.Op  // the success that proves most, or failing that a spend's refusal
 	rival    bool         // its ID was used for another call too
 	portable bool         // see stamps.go
 	stamp    string       // a portable write's, if it is sure to have one
@@ -64,6 +64,7 @@ func (g *group) requests() (requests []*request, found *Finding) {
 		}
 		if r == nil {
 			r = &request{action: g.sample.action(op.Method, op.Argument)}
+			g.noteStamp(r, op)
 			requests = append(requests, r)
 			// A read's ID means nothing: each attempt runs.
 			if op.ID != "" && r.writes() {
@@ -71,9 +72,6 @@ func (g *group) requests() (requests []*request, found *Finding) {
 			}
 		}
 		r.attempt(op)
-	}
-	for _, r := range requests {
-		g.noteStamp(r)
 	}
 	for _, r := range requests {
 		rivals := byID[r.attempts[0].ID]
@@ -85,13 +83,21 @@ func (g *group) requests() (requests []*request, found *Finding) {
 	return requests, found
 }
 
+// provesMore compares two successes. That of a portable write which was given up may have changed nothing.
+func (r *request) provesMore(op, other *history.Op) bool {
+	if r.portable && op.GivenUp != other.GivenUp {
+		return other.GivenUp
+	}
+	return op.End < other.End
+}
+
 func (r *request) attempt(op *history.Op) {
 	r.attempts = append(r.attempts, op)
 	if r.fate == rejected && mayHaveRun(op) && (r.writes() || op.Code == "") {
 		r.fate, r.start = unknown, op.Start
 	}
 	switch {
-	case op.Code == "" && (r.fate != done || r.answer.GivenUp && !op.GivenUp || op.End < r.answer.End && (r.answer.GivenUp || !op.GivenUp)):
+	case op.Code == "" && (r.fate != done || r.provesMore(op, r.answer)):
 		r.fate, r.answer = done, op
 	case r.answer == nil && r.refusal(op):
 		r.answer = op

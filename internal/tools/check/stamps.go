@@ -23,8 +23,7 @@ func (g *group) isLocalKey(r *request) bool {
 	return r.verb == unmodelled || g.sample.localKeys != nil && !r.key.counter && strings.HasPrefix(r.key.name, *g.sample.localKeys)
 }
 
-func (g *group) noteStamp(r *request) {
-	first := r.attempts[0]
+func (g *group) noteStamp(r *request, first *history.Op) {
 	id, err := uuid.Parse(first.ID)
 	dated := err == nil && len(first.ID) == 36 && id.Version() == 7 && id.Variant() == uuid.RFC4122
 	r.portable = dated && !first.Raised && (r.verb == put || r.verb == unmodelled) && g.isLocalKey(r)
