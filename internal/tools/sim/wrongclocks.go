@@ -33,6 +33,7 @@ type clockmaker struct {
 	reached   time.Time         // the latest true time that most nodes of one kind have been sure of, and so have refused tokens by
 	refused   time.Time         // the same, for any one node
 	stopped   map[*Machine]bool // by a freeze or a boot, at some time
+	tied      bool              // one freeze has taken most regionals and half of the edges, and such a tie goes to the regionals
 	lags      []time.Duration   // of most regionals' clocks, at the last few looks
 }
 
@@ -69,11 +70,8 @@ func (c *clockmaker) freeze(machines []*Machine) {
 	if kind := Pick(c.Rand, member.Edge, member.Regional); c.sent.Equal(Untold) { // then one of a node's two witnesses must have run on
 		machines = slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m.Kind != kind })
 	}
-	edges := slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m.Kind != member.Edge })
-	if 2*(len(machines)-len(edges)) > len(c.AllOf(member.Regional)) && 2*len(edges) == len(c.AllOf(member.Edge)) {
-		// A tie among the edges goes to the regionals, and these would be most nodes (frozen-node-takes-ended-tokens).
-		machines = slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m == edges[0] })
-	}
+	edges := len(slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m.Kind != member.Edge }))
+	c.tied = c.tied || 2*(len(machines)-edges) > len(c.AllOf(member.Regional)) && 2*edges == len(c.AllOf(member.Edge))
 	missed, setAfter := Between(c.Rand, time.Second, 30*time.Second), Pick(c.Rand, 0, c.UpTo(3*time.Second), time.Hour)
 	c.traceFault("freezes", machines, missed)
 	for _, m := range machines {
@@ -180,7 +178,7 @@ func (c *clockmaker) tokensEnded() time.Time {
 	switch {
 	case byClocks.After(c.refused):
 		return c.refused
-	case c.mostStopped(member.Regional) && c.mostStopped(member.Edge):
+	case c.tied || c.mostStopped(member.Regional) && c.mostStopped(member.Edge):
 		return laterOf(byClocks, c.reached.Add(-service.ClockReach))
 	}
 	return laterOf(byClocks, c.refused.Add(-service.ClockReach))

@@ -15,7 +15,7 @@ The stories "every regional is frozen with its date, and checks tokens" and "a r
 The caller's time is no evidence against the caller.
 
 The seeds with wrong clocks showed one more case. If most regionals and most edges are frozen together, theirs is the cluster's time, and tokens go by it until most regionals' dates are set. To go by the others would let a minority of wrong clocks refuse every player.
-Half of the edges are enough, since a tie goes to the regionals. One seed of 600 showed that, with five nodes of seven frozen, so the draws now leave the tie out.
+Half of the edges are enough, since a tie goes to the regionals. One seed of 600 showed that, with five nodes of seven frozen, so the check of tokens now lets a tie pass too. The seeds still draw it, and hold keys and timers to their lengths.
 
 Another seed was first taken for the same case, wrongly: only three nodes of seven were frozen. In one metro the frozen regionals had heard only two edges, and had outvoted the sound one. The other metro's regional kept the right time and said so at every poll, but tokens went by its word only for a moment each time.
 They now go by it for as long as it stands. A regional that is ahead alone steps back within a poll, so its word lasts only if most of its edges agree.

@@ -8,12 +8,12 @@ import (
 	"tagalong/internal/tools/sim/stage"
 )
 
-// demandNoLead is demandLag for a cluster in which no time has most regionals' clocks.
-func demandNoLead(s *stage.Stage, machines []*sim.Machine) {
-	s.AwaitOneTime(machines)
-	for _, m := range machines {
-		if !sim.Ask(m.Process, (*node.Node).SureOfTime) || m.TimeAhead() > time.Second {
-			s.Failf("%s goes by a time that is %v ahead, or doubts it: %q", m.Name, m.TimeAhead(), stage.Status(m).TimeDoubt)
+// demandLagWithin is for a cluster in which no time has most regionals' clocks, so that no node can state its lag.
+// The time may have lost the stop, and no more.
+func demandLagWithin(s *stage.Stage, stop time.Duration) {
+	for _, m := range s.Machines {
+		if !sim.Ask(m.Process, (*node.Node).SureOfTime) || m.TimeAhead() > time.Second || -m.TimeAhead() > stop+time.Second {
+			s.Failf("%s goes by a time that is %v ahead, after a stop of %v, or doubts it: %q", m.Name, m.TimeAhead(), stop, stage.Status(m).TimeDoubt)
 		}
 	}
 }

@@ -70,12 +70,14 @@ var _ = Stories.Tell(
 
 	stage.Story{Name: "the power is cut, and half of the regionals boot with slow clocks", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		slow, _ := s.WithFourRegionals()
+		var stop time.Duration
 		s.KeepsItsTime(stage.NewAuction(s), func() {
 			sim.SetClocks(slow, -time.Hour)
-			s.CutPower(s.Machines, s.UpTo(time.Minute))
+			stop = s.UpTo(time.Minute)
+			s.CutPower(s.Machines, stop)
 			s.Pass(3 * time.Second)
 		})
-		demandNoLead(s, s.Machines)
+		demandLagWithin(s, stop)
 	}, Catches: []string{"the time has no floor"}},
 
 	stage.Story{Name: "half of the regionals restart with slow clocks, beside one that is unheard", Kind: stage.Strict, Play: func(s *stage.Stage) {
@@ -97,7 +99,7 @@ var _ = Stories.Tell(
 		s.CutPower(s.Machines, time.Second)
 		s.After(s.UpTo(4*time.Second), s.Drop(right[0], stage.Anyone, wire.Pong))
 		s.Pass(10 * time.Second)
-		demandNoLead(s, s.Machines)
+		demandLagWithin(s, time.Second)
 	}},
 
 	stage.Story{Name: "the power is cut, and the first regional to boot has its clock ahead", Kind: stage.Strict, Play: func(s *stage.Stage) {
