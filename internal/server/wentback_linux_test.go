@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"tagalong/internal/node/state"
@@ -82,7 +83,13 @@ func TestANodeThatMissedAnAcceptedLossIsRefusedUntilItIsEmpty(t *testing.T) {
 	for _, b := range append(regionals, c.e1) {
 		b.start()
 	}
-	c.r1.awaitLog(`the peer's folder has the stamp \"\" while this one has \"first\"`)
+	eventually(t, func() error { // whichever end is dialled refuses
+		if !strings.Contains(c.r1.log.String(), `the peer's folder has the stamp \"\" while this one has \"first\"`) &&
+			!strings.Contains(c.e1.log.String(), `the peer's folder has the stamp \"first\" while this one has \"\"`) {
+			return errors.New("neither r1 nor e1 has refused the other's stamp")
+		}
+		return nil
+	})
 
 	c.e1.stop()
 	must(0, os.RemoveAll(c.e1.cfg.DataDir))

@@ -129,7 +129,7 @@ func (n *Network) Accept(tcp net.Conn) {
 			n.serve(c, func() {})
 			return
 		}
-		if isRefusal(err) && !errors.Is(err, errOwnCall) && n.complaints.allow() {
+		if isRefusal(err) && !errors.Is(err, errOwnCall) && n.refusals.allow() {
 			n.cfg.Log.Warn("refused a connection", "from", tcp.RemoteAddr().String(), "cause", err)
 		}
 	}()

@@ -75,7 +75,8 @@ type Network struct {
 	passedOver  passedOver
 	handshakes  handshakes
 	complaints  complaints
-	nonce       string // marks this network's own roll calls
+	refusals    complaints // apart, since only those say why a peer that is up can't be dialled
+	nonce       string     // marks this network's own roll calls
 
 	peersMu sync.Mutex // lets Traffic read peers, which only turns change
 	peers   map[string]*peer
