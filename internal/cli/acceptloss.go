@@ -21,6 +21,10 @@ Stop every node, and run this on each folder that was put back. STAMP is a word 
 such as the date and time. Give all folders the same one: only nodes with the same stamp connect.
 A node that was not put back must not be stamped. Start it with an empty folder and a join token.
 
+The folders must all be from one instant, as when they were copied while every node was stopped. Snapshots that were taken
+even a second apart won't do: the nodes set their stores aside, and the cluster may never start. So keep the folders that you replace.
+If that happens, put those back and give them a new stamp, or restore a backup into a new cluster.
+
 Afterwards versions jump ahead, and feeds stop their readers with a gap. Messages that were waiting are kept as "may have run": see "tagalong failed".`,
 		Example: "  tagalong accept-loss 2030-01-31T09:00 /var/lib/tagalong",
 		Args:    operands(2, -1),

@@ -56,7 +56,10 @@ func (w *World) LoseAndAccept(out *Machine, work func()) {
 	}
 	clear(w.states) // their positions are used again
 	restartOthers(func(m *Machine) { m.ReplaceDisk(copies[m]) })
-	restartOthers(func(m *Machine) { m.WentBack, m.OldDisk, m.stamp, m.Watermark.Run = false, false, "accepted", 0 })
+	restartOthers(func(m *Machine) {
+		m.AcceptLoss()
+		m.OldDisk = false
+	})
 	out.Start()
 	w.Pass(10 * time.Second)
 	out.ReplaceDisk(NewDisk())
@@ -64,3 +67,6 @@ func (w *World) LoseAndAccept(out *Machine, work func()) {
 	out.Start()
 	w.Await(RepairWithin, w.Weakness)
 }
+
+// AcceptLoss stamps a stopped machine's folder, as the operator's command does.
+func (m *Machine) AcceptLoss() { m.WentBack, m.stamp, m.Watermark.Run = false, "accepted", 0 }
