@@ -24,7 +24,8 @@ func (s causalTrigger) screen(g *group, c *route.Call, now time.Time) verdict {
 }
 
 func (s causalTrigger) checkSpent(g *group, c *route.Call, job *invoke.Job) verdict {
-	if g.Header.Requests.MayHaveRunOnSheet(g.Keys(), c.ID, job.Method, c.Player(), s.Invoker.EveryLocalKeys(g.Group)) {
+	requests, keys := s.asOfItsEra(g, job)
+	if requests.MayHaveRunOnSheet(keys, c.ID, job.Method, c.Player(), s.Invoker.EveryLocalKeys(g.Group)) {
 		a := s.answer(g)
 		a.Err = &call.Error{Code: call.RequestExpired, MaybeApplied: true, Detail: "this request may have run at a cut-off site under earlier code, and a later write has replaced it there"}
 		s.replyFromRecords(g, c, a)
@@ -33,7 +34,7 @@ func (s causalTrigger) checkSpent(g *group, c *route.Call, job *invoke.Job) verd
 	if !s.settlesByRunning(g, c, job) {
 		return s.requestTrigger.checkSpent(g, c, job)
 	}
-	if !g.Header.Requests.LetsGivenUpRun(g.Keys(), c.ID) {
+	if !requests.LetsGivenUpRun(keys, c.ID) {
 		if v := s.checkRepeat(g, c, job.Method, job.Argument); v == stop {
 			return stop
 		}

@@ -51,6 +51,16 @@ func (s *Server) settlesByRunning(g *group, c *route.Call, job *invoke.Job) bool
 		s.Invoker.LocalKeys(g.Group, job.Version) != "" && !mutant.On("a given-up portable write is fenced off")
 }
 
+// asOfItsEra gives the group as an admitted write must judge its ID. The first write by other code begins an era, and already belongs to that.
+func (s *Server) asOfItsEra(g *group, job *invoke.Job) (*state.Requests, state.Keys) {
+	if g.Header.TakesWritesOf(job.Version) || mutant.On("an era's first write is judged by the last era") {
+		return &g.Header.Requests, g.Keys()
+	}
+	d := g.admitted(changeKeys)
+	d.BeginEra(s.Invoker.LatestID())
+	return &d.Header.Requests, d.Draft
+}
+
 // noteEra begins an era with a causal group's write that replaces its keys, or is the first by other code.
 func (s *Server) noteEra(g *group, d *state.Draft) {
 	was, h := &g.Header, &d.Header

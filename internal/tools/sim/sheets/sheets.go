@@ -587,6 +587,16 @@ var _ = Stories.Tell(
 		q.Want(q.Try(server, otherMethod), call.SavedYes)
 	}, "a player's replaced write runs again in a later era"),
 
+	stage.OnSquare("a write that a sheet has replaced comes again as the first after a deploy", func(q stage.Square) {
+		cut(q, q.C)
+		v := q.At(q.C, sim.Pick(q.Rand, "", "ann"))
+		replaced, last := q.Set(v, stage.Local), q.Set(v, stage.Local)
+		mustEndWith(q, map[string]*sim.Move{stage.OwnKey(v).Key: last}, v)
+		q.Demand("deploy", q.PlacesDeployment(sim.MovedRelease))
+		q.Pass(500 * ms)
+		wantError(q, arrive(q, replaced, q.Owner), call.RequestExpired)
+	}, "an era's first write is judged by the last era"),
+
 	stage.OnSquare("a write that a site has settled as stale comes again after a deploy", func(q stage.Square) {
 		server, other := q.At(q.C, ""), q.At(q.Owner, "")
 		stale := lose(q, server, server.Begin("set", sim.Argument{Key: "k"}), nil)
