@@ -44,7 +44,7 @@ func TestARestoresRequestsThatComeLateChangeNothing(t *testing.T) {
 	for i := range late { // backwards, so that the holds follow their release
 		late[len(late)-1-i]()
 	}
-	wantWallet(t, c, "wallet/ann", "105 3>4")
+	wantWallet(t, c, "wallet/ann", "105 1>4") // version 3 is the code of version 1
 	if settings := c.Must("players"); !strings.Contains(settings, "77") {
 		t.Errorf("the players' settings went back to %s", settings)
 	}

@@ -117,7 +117,7 @@ func TestARestoreGivesEachVersionItsNumber(t *testing.T) {
 	fresh := localtest.Up(t, "", "--placement", "static")
 	for range 2 {
 		fresh.Must("restore", file, "--overwrite")
-		wantWallet(t, fresh, "wallet/ann", "77 2>3")
+		wantWallet(t, fresh, "wallet/ann", "77 1>3") // a hook is told the first number of the code that wrote
 		wantWallet(t, fresh, "kv/ann", "0 1>2")
 	}
 }

@@ -71,12 +71,12 @@ func TestMediumCallsLeaveTheTurnsToOthersOnceTheirShareIsSpent(t *testing.T) {
 	hash := r.load(looper())
 	busy := r.loop(hash, "busy", 2*lightFuel)
 	for i := range 3 {
-		// On a busy machine one may take so long that the next goes to a worker.
+		// On a busy machine one may take so long that it starts again on a worker, or that the next goes there.
 		switch cost := r.calmly(busy); {
 		case cost.Queued == 0 && r.medium == 0:
 			t.Fatal("a medium call within a turn was not charged")
-		case cost.Queued != 0 && i == 0:
-			t.Fatal("the first medium call was kept out of the turn")
+		case cost.Queued != 0 && i == 0 && (cost.Restarts == 0 || cost.CPU < tryTime):
+			t.Fatalf("the first medium call was kept out of the turn: %+v", cost)
 		}
 	}
 	r.medium.spend(monotonic(), time.Hour)

@@ -7,10 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"tagalong/internal/node/rollback"
 
 	"golang.org/x/sys/unix"
-
-	"tagalong/internal/node/state"
 )
 
 // To accept that folders went back is to begin another history. A node that still has the old one would expose them, and they would give up
@@ -40,7 +39,7 @@ func AcceptLoss(stamp, dataDir string) error {
 	}
 	if own := keys.get(); own.Stamp == stamp && own.WentBack {
 		return fmt.Errorf("%s has had the stamp %q since an earlier loss: choose a new one, and give it to every folder", dataDir, stamp)
-	} else if own.Stamp != stamp && state.HistoryOf(own.Stamp) == state.HistoryOf(stamp) {
+	} else if own.Stamp != stamp && rollback.Confusable(own.Stamp, stamp) {
 		return fmt.Errorf("by a rare chance, groups can't tell %q from the earlier stamp %q: choose another, and give it to every folder", stamp, own.Stamp)
 	}
 	// The watermark would only show again that the folder went back.

@@ -72,3 +72,6 @@ func (g *Guard) HistoryAt(cluster version.Cluster) state.History {
 	}
 	return g.history
 }
+
+// Confusable reports whether groups can't tell two stamps apart.
+func Confusable(a, b string) bool { return state.HistoryOf(a) == state.HistoryOf(b) }

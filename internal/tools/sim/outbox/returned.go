@@ -20,7 +20,7 @@ var _ = Stories.Tell(
 		s.Demand("move", stage.Moving(payer, s.C))
 		s.Pass(time.Second)
 		for _, regional := range []string{"r1", "r2", "r3"} {
-			s.Drop(s.Owner, s.ByName[regional], wire.Call)
+			s.Drop(s.Owner, s.ByName[regional], wire.Call, wire.Consultation)
 		}
 		s.Expect(s.Owner.Name, stage.FirstAdd(pot), `{"count":1}`)
 		lift := s.Drop(s.Owner, stage.Anyone, wire.Answer)
