@@ -30,7 +30,7 @@ func (h *Health) noteUnderStrength() {
 	}
 	remedy := "they are being repaired"
 	if out := h.nodesOut(); out != "" {
-		remedy = "any that have no majority without the nodes that are out (" + out + ") are stopped until those are back, and only the rest can be repaired"
+		remedy = "a group is served and repaired as long as it has a majority without the nodes that are out (" + out + ")"
 	}
 	h.note(fmt.Sprintf("%d groups are under strength", h.UnderStrength), remedy+"; take no other node down until this is over")
 }

@@ -38,6 +38,9 @@ func TestAdviceOnRepairsNamesTheNodesThatTheyMayWaitFor(t *testing.T) {
 			if strings.Contains(remedy, "e2") != test.isOut || strings.Contains(remedy, usual) == test.isOut || strings.Contains(remedy, "e3") {
 				t.Errorf("beside a node that is %s, the advice for %q is %q", name, what, remedy)
 			}
+			if strings.Contains(remedy, "stopped") {
+				t.Errorf("no group is known to be stopped beside a node that is %s, but the advice is %q", name, remedy)
+			}
 		}
 	}
 }
