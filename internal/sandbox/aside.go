@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/function"
 )
 
-// While the node's loop is pressed, calls that would fit a turn run aside: in batches, on its crew, under a turn's limits.
+// While the node's loop is pressed, and guests are most of its load, calls that would fit a turn run aside: in batches, on its crew, under a turn's limits.
 // That needs none of the memory and the fair shares that workers have, and so costs the loop far less. journal/decisions/call-cost/all-cores.md
 const (
 	// A call steps aside if it takes several times what that costs the loop: so much, and more for each KiB of state that is copied.
@@ -20,12 +20,15 @@ const (
 	mostAside = 3 * time.Millisecond
 	// A write holds back its group's next until it has come back. So none goes aside from a group that had another within hotFor.
 	hotFor = 20 * time.Millisecond
+	// Guests are most of the load once they take over half a core, and for at most so long after that.
+	dominateFor = 50 * time.Millisecond
 )
 
 type aside struct {
 	batch     []asideCall
 	expected  time.Duration // of the batch
 	behind    atomic.Int64  // the expected time of all that has yet to run
+	demand    ration        // of the calls that are dear enough to step aside, wherever they run
 	writtenAt [1 << 12]time.Duration
 }
 
@@ -49,7 +52,7 @@ func (r *Runner) setsAside(inv *function.Invocation, m *method, now time.Duratio
 		return false
 	}
 	rationed := r.medium.spent(now) && r.cfg.Crew.HasCores() && r.forecast.expect(m, inv.Group.Name) == medium // else it would go to a worker
-	if !rationed && !r.cfg.Crew.Needed(crew.Pressed) {
+	if dominate := r.aside.dominate(now, m.usualTime); !rationed && !(dominate && r.cfg.Crew.Needed(crew.Pressed)) {
 		return false
 	}
 	hot := inv.Write && r.noteWrite(inv, now) < hotFor
@@ -59,6 +62,14 @@ func (r *Runner) setsAside(inv *function.Invocation, m *method, now time.Duratio
 	}
 	inv.Aside = m.usualTime
 	return true
+}
+
+// dominate counts a call, and reports whether such calls take over half a core. With less, the loop is pressed by other work:
+// to step aside would gain it little, and cost each call a turn. journal/decisions/overload/small-guests-stay.md
+func (a *aside) dominate(now, takes time.Duration) bool {
+	a.demand.spend(now, 2*takes)
+	a.demand = min(a.demand, ration(now+dominateFor))
+	return a.demand.spent(now)
 }
 
 // noteWrite says how long ago a group, or one that shares its hash, was last written.

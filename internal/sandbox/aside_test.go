@@ -17,10 +17,11 @@ func newBusyRig(t *testing.T) *rig {
 	return newRig(t, Config{Crew: c})
 }
 
-// dear makes a call's method seem to take so long, on a node that has never been slow.
+// dear makes a call's method seem to take so long, on a node that has never been slow, and whose load is mostly guests.
 func (r *rig) dear(inv *function.Invocation, takes time.Duration) *function.Invocation {
 	m := r.method(inv)
 	m.usualTime, m.overruns, r.medium, inv.MayStepAside = takes, 0, 0, true
+	r.aside.demand.spend(monotonic(), time.Hour)
 	return inv
 }
 
@@ -81,6 +82,7 @@ func TestACallStaysInTheTurnUnlessLeavingPays(t *testing.T) {
 		{"a call whose state is dearer to copy", func(inv *function.Invocation) { inv.StateBytes = function.MostCopiedBytes }, false},
 		{"a write to a hot group", func(inv *function.Invocation) { r.noteWrite(inv, monotonic()+time.Hour) }, false},
 		{"a call while the crew is behind", func(*function.Invocation) { r.aside.behind.Store(2 * int64(mostAside)) }, false},
+		{"a call on a node that is pressed by other work", func(*function.Invocation) { r.aside.demand = 0 }, false},
 		{"a call on a node that is only busy", func(*function.Invocation) { r.cfg.Crew.SetLoad(crew.Busy) }, false},
 	} {
 		r.aside = aside{}
@@ -88,6 +90,22 @@ func TestACallStaysInTheTurnUnlessLeavingPays(t *testing.T) {
 		r.noteWrite(inv, -time.Hour)
 		if c.edit(inv); r.stepsAside(inv) != c.aside {
 			t.Errorf("%s: stepping aside is %v", c.what, !c.aside)
+		}
+	}
+}
+
+func TestGuestsDominateOnlyWhileTheyTakeOverHalfACore(t *testing.T) {
+	t.Parallel()
+	const takes = 2 * leastAside
+	var a aside
+	var now time.Duration
+	for _, percent := range []time.Duration{30, 45, 60, 300, 30} {
+		dominate := false
+		for end := now + time.Second; now < end; now += takes * 100 / percent {
+			dominate = a.dominate(now, takes)
+		}
+		if dominate != (percent > 50) {
+			t.Errorf("after a second at %d%% of a core, dominating is %v", percent, dominate)
 		}
 	}
 }

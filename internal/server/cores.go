@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/server/cgroup"
+	"tagalong/internal/server/loop"
 )
 
 // sparePeriod is many of the 10 ms in which the system counts idle time, and a few of the 100 ms for which it usually grants a quota.
@@ -13,11 +14,7 @@ const sparePeriod = 300 * time.Millisecond
 // followCores tells a busy loop's crew how many cores it has, and how much of them is spare.
 // Both may change at any time, but the process gets no more threads than it began with.
 func (l *life) followCores() {
-	crew, limits := &l.loop.Crew, l.cfg.governor.limits
-	look := func() (cpuUse, bool) {
-		idle, known := idleTime()
-		return cpuUse{idle, crew.Worked(), limits.CPU()}, known
-	}
+	crew := &l.loop.Crew
 	for {
 		crew.SetCores(l.cores() - 1)
 		select {
@@ -25,10 +22,9 @@ func (l *life) followCores() {
 			return
 		case <-l.loop.Busy():
 		}
-		began := time.Now()
-		if before, known := look(); known && !racing && sleep(l.ctx, sparePeriod) {
-			if after, known := look(); known {
-				crew.SetSpare(after.spareSince(before, time.Since(began)))
+		if before := l.readCPU(); before.known() && !racing && sleep(l.ctx, sparePeriod) {
+			if after := l.readCPU(); after.known() {
+				crew.SetSpare(after.spareSince(before, after.at-before.at))
 			}
 		}
 	}
@@ -40,9 +36,16 @@ func (l *life) cores() int {
 
 // cpuUse is a reading of some running totals.
 type cpuUse struct {
-	idle, crew time.Duration
-	quota      cgroup.Quota
+	at, idle, crew time.Duration
+	cores          int // that the node may run on, and whose idle time it is
+	quota          cgroup.Quota
 }
+
+func (l *life) readCPU() cpuUse {
+	return cpuUse{loop.Now(), idleTime(), l.loop.Crew.Worked(), allowedCores(), l.cfg.governor.limits.CPU()}
+}
+
+func (u cpuUse) known() bool { return u.idle > 0 }
 
 // spareSince is the cores that the crew has had or could have. Idle ones count only within the quota: past that the whole process is stopped for a while.
 func (u cpuUse) spareSince(before cpuUse, elapsed time.Duration) float64 {

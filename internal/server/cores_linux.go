@@ -17,18 +17,18 @@ func allowedCores() int {
 	return allowed.Count()
 }
 
-// idleTime is how long those cores have had nothing to run, in all.
-func idleTime() (idle time.Duration, known bool) {
+// idleTime is how long those cores have had nothing to run, in all. It is zero if unknown, as in some sandboxes.
+func idleTime() (idle time.Duration) {
 	var allowed unix.CPUSet
 	system, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, false
+		return 0
 	}
-	stat, err := system.Stat()
+	stat, _ := system.Stat()
 	for core, times := range stat.CPU {
 		if allowed.IsSet(int(core)) {
 			idle += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
 		}
 	}
-	return idle, err == nil && idle > 0 // some sandboxes give zeros
+	return idle
 }

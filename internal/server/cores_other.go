@@ -9,4 +9,4 @@ import (
 
 func allowedCores() int { return runtime.NumCPU() }
 
-func idleTime() (idle time.Duration, known bool) { return 0, false }
+func idleTime() time.Duration { return 0 }

@@ -50,6 +50,7 @@ type life struct {
 
 	turnsEnded atomic.Uint64
 	stuck      atomic.Bool // see watchTurns
+	short      atomic.Bool // of CPU; see followShortage
 
 	lockedOut atomic.Bool // see watchCertificate
 
@@ -223,6 +224,7 @@ func (l *life) start(seeds []member.Profile) error {
 		l.api.Greet(l.ports.clients)
 		go l.watchTurns()
 		go l.followCores()
+		go l.followShortage()
 		go l.followTrust()
 		go l.watchSpared()
 		go l.becomeReady()
