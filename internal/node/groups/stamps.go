@@ -28,7 +28,10 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	if doubt != "" {
 		now = 0 // a raised stamp needs no date, and a wrong one would lock its key
 	} else if s.Time.Generation() > 0 && !mutant.On("a stamp stays ahead after a jump") {
-		d.ForgiveJump(&request, run.Effects, s.Invoker.LatestID())
+		// To a node that was frozen, every new stamp is far ahead.
+		if d.ForgiveJump(&request, run.Effects, s.Invoker.LatestID()) && !mutant.On("a frozen node forgives stamps") && s.awaitTime(g, c) == stop {
+			return stop
+		}
 	}
 	switch err := request.Stamp(d, run, now, s.Invoker.LatestID()); {
 	case err == nil:

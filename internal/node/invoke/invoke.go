@@ -160,6 +160,9 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 		c.Order.Read = true // as its client may have been told
 	}
 	job.Write, job.StateBytes = method.Write, header.Bytes
+	if job.Write && header.TakesWritesOf(d.Version) && (header.Level == call.Causal || mutant.On("a strict group's lifetimes count as dated by IDs")) {
+		job.causal = c
+	}
 	job.seedHashing(c, header)
 	job.MayStepAside = c.Op == route.Invoke && c.Watch.For == 0 && c.Path&call.Failover == 0 // a bid needs its outcome within the turn
 	return job, nil

@@ -17,6 +17,7 @@ import (
 // A run that depends on the time counts only if other clocks bear that time out. Every run passes this gate, at an owner, a copy or a site.
 // It is dropped while the node is in doubt. Otherwise a write waits until peers have answered, and so does a read whose caller is ahead.
 // A client's write then runs again, so that its group's other writes needn't wait. Any other outcome is held, like a slow run's.
+// A portable write waits for nobody: it takes its dates from its ID, so a second run by a better time would store just the same.
 
 // leap is how far the time may outrun the monotonic clock during a write's run.
 const leap = 2 * time.Second
@@ -29,6 +30,7 @@ type timing struct {
 	wake    int64         // its group's
 	mortal  bool          // its group has a life span, which has yet to be dated
 	yields  bool          // if it writes, it gives up its turn while it awaits corroboration
+	causal  *route.Call   // its call, if that writes to a causal group and begins no era, whose barriers go by the time
 
 	generation uint64            // of the time, when Now was read
 	held       *function.Outcome // of a run within the turn that awaits corroboration
@@ -75,7 +77,7 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 		return true
 	case job.Write && iv.Time.Now().Round(0).Sub(job.Now)-(iv.Now()-job.began) > leap && !mutant.On("a run outlasts a leap of the time"):
 		doubt = clustertime.Unchecked
-	case iv.corroborated(job):
+	case iv.datedByID(job, outcome), iv.corroborated(job):
 		return true
 	case !iv.Time.LacksCorroborators(job.arrived):
 		if !job.yields || !job.Write || mutant.On("a write keeps its group's turn while it awaits corroboration") {
@@ -96,6 +98,17 @@ func (iv *Invoker) gate(job *Job, outcome *function.Outcome) (decided bool) {
 
 func (job *Job) beginsLife() bool {
 	return job.mortal && job.Write && !mutant.On("a life span begins with no corroboration")
+}
+
+// datedByID reports whether the node's time decides nothing about a write. It may if the ID is far from it, which can be a cause to refuse.
+func (iv *Invoker) datedByID(job *Job, outcome *function.Outcome) bool {
+	if job.causal == nil || job.beginsLife() && !mutant.On("a portable write begins a life span with no corroboration") {
+		return false
+	}
+	request := iv.RequestOf(job.causal, job)
+	date, _ := request.Date()
+	return request.Prefix != "" && (request.Portable(outcome) || mutant.On("any write of a local key is dated by its ID")) &&
+		(iv.Time.CompareClock(date, job.arrived) == 0 || mutant.On("a frozen node judges an ID by itself"))
 }
 
 // corroborated needs no peers for a read, unless its caller is ahead: it stores no end. A cut-off site may have none, and makes do with its caller.

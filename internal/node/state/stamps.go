@@ -98,7 +98,8 @@ func (id RequestID) Dated() bool {
 	return timed && !id.Minted()
 }
 
-func (r *Request) date() (_ int64, dated bool) {
+// Date is that of the ID, if it is Dated.
+func (r *Request) Date() (_ int64, dated bool) {
 	date, _ := r.ID.time()
 	return date, r.ID.Dated()
 }
@@ -112,7 +113,7 @@ func (r *Request) isOwn(key string) bool { return r.Player != "" && key[len(r.Pr
 // Portable reports whether a run would have been the same on any state, at any time, and may be stamped by its ID.
 // It has one effect: a write of several keys could be stale in part, and neither tearing it nor dropping it keeps its client's order.
 func (r *Request) Portable(run *function.Outcome) bool {
-	date, dated := r.date()
+	date, dated := r.Date()
 	if !dated || r.Raise || len(run.Effects) == 0 || !r.covers(&run.Effects[0]) {
 		return false
 	}
@@ -181,7 +182,7 @@ func (r *Request) Stamp(keys Keys, run *function.Outcome, now, latest int64) *ca
 // stampRaised gives all keys one stamp, so that a sheet's write comes wholly before or wholly after. The exception is a player's own key:
 // it goes by the player's IDs alone, so that the player's next write in a cut is sure to beat it.
 func (r *Request) stampRaised(keys Keys, effects []function.Effect, now, latest int64) *call.Error {
-	date, dated := r.date()
+	date, dated := r.Date()
 	own, raised := stamp{}, stampAt(now)
 	if dated = dated && date <= latest; dated {
 		own = stampOf(r.ID, r.Digest)
@@ -279,8 +280,8 @@ func (d *Draft) forgetTombstone(key string) {
 }
 
 // ForgiveJump takes from a run's keys the stamps that a wrong time has left far in the future, where no ID could beat them.
-// That begins an era, since a sheet relies on stamps that never fall.
-func (d *Draft) ForgiveJump(r *Request, effects []function.Effect, latest int64) {
+// That begins an era, since a sheet relies on stamps that never fall. It reports whether there were any.
+func (d *Draft) ForgiveJump(r *Request, effects []function.Effect, latest int64) (forgave bool) {
 	const farAhead = 60_000
 	for i := range effects {
 		if !r.covers(&effects[i]) {
@@ -299,5 +300,7 @@ func (d *Draft) ForgiveJump(r *Request, effects []function.Effect, latest int64)
 			d.setBarriers(&b)
 		}
 		d.BeginEra(latest)
+		forgave = true
 	}
+	return forgave
 }

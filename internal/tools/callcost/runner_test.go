@@ -27,7 +27,7 @@ func (*runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	outcome := function.Outcome{Result: result, Shareable: true}
 	switch presence := inv.Group.Function == "presence"; {
 	case inv.Write && presence:
-		outcome.Blind = true
+		outcome.Blind, outcome.Observed = true, inv.Now.UnixMilli()
 		const lifetime = 10 * time.Minute
 		ends := inv.Now.Add(lifetime).UnixMilli()
 		outcome.Effects = []function.Effect{{Op: function.Put, Key: string(inv.Argument[:8]), Value: bytes.Clone(inv.Argument), At: ends, N: lifetime.Milliseconds()}}
