@@ -58,6 +58,12 @@ func Listener(tcp net.Listener, self member.Profile, secure *tls.Config) net.Lis
 	}
 }
 
+// hasFile goes by the clients' share as it is now: that shrinks as the cluster grows.
+func (l *listener) hasFile() bool {
+	open := l.open.used.Load()
+	return open < minConnections || open < int64(openfiles.Shares().Clients)
+}
+
 func (l *listener) Accept() (net.Conn, error) {
 	for {
 		accepted, err := l.Listener.Accept()
@@ -66,7 +72,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		// One lost probe would reset the connection, so only a log's reader, which has no other limit on silence, may meet one.
 		_ = accepted.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 2 * idleAllowed})
-		if tcp, err := eager.New(accepted.(*net.TCPConn), transferTime); err == nil && l.open.take(1) {
+		if tcp, err := eager.New(accepted.(*net.TCPConn), transferTime); err == nil && l.hasFile() && l.open.take(1) {
 			conn := &clientConn{Conn: tcp, tcp: tcp, listener: l}
 			if l.secure != nil {
 				conn.secure = newSecureConn(conn)

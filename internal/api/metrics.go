@@ -172,9 +172,16 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	}
 	gauge("memory_limit_bytes", "The node's memory budget.", float64(int64(s.cfg.Self.MemoryMiB)<<20))
 	gauge("backlog_seconds", "How long the oldest event has waited for the node.", s.cfg.Host.Backlog().Seconds())
-	if expires := s.cfg.Host.CertificateExpires(); !expires.IsZero() {
-		gauge("certificate_expiry_timestamp_seconds", "When the HTTPS certificate expires.", float64(expires.Unix()))
+	equipment := s.cfg.Host.Equipment()
+	if expires := equipment.CertificateExpires; !expires.IsZero() {
+		gauge("certificate_expiry_timestamp_seconds", "When the first certificate of the HTTPS chain expires.", float64(expires.Unix()))
 	}
+	gauge("disk_free_bytes", "Free space on the data folder's volume.", float64(equipment.DiskFreeBytes))
+	var keysFailing time.Duration
+	if keys := s.rules().keys; keys != nil && keys.Failure().Cause != "" {
+		keysFailing = s.tokenTime().Sub(keys.Failure().Since)
+	}
+	gauge("login_keys_failing_seconds", "How long every fetch of the login keys has failed.", keysFailing.Seconds())
 	c := status.Counters
 	counter("function_runs", "Runs of functions.", c.Runs)
 	counter("births", "Groups created.", c.Births)

@@ -1125,6 +1125,13 @@ components:
                 peak_rss_bytes: {$ref: "#/components/schemas/Count"}
                 sockets: {$ref: "#/components/schemas/Count"}
                 certificate_expires: {$ref: "#/components/schemas/Time"}
+                certificate_issuer: {type: string, description: "Whose end that is, unless it is the node's own."}
+                certificate_fault: {type: string}
+                disk_bytes: {type: integer}
+                disk_free_bytes: {type: integer}
+                file_limit: {type: integer}
+                client_files: {type: integer}
+                login_keys_failure: {type: object, properties: {since: {$ref: "#/components/schemas/Time"}, cause: {type: string}}}
             status:
               type: object
               required: [ready, isolated, down, awaiting, seats, owned, resident, copies, under_strength, in_flight, recent_moves, counters]
@@ -1168,6 +1175,11 @@ components:
                   type: array
                   items: {type: object, required: [function, cause], properties: {function: {type: string}, cause: {type: string}}}
                 narrow: {type: array, items: {type: string}}
+                undialable: {type: array, items: {type: string}}
+                diverted_percent: {type: integer}
+                loses_packets: {type: boolean}
+                nearest: {type: object, properties: {km: {type: number}, round_trip_ms: {type: number}}}
+                nearly_full: {type: array, items: {type: string}}
                 recent_moves: {$ref: "#/components/schemas/Moves"}
                 counters: {$ref: "#/components/schemas/Tally"}
     Overview:

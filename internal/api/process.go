@@ -11,7 +11,10 @@ import (
 )
 
 func (s *Server) process() schema.Process {
-	p := schema.Process{Version: s.cfg.Version, Sockets: s.sockets.count(), CertificateExpires: s.cfg.Host.CertificateExpires()}
+	p := schema.Process{Version: s.cfg.Version, Sockets: s.sockets.count(), Equipment: s.cfg.Host.Equipment()}
+	if keys := s.rules().keys; keys != nil {
+		p.LoginKeys = keys.Failure()
+	}
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // can't fail with these arguments
 	p.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()

@@ -54,8 +54,8 @@ type Host interface {
 	// The barrier is zero unless a restore asks.
 	Deploy(ctx context.Context, name string, version, barrier uint64, module []byte, export string) (function.Deployment, *call.Error)
 	Module(ctx context.Context, hash string) ([]byte, *call.Error)
-	// CertificateExpires is the end of the certificate that clients are served with, or zero. It never blocks.
-	CertificateExpires() time.Time
+	// Equipment says how the node's certificate and disk are. It never blocks.
+	Equipment() service.Equipment
 	// Outdated names the connected peers whose release lacks a version. It is called within a turn.
 	Outdated(version.Cluster) []string
 	// Traffic counts the bytes exchanged with each peer. It is called within a turn.

@@ -27,7 +27,7 @@ func (n *Node) feelPressure(now time.Duration) {
 	n.planner.NoteWaits(max(m.SyncTime-m.Health.RecentWait(), 0), m.Pace) // the end of a sync waits in the queue too
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
 	// A load passes, but the groups that were born without a voter here would lack their standby for good.
-	if pressed = pressed && !m.Health.Loading() || voters > n.config.voters(); m.Health.Regional {
+	if pressed = pressed && !m.Health.Loading() || voters > n.config.voters() || n.shortOfSpace(); m.Health.Regional {
 		pressed = m.SlowSync() > 0
 	}
 	if pressed != m.Links.Pressed {
@@ -37,4 +37,9 @@ func (n *Node) feelPressure(now time.Duration) {
 	for _, l := range n.lanes {
 		l.Router.Overloaded = overloaded
 	}
+}
+
+func (n *Node) shortOfSpace() bool {
+	host, measures := n.mesh.Host.(interface{ ShortOfSpace() bool })
+	return measures && host.ShortOfSpace()
 }

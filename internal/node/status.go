@@ -28,6 +28,12 @@ func (n *Node) JoinedDisk() uint64 { return n.catalog.JoinedDisk() }
 // Missed reports whether the node's peers must have noticed its absence.
 func (n *Node) Missed() bool { return n.mesh.Health.Missed() }
 
+// pathFaults is a Network that knows which peers it reaches only in part.
+type pathFaults interface {
+	Narrow() []string
+	Undialable() []string
+}
+
 // Status implements service.Node.
 func (n *Node) Status() service.Status {
 	m, census := n.mesh, n.census()
@@ -39,14 +45,20 @@ func (n *Node) Status() service.Status {
 		DrainAwaits: n.DrainAwaits(), Unexcused: m.Guard.Unexcused(), WentBackWith: m.Guard.WentBackWith(), Voters: census.Voters, Owned: census.Owned,
 		Release: n.config.Self.Versions, Version: n.catalog.Version(), Barred: n.catalog.Barred(), Held: n.catalog.Held(), Catalog: n.CatalogVersion(), TimeDoubt: n.lastingDoubt(),
 		DiskHung: m.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: m.Time.ClockAhead().Milliseconds(), LagMs: n.Lag().Milliseconds(),
-		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(), Narrow: n.narrow(),
+		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(),
+		Diverted:   m.Health.Diverted(), LosesPackets: m.Links.LosesPackets(),
 		VerdictsByCause: maps.Clone(m.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(m.Health.ByCause.False),
 		Counters: service.Counters{Calls: n.calls, Syncs: m.Syncs, Forks: m.Forks, Verdicts: m.Health.Verdicts, Frames: m.Links.Frames}, Messages: m.Links.Messages(),
 		TakeoversByCause: map[string]uint64{}, MovesByReason: map[string]uint64{}, ReconfigurationsByReason: map[string]uint64{}, Snapshots: service.Snapshots{},
 	}
+	if paths, measures := m.Network.(pathFaults); measures {
+		s.Narrow, s.Undialable = paths.Narrow(), paths.Undialable()
+	}
+	s.Nearest.Km, s.Nearest.RoundTripMs = n.planner.Nearest()
 	var repairers []*repair.Repairer
 	for _, l := range n.lanes {
 		l.AddTo(&s)
+		s.NearlyFull = append(s.NearlyFull, l.Groups.NearlyFull()...)
 		repairers = append(repairers, l.Groups.Repairs)
 	}
 	if s.UnderStrength += repair.UnderStrength(repairers...); !n.catalog.RestartPublished() || m.Guard.SurveyDue() || n.Untidy() { // any of its voters may yet prove to be lost
@@ -59,11 +71,4 @@ func (n *Node) Status() service.Status {
 func (n *Node) removed(name string) bool {
 	m := n.catalog.Member(member.IDOf(name))
 	return m != nil && m.Standing == member.Removed
-}
-
-func (n *Node) narrow() []string {
-	if network, measures := n.mesh.Network.(interface{ Narrow() []string }); measures {
-		return network.Narrow()
-	}
-	return nil
 }

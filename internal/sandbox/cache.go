@@ -80,8 +80,8 @@ func hashOf(binary []byte) string {
 // cache is a folder of images, which the processes of one machine may share. Any of it may be deleted at any time.
 type cache string
 
-// maxIdleImages are kept, besides those that a process has pinned.
-const maxIdleImages = 64
+// Besides the images that a process has pinned, so many are kept, in so small a part of the volume's free space. The store comes first.
+const maxIdleImages, freeBytesPerIdleByte = 64, 10
 
 func (c cache) dir(hash string) string { return filepath.Join(string(c), imageFormat+"-"+hash) }
 
@@ -168,7 +168,10 @@ func (c cache) lock(ctx context.Context, bay string) (unlock func(), err error) 
 	}
 }
 
-// prune deletes the images that were opened longest ago.
+// PruneCache is for a volume that has filled up since the last build.
+func PruneCache(dir string) { cache(dir).prune() }
+
+// prune deletes the images that were opened longest ago. It spares the last, which its builder has yet to pin.
 func (c cache) prune() {
 	entries, _ := os.ReadDir(string(c))
 	var images []os.FileInfo
@@ -179,14 +182,30 @@ func (c cache) prune() {
 		}
 	}
 	slices.SortFunc(images, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	var volume syscall.Statfs_t
+	_ = syscall.Statfs(string(c), &volume)                                              // if that fails, there is no room
+	c.keepWithin(images, int64(volume.Bavail)*int64(volume.Bsize)/freeBytesPerIdleByte) //nolint:unconvert // not on macOS
+}
+
+func (c cache) keepWithin(newestFirst []os.FileInfo, room int64) {
 	idle := 0
-	for _, image := range images {
+	for i, image := range newestFirst {
 		dir := filepath.Join(string(c), image.Name())
 		if file := lockFolder(dir, syscall.LOCK_EX|syscall.LOCK_NB); file != nil {
-			if idle++; idle > maxIdleImages {
+			if idle, room = idle+1, room-bytesIn(dir); i > 0 && (idle > maxIdleImages || room < 0) {
 				_ = os.RemoveAll(dir)
 			}
 			_ = file.Close()
 		}
 	}
+}
+
+func bytesIn(dir string) (total int64) {
+	_ = filepath.Walk(dir, func(_ string, file os.FileInfo, err error) error {
+		if err == nil {
+			total += file.Size()
+		}
+		return nil
+	})
+	return total
 }

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"log/slog"
+	"net/url"
 	"os"
 	"os/signal"
 	"slices"
@@ -19,6 +22,8 @@ const rereadCertificate = 10 * time.Second
 type httpsCertificate struct {
 	certFile, keyFile string
 	current           atomic.Pointer[tls.Certificate]
+	firstToEnd        atomic.Pointer[x509.Certificate] // of its chain
+	unreadable        atomic.Pointer[error]            // nil unless the last load failed
 }
 
 func (h *httpsCertificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -28,10 +33,23 @@ func (h *httpsCertificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 func (h *httpsCertificate) load() (changed bool, _ error) {
 	next, err := tls.LoadX509KeyPair(h.certFile, h.keyFile)
 	if err != nil {
+		h.unreadable.Store(&err)
 		return false, err
 	}
+	h.unreadable.Store(nil)
+	h.firstToEnd.Store(firstToEnd(&next))
 	old := h.current.Swap(&next)
 	return old == nil || !slices.EqualFunc(old.Certificate, next.Certificate, bytes.Equal), nil
+}
+
+func firstToEnd(chain *tls.Certificate) *x509.Certificate {
+	first := chain.Leaf
+	for _, raw := range chain.Certificate[1:] {
+		if c, err := x509.ParseCertificate(raw); err == nil && c.NotAfter.Before(first.NotAfter) {
+			first = c
+		}
+	}
+	return first
 }
 
 // followRenewals reads the files again now and then, and at each SIGHUP. Without a certificate it only keeps that signal from ending the node.
@@ -66,15 +84,22 @@ func (h *httpsCertificate) reload(log *slog.Logger, wasFailing bool) (failing bo
 	if err != nil && !wasFailing {
 		log.Warn("can't load the HTTPS certificate again, so the last one stays", "cause", err)
 	} else if changed {
-		log.Info("loaded a new HTTPS certificate", "expires", h.current.Load().Leaf.NotAfter)
+		log.Info("loaded a new HTTPS certificate", "expires", h.firstToEnd.Load().NotAfter)
 	}
 	return err != nil
 }
 
-// CertificateExpires is zero for a node that serves plain HTTP.
-func (l *life) CertificateExpires() time.Time {
-	if l.cfg.https == nil {
-		return time.Time{}
+// fault says why a client that calls a URL would refuse the certificate, unless that is its end, or why a renewal isn't taken.
+func (h *httpsCertificate) fault(address string, now time.Time) string {
+	leaf := h.current.Load().Leaf
+	if u, err := url.Parse(address); err == nil && u.Scheme == "https" && leaf.VerifyHostname(u.Hostname()) != nil {
+		return "it is not for the host of the node's URL"
 	}
-	return l.cfg.https.current.Load().Leaf.NotAfter
+	if now.Before(leaf.NotBefore) {
+		return "it is not yet valid"
+	}
+	if err := h.unreadable.Load(); err != nil {
+		return fmt.Sprintf("its files can't be read again, so the last one stays (%v)", *err)
+	}
+	return ""
 }

@@ -70,3 +70,23 @@ func TestARenewedCertificateIsServed(t *testing.T) {
 	must(0, syscall.Kill(os.Getpid(), syscall.SIGHUP))
 	serves(second, later)
 }
+
+func TestAChainEndsWithItsFirstCertificate(t *testing.T) {
+	dir, soon := t.TempDir(), time.Now().Add(time.Hour).Truncate(time.Second)
+	cfg := Config{ClientCertFile: filepath.Join(dir, "cert.pem"), ClientKeyFile: filepath.Join(dir, "key.pem")}
+	writeCertificate(&cfg, soon)
+	middle := must(os.ReadFile(cfg.ClientCertFile))
+	writeCertificate(&cfg, soon.AddDate(0, 3, 0))
+	must(0, os.WriteFile(cfg.ClientCertFile, append(must(os.ReadFile(cfg.ClientCertFile)), middle...), 0o600))
+	h := &httpsCertificate{certFile: cfg.ClientCertFile, keyFile: cfg.ClientKeyFile}
+	if must(h.load()); !h.firstToEnd.Load().NotAfter.Equal(soon) {
+		t.Errorf("it ends at %v", h.firstToEnd.Load().NotAfter)
+	}
+	if own, other := h.fault("https://127.0.0.1:7480", soon), h.fault("https://e1.example", soon); own != "" || other == "" {
+		t.Errorf("for its own host it says %q, and for another %q", own, other)
+	}
+	must(0, os.Remove(cfg.ClientKeyFile))
+	if _, err := h.load(); err == nil || h.fault("", soon) == "" {
+		t.Error("a renewal that can't be read goes unsaid")
+	}
+}

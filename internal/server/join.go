@@ -12,12 +12,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"tagalong/internal/api"
+	"tagalong/internal/hosts"
 	"tagalong/internal/member"
 	"tagalong/internal/server/pki"
 	"tagalong/internal/server/transport"
@@ -63,16 +65,16 @@ func join(ctx context.Context, cfg Config) (credentials, error) {
 	public, key := pki.NewKey()
 	request := joinRequest{token, cfg.Self.Name, cfg.Self.Kind, public}
 	for round := 0; ; round++ {
-		var failures []error
+		seeds, failures := seedAddresses(ctx, cfg.Seeds...)
 		strangers := 0
-		for _, i := range rand.Perm(len(cfg.Seeds)) {
-			c, err := request.send(ctx, cfg.Seeds[i].Address, fingerprint)
+		for _, seed := range seeds {
+			c, err := request.send(ctx, seed.resolved, fingerprint)
 			if err == nil {
-				c.Identity.Key = key
+				c.Identity.Key, c.SeedNames = key, map[string]string{seed.given: c.SeedNames[seed.resolved]}
 				_, err = c.Identity.Holder()
 				return c, err
 			}
-			err = fmt.Errorf("join through %s: %w", cfg.Seeds[i].Address, err)
+			err = fmt.Errorf("join through %s: %w", seed, err)
 			if errors.Is(err, errJoinRefused) {
 				return c, err
 			}
@@ -80,7 +82,7 @@ func join(ctx context.Context, cfg Config) (credentials, error) {
 				strangers++
 			}
 		}
-		if strangers == len(cfg.Seeds) {
+		if strangers == len(failures) {
 			return credentials{}, errors.Join(failures...)
 		}
 		if round%60 == 0 {
@@ -90,6 +92,31 @@ func join(ctx context.Context, cfg Config) (credentials, error) {
 			return credentials{}, ctx.Err()
 		}
 	}
+}
+
+// A seedAddress is one of the addresses of a seed's name, which may stand for all the regionals, and for this node too.
+type seedAddress struct{ given, resolved string }
+
+func (s seedAddress) String() string {
+	if s.given == s.resolved {
+		return s.given
+	}
+	return s.given + " at " + s.resolved
+}
+
+// seedAddresses gives them in a random order, so that one which answers first, and can't help, doesn't hide the others.
+func seedAddresses(ctx context.Context, seeds ...member.Profile) (all []seedAddress, failures []error) {
+	for _, seed := range seeds {
+		addresses, err := hosts.Addresses(ctx, seed.Address)
+		if err != nil {
+			failures = append(failures, err)
+		}
+		for _, address := range addresses {
+			all = append(all, seedAddress{seed.Address, address})
+		}
+	}
+	rand.Shuffle(len(all), reflect.Swapper(all))
+	return all, failures
 }
 
 func (r joinRequest) send(ctx context.Context, address string, fingerprint [32]byte) (credentials, error) {
@@ -162,6 +189,7 @@ func nameSeeds(ctx context.Context, cfg Config, keys *keyring, needOne bool) ([]
 		names := map[string]string{}
 		maps.Copy(names, keys.get().SeedNames)
 		seeds := slices.Clone(cfg.Seeds)
+		patience := min(seedRetryAfter*time.Duration(1+round), joinTimeout) // short at first, since a seed that is down delays the start
 		var asking sync.WaitGroup
 		for i := range seeds {
 			seed := &seeds[i]
@@ -169,7 +197,7 @@ func nameSeeds(ctx context.Context, cfg Config, keys *keyring, needOne bool) ([]
 				seed.Name = cmp.Or(seed.Name, names[seed.Address])
 			}
 			if seed.Name == "" && seed.Address != cfg.Self.Address {
-				asking.Go(func() { seed.Name = askName(ctx, seed.Address, keys.Identity().Root, cfg.JoinToken) })
+				asking.Go(func() { seed.Name = askName(ctx, cfg, seed.Address, keys.Identity().Root, patience) })
 			}
 		}
 		asking.Wait()
@@ -207,7 +235,7 @@ func (l *life) seekSeed(address string) {
 		if l.reachedRoot() {
 			return
 		}
-		if name := askName(l.ctx, address, l.keys.Identity().Root, l.cfg.JoinToken); name != "" && name != l.cfg.Self.Name {
+		if name := askName(l.ctx, l.cfg, address, l.keys.Identity().Root, joinTimeout); name != "" {
 			l.loop.Do(func() { l.node.MeetSeed(name, address) })
 		}
 	}
@@ -234,11 +262,22 @@ func (l *life) joinAgain() (joined bool) {
 	return true
 }
 
-func askName(ctx context.Context, address string, root pki.Root, joinToken string) string {
-	ctx, cancel := context.WithTimeout(ctx, seedRetryAfter)
+// askName gives the name of another regional at a seed's address, or nothing. Of several, it draws one.
+func askName(ctx context.Context, cfg Config, address string, root pki.Root, patience time.Duration) string {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	seed, _ := RegionalAt(ctx, address, root, joinToken)
-	return seed.Name
+	addresses, _ := seedAddresses(ctx, member.Profile{Address: address})
+	names := make([]string, len(addresses))
+	var asking sync.WaitGroup
+	for i, at := range addresses {
+		asking.Go(func() {
+			if seed, _ := RegionalAt(ctx, at.resolved, root, cfg.JoinToken); seed.Name != cfg.Self.Name {
+				names[i] = seed.Name
+			}
+		})
+	}
+	asking.Wait()
+	return cmp.Or(names...)
 }
 
 // RegionalAt says which of the authority's regionals runs at a peer address. The token may be empty.

@@ -256,6 +256,7 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 	if now := l.node.CatalogVersion(); now != l.catalogVersion {
 		l.catalogVersion = now
 		l.learnTrust()
+		l.expectPeers()
 		l.runner.SetDeployed(l.node.Functions())
 	}
 	if !l.bootIsDated && l.node.SureOfTime() {

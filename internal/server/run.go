@@ -26,6 +26,7 @@ type process struct {
 	ports   ports
 	passed  *passedRequests
 	folder  *folder
+	volume  volume
 	keys    *keyring
 	current atomic.Pointer[life]
 	ready   sync.Once
@@ -62,6 +63,7 @@ func (p *process) run(ctx context.Context) error {
 		return err
 	}
 	defer p.folder.unlock()
+	defer p.watchSpace(ctx)()
 	if p.cfg.TrustDisk && !store.KeepsBirths(p.folder.lock.Name()) {
 		return fmt.Errorf("the disk can't be trusted: the file system under %s gives no file's time of birth, so a copy of the folder could pass for it. "+
 			"Use ext4, XFS or Btrfs on Linux, or leave out --trust-disk", p.folder.dir)

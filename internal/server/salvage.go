@@ -61,9 +61,14 @@ func (p *process) handIn(ctx context.Context) error {
 	var last error
 	err := p.changeSalvage(func(writes [][]byte) [][]byte {
 		had := len(writes)
-		for _, seed := range p.cfg.Seeds {
-			if seed.Address != p.cfg.Self.Address {
-				writes, last = p.handInAt(ctx, seed.Address, writes)
+		if had == 0 {
+			return nil
+		}
+		seeds, unresolved := seedAddresses(ctx, p.cfg.Seeds...)
+		last = errors.Join(unresolved...)
+		for _, seed := range seeds {
+			if seed.given != p.cfg.Self.Address {
+				writes, last = p.handInAt(ctx, seed.resolved, writes)
 			}
 		}
 		if left = len(writes); left < had {

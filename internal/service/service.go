@@ -184,6 +184,14 @@ type Status struct {
 
 	Unloadable []LoadFailure `json:"unloadable,omitempty"`
 
+	Undialable   []string `json:"undialable,omitempty"`       // peers that have dialled it, and that it can't dial
+	Diverted     uint8    `json:"diverted_percent,omitempty"` // of its clients, which it has sent away for being slow
+	LosesPackets bool     `json:"loses_packets,omitempty"`    // so many that it sends its frames twice
+	// Nearest is the way to the few peers that are nearest by their positions, of those that it has timed.
+	Nearest Distance `json:"nearest,omitzero"`
+	// NearlyFull names a few of the groups that it owns and has written, which are over 90% of their limit.
+	NearlyFull []string `json:"nearly_full,omitempty"`
+
 	Snapshots Snapshots `json:"snapshots,omitempty"`
 
 	Messages map[string]uint64 `json:"-"` // received, by kind
@@ -194,6 +202,12 @@ type Status struct {
 	TakeoversByCause     map[string]uint64 `json:"-"`
 	VerdictsByCause      map[string]uint64 `json:"-"`
 	FalseVerdictsByCause map[string]uint64 `json:"-"`
+}
+
+// Distance is by positions, and by the clock.
+type Distance struct {
+	Km          float64 `json:"km"`
+	RoundTripMs float64 `json:"round_trip_ms"`
 }
 
 // LoadFailure says why a node can't load the current version of a function.

@@ -176,9 +176,11 @@ func (n *Node) Received() (calls []call.Request) {
 
 // The methods of api.Host.
 
-func (n *Node) Do(f func(service.Node))       { n.Turn(func() { f(inner{n}) }) }
-func (n *Node) Backlog() time.Duration        { return time.Duration(n.Behind.Load()) }
-func (n *Node) CertificateExpires() time.Time { return time.Now().AddDate(1, 0, 0) }
+func (n *Node) Do(f func(service.Node)) { n.Turn(func() { f(inner{n}) }) }
+func (n *Node) Backlog() time.Duration  { return time.Duration(n.Behind.Load()) }
+func (n *Node) Equipment() service.Equipment {
+	return service.Equipment{CertificateExpires: time.Now().AddDate(1, 0, 0), DiskBytes: 1 << 40, DiskFreeBytes: 1 << 39}
+}
 
 func (n *Node) CatchUp(context.Context) error {
 	var catchUp func() error

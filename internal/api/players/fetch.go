@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"tagalong/internal/api/schema"
+	"tagalong/internal/hosts"
 )
 
 const (
@@ -18,9 +20,11 @@ const (
 	maxKeySetBytes = 1 << 20
 )
 
+var dialer = hosts.Dialer{Dialer: net.Dialer{Timeout: fetchTimeout}, Stagger: hosts.PoliteStagger}
+
 // client keeps no connection. Over HTTP/2, one that had died in silence would be used for every later fetch.
 var client = &http.Client{
-	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, TLSHandshakeTimeout: fetchTimeout},
+	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dialer.DialContext, DisableKeepAlives: true, TLSHandshakeTimeout: fetchTimeout, ResponseHeaderTimeout: fetchTimeout},
 	CheckRedirect: checkRedirect,
 }
 
@@ -44,7 +48,7 @@ func readKeys(ctx context.Context, settings schema.Players) (*keySet, error) {
 }
 
 func fetch(ctx context.Context, address string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, hosts.LookupTimeout+fetchTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {

@@ -1,8 +1,10 @@
 package players
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"reflect"
 	"sync/atomic"
@@ -31,7 +33,8 @@ type Keys struct {
 	// Close stops the regular fetches.
 	Close func()
 
-	current atomic.Pointer[keySet] // nil while there are none
+	current atomic.Pointer[keySet]             // nil while there are none
+	failure atomic.Pointer[schema.KeysFailure] // nil unless the last fetch failed
 	file    File
 	log     *slog.Logger
 	changed func()
@@ -72,9 +75,13 @@ func (k *Keys) fetch(ctx context.Context, url string) (err error) {
 	if f.Keys, err = fetch(ctx, url); err == nil {
 		news, err = k.use(f)
 	}
+	if err == nil {
+		k.failure.Store(nil)
+	}
 	switch {
 	case ctx.Err() != nil:
 	case err != nil:
+		k.failure.Store(&schema.KeysFailure{Since: cmp.Or(k.Failure().Since, k.now()), Cause: fmt.Sprintf("%.300v", err)})
 		k.log.Warn("can't read the login keys", "url", url, "error", err)
 		k.fallBack(url)
 	case news || f.At.Sub(k.savedAt) > saveEvery:
@@ -85,6 +92,11 @@ func (k *Keys) fetch(ctx context.Context, url string) (err error) {
 		}
 	}
 	return err
+}
+
+// Failure is zero unless the last fetch has failed.
+func (k *Keys) Failure() schema.KeysFailure {
+	return *cmp.Or(k.failure.Load(), new(schema.KeysFailure))
 }
 
 // fallBack goes by the last keys, while those last. The saved ones come only after a fetch has failed, since one may have been withdrawn.

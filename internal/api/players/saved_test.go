@@ -41,6 +41,9 @@ func TestFetchedKeysLastForADayAcrossRestarts(t *testing.T) {
 		restarted := start(url)
 		want("a node that has run on", running, true)
 		want("a restarted node", restarted, true)
+		if failure := running.Failure(); time.Since(failure.Since) < keysLast/2 || failure.Cause == "" {
+			t.Errorf("after half a day of failures, it tells of %+v", failure)
+		}
 		want("a node with another URL", start(url+"2"), false)
 
 		time.Sleep(keysLast/2 + fetchEvery)

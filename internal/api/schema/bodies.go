@@ -114,7 +114,14 @@ type Process struct {
 	PeakRSSBytes int64   `json:"peak_rss_bytes"`
 	Sockets      int     `json:"sockets"`
 
-	CertificateExpires time.Time `json:"certificate_expires,omitzero"` // of the one that clients get
+	LoginKeys KeysFailure `json:"login_keys_failure,omitzero"`
+	service.Equipment
+}
+
+// KeysFailure says since when every fetch of the login keys has failed, and why the last did.
+type KeysFailure struct {
+	Since time.Time `json:"since"`
+	Cause string    `json:"cause"`
 }
 
 // Overview is the cluster at a glance.

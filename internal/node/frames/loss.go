@@ -41,6 +41,9 @@ func (l *Links) sampleLoss(p *peer) {
 	}
 }
 
+// LosesPackets reports whether the node's links as a whole do.
+func (l *Links) LosesPackets() bool { return l.loss.high }
+
 // doubles reports whether a frame to a peer should go both ways. That takes half as much processor again, which a strained node can't spare.
 func (l *Links) doubles(p *peer, bytes int) bool {
 	return (l.loss.high || p.loss.high) && bytes <= doubledBytes && p.run != 0 && l.watcher.Up(p.id) && !l.Strained(p.id)

@@ -19,6 +19,7 @@ func (s *Server) write(g *group, admitted draft, done func(ok bool)) {
 	s.feeder.Record(g.Replica, d)
 	s.planEnd(g, d) // last, since the feeder may put the wake off
 	s.stampTime(g, d)
+	s.nearlyFull.note(g.Group, d.Header.Bytes)
 	changes := d.Changes()
 	large, posts := largeBytes(state.Size(changes)), state.Posts(changes)
 	var ended func(ok bool)

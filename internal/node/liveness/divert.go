@@ -64,6 +64,9 @@ func (d *diversion) measured() call.Diversion {
 	return call.Diversion{Own: share, Guests: share}
 }
 
+// Diverted is the percentage of its own clients that this node has sent away for being slow.
+func (d *Detector) Diverted() uint8 { return d.measured().Own }
+
 // Shunned reports whether a node is so slow that it has sent all its own clients away.
 func (d *Detector) Shunned(id member.ID) bool {
 	if id == d.self {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 
+	"tagalong/internal/hosts"
 	"tagalong/internal/outbound"
 )
 
@@ -42,6 +43,8 @@ func (b *budget) begin(endpoint string) (end func(), ok bool) {
 	}, true
 }
 
+var dialer = hosts.Dialer{Dialer: net.Dialer{Timeout: outbound.Timeout}, Stagger: hosts.PoliteStagger}
+
 var errNoFiles = errors.New("connections to endpoints have used up their share of the regional's open files")
 
 func (b *budget) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -51,7 +54,7 @@ func (b *budget) dial(ctx context.Context, network, address string) (net.Conn, e
 		return nil, &net.OpError{Op: "dial", Net: network, Err: errNoFiles}
 	}
 	release := sync.OnceFunc(func() { <-b.files })
-	conn, err := (&net.Dialer{Timeout: outbound.Timeout}).DialContext(ctx, network, address)
+	conn, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		release()
 		return nil, err

@@ -152,7 +152,7 @@ func (n *Network) dial(l *link, address string, notBefore time.Duration) {
 	}
 	ended := func() {
 		l.dialing, l.redialAt = false, loop.Now()+pause
-		if c != nil {
+		if n.noteDial(l, began, err); c != nil {
 			n.noteWidth(l, a)
 		} else if l.narrowDials = 0; l.conn == nil {
 			n.empty(l)
@@ -193,11 +193,7 @@ func (c *complaints) allow() bool {
 // No edge can pass for one, so it is safe to tell it a join token. Nothing but a join is served on the connection.
 // The token, which may be empty, only makes a pass.
 func DialSeed(ctx context.Context, address string, fingerprint [32]byte, joinToken string) (c net.Conn, seed pki.Holder, err error) {
-	tcp, err := connect(ctx, address, nil)
-	if err != nil {
-		return nil, pki.Holder{}, err
-	}
-	secure := tls.Client(tcp, &tls.Config{
+	c, err = dialTLS(ctx, address, &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		NextProtos:         []string{joinProtocol},
 		ServerName:         joinPass(joinToken),
@@ -216,11 +212,10 @@ func DialSeed(ctx context.Context, address string, fingerprint [32]byte, joinTok
 			return err
 		},
 	})
-	if err := secure.HandshakeContext(ctx); err != nil {
-		_ = tcp.Close()
+	if err != nil {
 		return nil, pki.Holder{}, err
 	}
-	return secure, seed, nil
+	return c, seed, nil
 }
 
 // ErrNotASeed means that a node answered, and is not a regional of the expected cluster.

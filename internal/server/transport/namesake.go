@@ -2,10 +2,11 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
+	"slices"
 	"time"
 
+	"tagalong/internal/hosts"
 	"tagalong/internal/server/loop"
 	"tagalong/internal/server/pki"
 )
@@ -20,22 +21,30 @@ const (
 	settleAfter = time.Second
 )
 
-var errOwnCall = errors.New("the roll call is this node's own")
+var (
+	errOwnCall     = errors.New("the roll call is this node's own")
+	errAnotherName = errors.New("the node at that address has another name")
+)
 
 // HasNamesakeAt reports whether another process answers at an address under this node's name. Any goroutine may ask.
 func (n *Network) HasNamesakeAt(address string) bool {
-	ctx, cancel := context.WithTimeout(n.ctx, lookupTimeout+rollCallTimeout)
-	defer cancel()
-	tcp, err := connect(ctx, address, nil)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = tcp.Close() }()
-	_ = tcp.SetDeadline(time.Now().Add(rollCallTimeout))
-	var answerer pki.Holder
-	config := tlsConfig(n.cfg.Credentials.Identity(), []string{rollCallProtocol}, func(holder pki.Holder) error { answerer = holder; return nil })
+	config := tlsConfig(n.cfg.Credentials.Identity(), []string{rollCallProtocol}, func(holder pki.Holder) error {
+		if holder.Name != n.cfg.Name {
+			return errAnotherName
+		}
+		return n.cfg.Credentials.Admits(holder)
+	})
 	config.ServerName = n.nonce // the address may be another way to this very process
-	return tls.Client(tcp, config).HandshakeContext(ctx) == nil && answerer.Name == n.cfg.Name && n.cfg.Credentials.Admits(answerer) == nil
+	addresses, _ := hosts.Addresses(n.ctx, address)
+	return slices.ContainsFunc(addresses, func(address string) bool {
+		ctx, cancel := context.WithTimeout(n.ctx, rollCallTimeout)
+		defer cancel()
+		conn, err := dialTLS(ctx, address, config)
+		if err == nil {
+			_ = conn.Close()
+		}
+		return err == nil
+	})
 }
 
 // reconsider is for a frame that came on a connection other than its link's way out. If that goes on, its sender is a

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -26,12 +27,22 @@ type attempt struct {
 	narrow  bool
 }
 
-// reach connects to a link's peer, in small segments if need be.
-func (n *Network) reach(l *link, address string) attempt {
-	tcp, err := connect(n.ctx, address, nil)
-	if err != nil {
-		return attempt{err: err}
+// reach connects to a link's peer, at whichever of a name's addresses has it.
+func (n *Network) reach(l *link, address string) (a attempt) {
+	for tcp, err := range dialer.Connections(n.ctx, address) {
+		if a = (attempt{err: err}); err == nil {
+			a = n.reachBy(l, tcp)
+		}
+		if a.conn != nil {
+			break
+		}
 	}
+	return a
+}
+
+// reachBy shakes hands on a connection, or on another in small segments if need be.
+func (n *Network) reachBy(l *link, tcp net.Conn) attempt {
+	address := tcp.RemoteAddr().String()
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	narrow := make(chan *conn, 1)
@@ -53,12 +64,13 @@ func (n *Network) reach(l *link, address string) attempt {
 }
 
 func (n *Network) reachNarrowly(ctx context.Context, l *link, address string) (c *conn) {
-	tcp, err := connect(ctx, address, func(_, _ string, socket syscall.RawConn) error {
+	narrowly := dialer.Dialer
+	narrowly.Control = func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(fd uintptr) {
 			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, narrowSegment)
 		})
-	})
-	if err == nil {
+	}
+	if tcp, err := narrowly.DialContext(ctx, "tcp", address); err == nil {
 		c, _ = n.shake(ctx, tcp, l) // the other handshake has the error to tell
 	}
 	return c

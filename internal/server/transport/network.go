@@ -93,6 +93,8 @@ type peer struct {
 	down           bool
 	regional       bool // by the certificate that its last frame came under
 	downAt         time.Duration
+	failedDials    int // in a row, while it was connected
+	redialDue      bool
 	sent, received atomic.Uint64
 }
 
@@ -132,6 +134,7 @@ func New(cfg Config) (*Network, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.closeIdle()
+	n.cfg.Loop.QueueAt(loop.Now()+firstSelfCheck, n.checkSelf)
 	return n, nil
 }
 

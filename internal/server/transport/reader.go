@@ -76,6 +76,11 @@ func (r *reader) readFrame() (err error) {
 		if r.header, err = parseHeader(&r.head); err != nil {
 			return err
 		}
+		if r.header == callBack {
+			r.got = 0
+			r.network.cfg.Loop.Queue(func() { r.network.onCallBack(r.conn) })
+			return nil
+		}
 		var fits bool
 		if r.release, fits = r.network.reserve(r.conn, r.header.length); fits {
 			r.frame = make([]byte, r.header.length)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"time"
@@ -22,21 +21,12 @@ func (n *Network) DialRegional(ctx context.Context, name, address string) (net.C
 	if n.switchboard.IsCut(n.cfg.Name, name) || n.switchboard.IsCut(name, n.cfg.Name) {
 		return nil, fmt.Errorf("the link to %s is cut", name)
 	}
-	tcp, err := connect(ctx, address, nil)
-	if err != nil {
-		return nil, err
-	}
-	secure := tls.Client(tcp, dialConfig(n.cfg.Credentials.Identity(), []string{requestProtocol}, func(holder pki.Holder) error {
+	return dialTLS(ctx, address, dialConfig(n.cfg.Credentials.Identity(), []string{requestProtocol}, func(holder pki.Holder) error {
 		if holder.Name != name || holder.Kind != member.Regional {
 			return fmt.Errorf("the node at that address is the %s %q", holder.Kind, holder.Name)
 		}
 		return n.cfg.Credentials.Admits(holder)
 	}))
-	if err := secure.HandshakeContext(ctx); err != nil {
-		_ = tcp.Close()
-		return nil, err
-	}
-	return secure, nil
 }
 
 // acceptedProtocols are those for which a peer shows its certificate.

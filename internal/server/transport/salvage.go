@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 )
 
@@ -11,16 +10,5 @@ const salvageProtocol = "tagalong-salvage/1"
 
 // DialWithSalvage connects to the ServeSalvage of whichever regional is at an address.
 func DialWithSalvage(ctx context.Context, address string, credentials Credentials) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout+handshakeTimeout)
-	defer cancel()
-	tcp, err := connect(ctx, address, nil)
-	if err != nil {
-		return nil, err
-	}
-	secure := tls.Client(tcp, dialConfig(credentials.Identity(), []string{salvageProtocol}, credentials.Admits))
-	if err := secure.HandshakeContext(ctx); err != nil {
-		_ = tcp.Close()
-		return nil, err
-	}
-	return secure, nil
+	return dialTLS(ctx, address, dialConfig(credentials.Identity(), []string{salvageProtocol}, credentials.Admits))
 }

@@ -142,6 +142,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 	h.noteBacklog()
 	h.noteFeeds()
 	h.noteCertificates()
+	h.noteSites()
 	h.noteClocks()
 	return h
 }

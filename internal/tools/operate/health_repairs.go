@@ -2,7 +2,6 @@ package operate
 
 import (
 	"fmt"
-	"strings"
 
 	"tagalong/internal/member"
 )
@@ -11,17 +10,13 @@ import (
 
 // nodesOut names the first few members that can't vote now, or is empty.
 func (h *Health) nodesOut() string {
-	const mostNamed = 5
 	var names []string
 	for _, n := range h.Nodes {
 		if n.Standing != member.Removed && (n.Status == nil || n.Status.Isolated || n.Status.DiskHung || n.Status.Held != "") {
 			names = append(names, n.Name)
 		}
 	}
-	if len(names) > mostNamed {
-		names = append(names[:mostNamed], "and more")
-	}
-	return strings.Join(names, ", ")
+	return someOf(names)
 }
 
 func (h *Health) noteUnderStrength() {
