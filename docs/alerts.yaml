@@ -11,11 +11,17 @@ groups:
   - name: tagalong
     rules:
       - alert: CallsAreLate
-        expr: sum(rate(tagalong_calls_on_time_total[5m])) / sum(rate(tagalong_calls_total[5m])) < 0.99
+        expr: sum(rate(tagalong_calls_on_time_total[5m])) / (sum(rate(tagalong_calls_total[5m])) - sum(rate(tagalong_bulk_calls_total[5m]))) < 0.99
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: Under 99% of calls are answered on time. The console shows where, and Tagalong-Path why.
+          summary: Under 99% of calls are answered on time. The console shows where, and `tagalong calls` why.
+      - alert: MethodCrashes
+        expr: sum by (function, method, version) (rate(tagalong_method_outcomes_total{outcome="crash"}[5m])) / sum by (function, method, version) (rate(tagalong_method_outcomes_total[5m])) > 0.01
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 1% of the runs of {{ $labels.function }}.{{ $labels.method }} crash in version {{ $labels.version }}. `tagalong status` has the cause."
       - alert: CallsAreRefused
         expr: sum by (code) (rate(tagalong_calls_total{code=~"no_quorum|stale|session_behind|timeout"}[5m])) / scalar(sum(rate(tagalong_calls_total[5m]))) > 0.005
         for: 5m

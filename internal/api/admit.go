@@ -23,6 +23,7 @@ type ticket struct {
 	allowance   *players.Allowance // set while the call may create a group at a player's cost
 	asksLate    bool               // for a birth: only once it has found its group absent
 	sampled     bool               // it is timed for the metrics
+	traceParent string             // a server's, in the form of W3C Trace Context
 	wantsTiming bool
 	evicted     bool
 }
@@ -81,11 +82,22 @@ func (s *Server) finish(t *ticket, reply *call.Reply) {
 	if t.sampled {
 		s.meter.countParts(&reply.Timing)
 	}
+	if !t.Watch {
+		s.observe(t, reply, took, now)
+	}
 	if !t.wantsTiming {
 		reply.Timing = call.Timing{}
 	}
-	if !t.Watch {
-		s.meter.count(reply, took, s.onClusterClock(now))
+}
+
+// observe shows operators a call that has ended.
+func (s *Server) observe(t *ticket, reply *call.Reply, took time.Duration, now time.Time) {
+	date, late := s.onClusterClock(now), !t.Bulk && took > cmp.Or(reply.Allowance, call.UsualAllowance)
+	if s.meter.count(reply, took, date, t.Bulk, late); late || reply.Err != nil {
+		s.calls.Add(&t.Request, reply, took, date)
+	}
+	if s.cfg.Traces != nil && (t.traceParent != "" || t.sampled) {
+		s.cfg.Traces.Offer(&t.Request, reply, t.arrived, took, t.traceParent)
 	}
 }
 

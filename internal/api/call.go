@@ -9,6 +9,7 @@ import (
 
 	"tagalong/internal/api/record"
 	"tagalong/internal/api/schema"
+	"tagalong/internal/api/traces"
 	"tagalong/internal/call"
 	"tagalong/internal/service"
 )
@@ -25,6 +26,9 @@ func (s *Server) call(x *exchange) *call.Error {
 		x.arrived = time.Now().Add(-x.checking)
 	}
 	c := s.newCall(&req, x.arrived)
+	if x.who.role != player { // who could otherwise have every call traced
+		c.traceParent = x.header(traces.ParentHeader)
+	}
 	if err := s.admit(&c.ticket, &x.who, max(httpCallBytes, head)); err != nil {
 		refusal := &call.Reply{Err: err}
 		c.end(refusal)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tagalong/internal/api/calllog"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 )
@@ -48,12 +49,18 @@ type logPage struct {
 	Cursor logCursor        `json:"cursor"`
 }
 
-// FunctionLog records a line that a function logged. It may be called from any goroutine.
+// LogLine is what Log takes.
+type LogLine = schema.LogLine
+
+// FunctionLog adds a line of the platform's to a function's log.
 func (s *Server) FunctionLog(group call.Group, method, text string) {
-	if len(text) > maxLogLineBytes {
-		text = strings.ToValidUTF8(text[:maxLogLineBytes], "") + "…"
-	}
-	s.logs.add(schema.LogLine{Time: s.now().UTC(), Node: s.cfg.Self.Name, Group: group, Method: method, Text: text})
+	s.Log(schema.LogLine{Group: group, Method: method, Text: text})
+}
+
+// Log records a line of a function's, with this node and its time. It may be called from any goroutine.
+func (s *Server) Log(line schema.LogLine) {
+	line.Time, line.Node, line.Text = s.now().UTC(), s.cfg.Self.Name, calllog.Clip(line.Text, maxLogLineBytes)
+	s.logs.add(line)
 }
 
 func (b *logBook) add(line schema.LogLine) {

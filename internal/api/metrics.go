@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,11 +20,13 @@ type meter struct {
 	registry *prometheus.Registry
 	calls    *prometheus.CounterVec
 	onTime   prometheus.Counter
+	bulk     prometheus.Counter
 	ok       prometheus.Counter
 	// A series is looked up by its labels once, when it is first needed.
 	durations [call.Causal + 1][2]func() prometheus.Observer
 	parts     [len(call.TimingParts)]prometheus.Observer
 	begun     uint64 // turns own this count of calls
+	toTime    atomic.Int32
 
 	mu      sync.Mutex
 	seconds history
@@ -36,8 +39,9 @@ func newMeter() *meter {
 			Name: "tagalong_calls_total", Help: "Calls that entered here, by outcome: ok or an error's code.",
 		}, []string{"code"}),
 		onTime: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "tagalong_calls_on_time_total", Help: "Calls whose function's result or refusal left this entry in time for its deadline.",
+			Name: "tagalong_calls_on_time_total", Help: "Calls whose function's result or refusal left this entry in time for its deadline. Bulk calls have none.",
 		}),
+		bulk: prometheus.NewCounter(prometheus.CounterOpts{Name: "tagalong_bulk_calls_total", Help: "Calls that entered here, and for which no player waited."}),
 	}
 	duration := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tagalong_call_duration_seconds", Help: "Time at this entry of the calls that succeeded.",
@@ -59,11 +63,12 @@ func newMeter() *meter {
 	for code := range schema.Statuses {
 		m.calls.WithLabelValues(string(code))
 	}
-	m.registry.MustRegister(m.calls, m.onTime, duration, parts, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(m.calls, m.onTime, m.bulk, duration, parts, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
-func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time) {
+// count leaves a bulk call out of the share on time, since no player waits for it.
+func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time, bulk, late bool) {
 	second := schema.Second{At: now.Unix(), Calls: 1}
 	if reply.Err != nil {
 		m.calls.WithLabelValues(string(reply.Err.Code)).Inc()
@@ -71,7 +76,13 @@ func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time) {
 		m.ok.Inc()
 		m.durations[reply.Level][min(reply.Saved, 1)]().Observe(took.Seconds())
 	}
-	if took <= cmp.Or(reply.Allowance, call.UsualAllowance) && (reply.Err == nil || reply.Err.Code == call.FunctionError) {
+	switch {
+	case bulk:
+		second.Calls, second.Bulk = 0, 1
+		m.bulk.Inc()
+	case late:
+		m.toTime.Store(timedAfterLateCall)
+	case reply.Err == nil || reply.Err.Refused():
 		second.OnTime = 1
 		m.onTime.Inc()
 	}
@@ -86,6 +97,11 @@ func (m *meter) samples() bool {
 	m.begun++
 	return m.begun%oneIn == 1
 }
+
+// timedAfterLateCall is how many calls are timed after each that is late. Those come in runs, so most have their parts in the log of calls.
+const timedAfterLateCall = 16
+
+func (m *meter) followsLateCall() bool { return m.toTime.Load() > 0 && m.toTime.Add(-1) >= 0 }
 
 func (m *meter) countParts(t *call.Timing) {
 	for i, part := range t.Parts() {
@@ -109,6 +125,7 @@ func (h *history) add(second schema.Second) {
 	case slot.At == second.At:
 		slot.Calls += second.Calls
 		slot.OnTime += second.OnTime
+		slot.Bulk += second.Bulk
 	case slot.At < second.At:
 		*slot = second
 	}

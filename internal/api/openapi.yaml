@@ -416,7 +416,7 @@ paths:
         - {name: group, in: query, allowEmptyValue: true, schema: {type: string}}
         - {name: follow, in: query, schema: {type: boolean}, description: "Keep the answer open, and add lines as they come."}
       responses:
-        "200": {description: "One JSON object a line, with time, node, function, group, method and text. One with silent names the nodes that gave no answer.", content: {application/jsonl: {}}}
+        "200": {description: "One JSON object a line, with time, node, function, group, method, text, caller, request_id and version. One with silent names the nodes that gave no answer.", content: {application/jsonl: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/functions/{function}/changes:
     get:
@@ -589,6 +589,20 @@ paths:
         - {name: functions, in: query, schema: {type: boolean}, description: "Add what each function and method has cost."}
       responses:
         "200": {description: Their answers., content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/calls:
+    get:
+      operationId: listCalls
+      tags: [admin]
+      summary: Give the latest calls that were late or did not succeed, from every entry.
+      parameters:
+        - {name: player, in: query, allowEmptyValue: true, schema: {type: string}, description: "Her own calls, and all calls to her groups."}
+        - {name: function, in: query, allowEmptyValue: true, schema: {type: string}}
+        - {name: group, in: query, allowEmptyValue: true, schema: {type: string}}
+        - {name: outcome, in: query, allowEmptyValue: true, schema: {type: string}, description: "late, refused, crashed or failed."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
+      responses:
+        "200": {description: "The calls, newest first.", content: {application/json: {schema: {$ref: "#/components/schemas/LoggedCalls"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/overview:
     get:
@@ -1101,6 +1115,47 @@ components:
               restarts: {$ref: "#/components/schemas/Count"}
               refused: {$ref: "#/components/schemas/Count"}
               most_scanned: {$ref: "#/components/schemas/Count"}
+              versions: {type: array, items: {$ref: "#/components/schemas/Tally"}, description: "The version, runs, crashes and refusals of the last four to run."}
+    Crashing:
+      type: array
+      description: The methods whose version in use has crashed in the last five minutes.
+      items:
+        type: object
+        required: [function, method, version, crashes, ago_ns, cause]
+        properties:
+          function: {type: string}
+          method: {type: string}
+          version: {$ref: "#/components/schemas/Count"}
+          crashes: {$ref: "#/components/schemas/Count"}
+          ago_ns: {$ref: "#/components/schemas/Count"}
+          cause: {type: string}
+    LoggedCalls:
+      type: object
+      required: [calls]
+      properties:
+        silent: {type: array, items: {type: string}, description: "The nodes that gave no answer, whose calls are missing."}
+        calls:
+          type: array
+          items:
+            type: object
+            required: [time, entry, function, group, method, caller, outcome, ms]
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              entry: {type: string}
+              node: {type: string, description: That answered.}
+              function: {type: string}
+              group: {type: string}
+              method: {type: string}
+              version: {$ref: "#/components/schemas/Count"}
+              caller: {type: string}
+              request_id: {type: string}
+              outcome: {type: string, enum: [late, refused, crashed, failed]}
+              code: {type: string}
+              cause: {type: string}
+              path: {type: array, items: {type: string}}
+              ms: {type: number}
+              parts_ms: {type: object, additionalProperties: {type: number}, description: "Where that time went, if the call was timed."}
+              repeats: {type: integer, description: "Its caller's calls that were turned away in the next second, as overloaded."}
     NodeStatus:
       allOf:
         - $ref: "#/components/schemas/Member"
@@ -1114,6 +1169,7 @@ components:
               type: object
               properties:
                 loading: {$ref: "#/components/schemas/Count"}
+                crashing: {$ref: "#/components/schemas/Crashing"}
                 functions: {type: array, items: {$ref: "#/components/schemas/FunctionUsage"}}
             process:
               type: object
@@ -1187,6 +1243,8 @@ components:
       required: [time, budget_ms, nodes, seconds, moves]
       properties:
         time: {$ref: "#/components/schemas/Time"}
+        node: {type: string, description: That gathered it.}
+        crashing: {$ref: "#/components/schemas/Crashing"}
         budget_ms: {type: number, description: A call is on time if its entry answered it within this.}
         moves: {$ref: "#/components/schemas/Moves"}
         seconds:
@@ -1198,6 +1256,7 @@ components:
               at: {$ref: "#/components/schemas/Count"}
               calls: {$ref: "#/components/schemas/Count"}
               on_time: {$ref: "#/components/schemas/Count"}
+              bulk: {$ref: "#/components/schemas/Count"}
         nodes:
           type: array
           items:
@@ -1212,6 +1271,7 @@ components:
                   seats: {$ref: "#/components/schemas/Count"}
                   calls_per_s: {type: number}
                   moves_per_s: {type: number}
+                  takeovers_per_s: {type: number}
                   cores: {type: integer}
                   memory_mib: {type: integer}
                   cpu: {type: number, description: Cores in use.}

@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/service"
 )
@@ -22,19 +23,20 @@ const (
 // overview is the console's picture of the cluster. All viewers share it, and it is gathered only while someone looks.
 // Each node is asked only for what is new since its last answer, so a round costs a few hundred bytes a node.
 type overview struct {
-	mu      sync.Mutex
-	taken   time.Time
-	nodes   []schema.NodeGlance
-	heard   map[string]lastGlance
-	seconds history
-	moves   []service.Move
+	mu       sync.Mutex
+	taken    time.Time
+	nodes    []schema.NodeGlance
+	heard    map[string]lastGlance
+	seconds  history
+	moves    []service.Move
+	crashing []function.Crashing
 }
 
 type lastGlance struct {
 	glanceQuestion
-	at         time.Time
-	cpuSeconds float64
-	moved      uint64
+	at               time.Time
+	cpuSeconds       float64
+	moves, takeovers uint64
 }
 
 // A glanceQuestion asks for the seconds and moves after those that the asker has.
@@ -44,26 +46,28 @@ type glanceQuestion struct {
 }
 
 type glance struct {
-	State          string          `json:"state"`
-	Owned          int64           `json:"owned"`
-	Voters         int64           `json:"seats"`
-	Moved          uint64          `json:"moved"`
-	CallsPerSecond float64         `json:"rate"`
-	Process        schema.Process  `json:"process"`
-	Seconds        []schema.Second `json:"seconds"`
-	Moves          []service.Move  `json:"moves"`
+	State          string              `json:"state"`
+	Owned          int64               `json:"owned"`
+	Voters         int64               `json:"seats"`
+	Moved          uint64              `json:"moved"` // with the takeovers
+	Takeovers      uint64              `json:"takeovers"`
+	Crashing       []function.Crashing `json:"crashing,omitempty"`
+	CallsPerSecond float64             `json:"rate"`
+	Process        schema.Process      `json:"process"`
+	Seconds        []schema.Second     `json:"seconds"`
+	Moves          []service.Move      `json:"moves"`
 }
 
 func (s *Server) glance(n service.Node, q glanceQuestion) glance {
 	status, now := n.Status(), s.now().Unix()
 	g := glance{State: "up", Owned: status.Owned, Voters: status.Voters, Moved: status.Counters.Moves + status.Counters.Takeovers, Process: s.process(), Seconds: s.meter.between(q.Second, now)}
-	if status.Isolated {
+	if g.Takeovers, g.Crashing = status.Counters.Takeovers, s.usage(n).Crashing; status.Isolated {
 		g.State = "cut_off"
 	} else if !status.Ready {
 		g.State = "starting"
 	}
 	for _, second := range s.meter.between(now-rateSeconds-1, now) {
-		g.CallsPerSecond += float64(second.Calls) / rateSeconds
+		g.CallsPerSecond += float64(second.Calls+second.Bulk) / rateSeconds
 	}
 	for _, move := range status.RecentMoves {
 		if move.At.After(q.Move) {
@@ -94,7 +98,7 @@ func (s *Server) showOverview(x *exchange) *call.Error {
 	now := s.now()
 	shown := schema.Overview{
 		Time: now.UTC(), BudgetMs: float64(service.ReadConditions(conditions).Allowance(0).Milliseconds()),
-		Nodes: o.nodes, Seconds: orEmpty(o.seconds.between(since-1, now.Unix())), Moves: orEmpty(slices.Clone(o.moves)),
+		Node: s.cfg.Self.Name, Crashing: o.crashing, Nodes: o.nodes, Seconds: orEmpty(o.seconds.between(since-1, now.Unix())), Moves: orEmpty(slices.Clone(o.moves)),
 	}
 	o.mu.Unlock()
 	return x.send(shown, nil)
@@ -108,7 +112,7 @@ func (s *Server) refreshOverview(members []member.Member) {
 	answers := s.gather(s.alive, present(members), func(node string) question {
 		return question{Glance: new(o.heard[node].glanceQuestion)}
 	}, glanceWait)
-	o.taken, o.nodes = time.Now(), make([]schema.NodeGlance, 0, len(members))
+	o.taken, o.crashing, o.nodes = time.Now(), nil, make([]schema.NodeGlance, 0, len(members))
 	for _, m := range members {
 		if m.Standing == member.Removed {
 			continue
@@ -128,9 +132,11 @@ func (o *overview) absorb(node *schema.NodeGlance, g *glance, at time.Time) {
 	node.State, node.Owned, node.Voters, node.CallsPerSecond, node.RSSBytes = g.State, g.Owned, g.Voters, g.CallsPerSecond, g.Process.RSSBytes
 	if !last.at.IsZero() && at.After(last.at) {
 		node.CPU = max(0, g.Process.CPUSeconds-last.cpuSeconds) / at.Sub(last.at).Seconds()
-		node.MovesPerSecond = float64(g.Moved-min(g.Moved, last.moved)) / at.Sub(last.at).Seconds()
+		rate := func(now, before uint64) float64 { return float64(now-min(now, before)) / at.Sub(last.at).Seconds() }
+		node.MovesPerSecond, node.TakeoversPerSecond = rate(g.Moved-g.Takeovers, last.moves), rate(g.Takeovers, last.takeovers)
 	}
-	last.at, last.cpuSeconds, last.moved = at, g.Process.CPUSeconds, g.Moved
+	last.at, last.cpuSeconds, last.moves, last.takeovers = at, g.Process.CPUSeconds, g.Moved-g.Takeovers, g.Takeovers
+	o.crashing = function.JoinCrashing(o.crashing, g.Crashing...)
 	for _, second := range g.Seconds {
 		o.seconds.add(second)
 		last.Second = second.At

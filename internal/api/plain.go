@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"tagalong/internal/api/schema"
+	"tagalong/internal/api/traces"
 )
 
 const (
@@ -45,7 +46,7 @@ func headOf(data []byte) []byte {
 // knownHeaders are all that can bear on a call. Any other is skipped.
 var knownHeaders = [...]string{
 	"Host", "Authorization", "Content-Length", schema.RequestID, schema.Session, schema.FreshID, schema.TimeoutMs, schema.SentMs, schema.After, schema.Order,
-	schema.Bulk, schema.Raise, "Connection", "Transfer-Encoding", "Expect", "Origin", "Upgrade",
+	schema.Bulk, schema.Raise, "Connection", "Transfer-Encoding", "Expect", "Origin", "Upgrade", traces.ParentHeader,
 }
 
 // A plainCall is a request on a kept connection. All connections share a few, which stay in the processor's cache.

@@ -15,10 +15,11 @@ import (
 
 // A question is what one node's Server asks another's. It has one of its fields.
 type question struct {
-	Report  *reportQuestion  `json:"report,omitempty"`
-	Glance  *glanceQuestion  `json:"glance,omitempty"`
-	Logs    *logQuestion     `json:"logs,omitempty"`
-	Failing *failingQuestion `json:"failing,omitempty"`
+	Report  *reportQuestion   `json:"report,omitempty"`
+	Glance  *glanceQuestion   `json:"glance,omitempty"`
+	Logs    *logQuestion      `json:"logs,omitempty"`
+	Failing *failingQuestion  `json:"failing,omitempty"`
+	Calls   *schema.CallQuery `json:"calls,omitempty"`
 }
 
 type reportQuestion struct {
@@ -47,6 +48,8 @@ func (s *Server) Answer(n service.Node, _ string, asked []byte) []byte {
 		return mustJSON(s.glance(n, *q.Glance))
 	case q.Failing != nil:
 		return mustJSON(n.FailingGroups(q.Failing.From, failingPerPage+1))
+	case q.Calls != nil:
+		return mustJSON(s.calls.Find(*q.Calls))
 	case q.Logs != nil:
 		return mustJSON(s.logs.read(*q.Logs))
 	}

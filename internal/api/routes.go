@@ -99,6 +99,7 @@ func (s *Server) endpoints() []route {
 		at("PUT /v1/members/{node}/standing", adminOnly, s.atRegional(s.setStanding)),
 		at("POST /v1/members/{node}/revoke", adminOnly, s.refuseOwnRevocation(s.atRegional(s.revoke))),
 		always("GET /v1/status", s.status),
+		always("GET /v1/calls", s.listCalls),
 		always("GET /v1/overview", s.showOverview),
 
 		at("PUT /v1/cluster-version", adminOnly, s.atRegional(s.raiseVersion)),

@@ -15,7 +15,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tagalong/internal/api/calllog"
 	"tagalong/internal/api/players"
+	"tagalong/internal/api/traces"
 	"tagalong/internal/call"
 	"tagalong/internal/crew"
 	"tagalong/internal/eager"
@@ -81,6 +83,7 @@ type Config struct {
 	Console   http.Handler          // if not nil, served to anyone under /console/
 	Metrics   prometheus.Collector  // the host's own, if not nil
 	Usage     func() function.Usage // if not nil; it is called within a turn
+	Traces    *traces.Exporter      // if not nil
 	Vault     *endpoint.Vault       // nil at an edge
 	LoginKeys players.File          // if not nil, keeps the last that were fetched
 	// TimeByUptime, if not nil, is the cluster's time as counted on from an earlier run, or zero. It is called within a turn.
@@ -124,6 +127,7 @@ type Server struct {
 	arrivals    arrivals
 	meter       *meter
 	logs        logBook
+	calls       calllog.Log
 	overview    overview
 }
 

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tagalong/internal/function"
@@ -41,6 +43,7 @@ func registerUsage(scrape *prometheus.Registry, usage function.Usage) {
 		wait     = ofMethod("wait_seconds", "Time that those waited for one.")
 		restarts = ofMethod("restarts", "Attempts that were given up, and started again with more time or memory.")
 		refused  = ofMethod("refused", "Calls that were refused, since too many waited.")
+		outcomes = counter("method_outcomes", "Runs by how they ended: ok, refusal (it returned an error) or crash (it threw, panicked or passed a limit).", "function", "method", "version", "outcome")
 	)
 	methods := 0
 	for i, f := range usage.Functions {
@@ -59,6 +62,15 @@ func registerUsage(scrape *prometheus.Registry, usage function.Usage) {
 				wait: m.Wait.Seconds(), restarts: float64(m.Restarts), refused: float64(m.Refused),
 			} {
 				vector.WithLabelValues(name, m.Name).Add(value)
+			}
+			for _, v := range m.Versions {
+				version := strconv.FormatUint(v.Version, 10)
+				if m.Name == others {
+					version = others
+				}
+				for outcome, count := range map[string]uint64{"ok": v.Runs - v.Refusals - v.Crashes, "refusal": v.Refusals, "crash": v.Crashes} {
+					outcomes.WithLabelValues(name, m.Name, version, outcome).Add(float64(count))
+				}
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package call
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -67,6 +68,12 @@ type Group struct {
 
 func (g Group) String() string { return g.Function + "/" + g.Name }
 
+// Player is the part of a group's name before the first "/", which is the ID of the player who owns the group, if one does.
+func (g Group) Player() string {
+	player, _, _ := strings.Cut(g.Name, "/")
+	return player
+}
+
 // CallerKind says on whose authority a call runs.
 type CallerKind uint8
 
@@ -82,6 +89,14 @@ const (
 type Caller struct {
 	Kind CallerKind
 	ID   string
+}
+
+// String names a caller for an operator, as "admin", "player ann", "group bag/ann" or "timer harvest".
+func (c Caller) String() string {
+	if c.Kind == Admin || c.Kind > FromTimer {
+		return "admin"
+	}
+	return [...]string{Player: "player ", FromGroup: "group ", FromTimer: "timer "}[c.Kind] + c.ID
 }
 
 // Player is the caller's ID if it is a player, and otherwise empty.

@@ -48,4 +48,16 @@ func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Detail: fmt.Sprintf(format, args...)}
 }
 
+// Crashf makes the Error of a function that has failed, as by passing a limit, and has not chosen to refuse.
+func Crashf(format string, args ...any) *Error {
+	detail := fmt.Sprintf(format, args...)
+	return &Error{Code: FunctionError, Detail: detail, Trace: detail}
+}
+
+// Crashed reports whether a function has failed. Only then has its error a Trace.
+func (e *Error) Crashed() bool { return e != nil && e.Code == FunctionError && e.Trace != "" }
+
+// Refused reports whether a function has run, and said no.
+func (e *Error) Refused() bool { return e != nil && e.Code == FunctionError && e.Trace == "" }
+
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }

@@ -104,9 +104,13 @@ func formatLogLine(line client.LogLine) string {
 		return fmt.Sprintf("Warning: %s did not answer, so any lines that were logged there are missing\n", printable(strings.Join(line.Silent, ", ")))
 	}
 	var lines []byte
+	run := ""
+	if line.Version != 0 {
+		run = "  [" + strings.TrimSuffix(fmt.Sprintf("v%d, %s, %s", line.Version, printable(line.Caller), printable(line.RequestID)), ", ") + "]"
+	}
 	for text := range strings.SplitSeq(strings.TrimSuffix(line.Text, "\n"), "\n") {
-		lines = fmt.Appendf(lines, "%s %s %s %s: %s\n", line.Time.Local().Format("15:04:05.000"), printable(line.Node),
-			printable(line.String()), printable(line.Method), printable(strings.ReplaceAll(text, "\t", "    ")))
+		lines = fmt.Appendf(lines, "%s %s %s %s: %s%s\n", line.Time.Local().Format("15:04:05.000"), printable(line.Node),
+			printable(line.String()), printable(line.Method), printable(strings.ReplaceAll(text, "\t", "    ")), run)
 	}
 	return string(lines)
 }

@@ -119,7 +119,10 @@ type Invocation struct {
 
 	SkippedTicks int64 // of the repeating timer that calls: those that fell due since its last call, besides this one
 
-	Timeout time.Duration // of its caller, or zero if none waits. The method can't see it
+	// The method can't see these.
+	Timeout time.Duration // of its caller, or zero if none waits
+	Version uint64        // of the function, whose Code this is
+	ID      RequestID
 
 	// MayStepAside lets Try leave a call to Run although it fits a turn, to spare a busy node's loop.
 	MayStepAside bool
@@ -127,6 +130,9 @@ type Invocation struct {
 	// Aside is set by a Try that does so, to the time that the run should take. Run must follow at once, and keeps the Invocation.
 	Aside time.Duration
 }
+
+// A RequestID is in the form in which a group keeps it, which only the node can read.
+type RequestID string
 
 // MostCopiedBytes is the largest state that is copied for a call that steps aside. A larger one takes a snapshot of the disk.
 const MostCopiedBytes = 64 << 10

@@ -1,10 +1,15 @@
 package function
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // Usage is what the functions have cost a node since it started.
 type Usage struct {
 	Functions []FunctionUsage `json:"functions,omitempty"`
+	Crashing  []Crashing      `json:"crashing,omitempty"`
 	Loading   int             `json:"loading,omitempty"` // modules that have yet to be fetched, compiled or opened
 }
 
@@ -22,6 +27,43 @@ type FunctionUsage struct { //nolint:revive // Usage is the whole
 type MethodUsage struct {
 	Name string `json:"name"`
 	Cost
+	Versions []Outcomes `json:"versions,omitempty"` // the last few that have run
+}
+
+// Outcomes counts how the runs of one version of a method have ended.
+type Outcomes struct {
+	Version  uint64 `json:"version"`
+	Runs     uint64 `json:"runs"`
+	Crashes  uint64 `json:"crashes"`  // among those: it threw, panicked or passed a limit
+	Refusals uint64 `json:"refusals"` // likewise: it returned an error
+}
+
+// CrashShowsFor is how long after its last crash a method counts as Crashing.
+const CrashShowsFor = 5 * time.Minute
+
+// Crashing is a method whose version in use has crashed lately.
+type Crashing struct {
+	Function string        `json:"function"`
+	Method   string        `json:"method"`
+	Version  uint64        `json:"version"`
+	Crashes  uint64        `json:"crashes"`
+	Ago      time.Duration `json:"ago_ns"` // since the last
+	Cause    string        `json:"cause"`  // of that one
+}
+
+// JoinCrashing adds one node's methods to those of others.
+func JoinCrashing(all []Crashing, more ...Crashing) []Crashing {
+	for _, c := range more {
+		i, known := slices.BinarySearchFunc(all, c, func(a, b Crashing) int {
+			return cmp.Or(cmp.Compare(a.Function, b.Function), cmp.Compare(a.Method, b.Method), cmp.Compare(a.Version, b.Version))
+		})
+		if !known {
+			all = slices.Insert(all, i, c)
+		} else if all[i].Crashes += c.Crashes; c.Ago < all[i].Ago {
+			all[i].Ago, all[i].Cause = c.Ago, c.Cause
+		}
+	}
+	return all
 }
 
 // Cost adds up some runs of a method.

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -34,7 +35,7 @@ func (r *run) noteLastWords(text []byte) {
 }
 
 func crash[Text string | []byte](message, trace Text) *call.Error {
-	return &call.Error{Code: call.FunctionError, Detail: clip(message), Trace: clip(trace)}
+	return &call.Error{Code: call.FunctionError, Detail: clip(message), Trace: cmp.Or(clip(trace), clip(message), "the function crashed")}
 }
 
 func firstLine(text string) string {

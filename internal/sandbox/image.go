@@ -146,7 +146,7 @@ func (im *image) work(inv *function.Invocation, s *shift) report {
 func (im *image) attempt(in *instance, r run, keep int) (report, *instance) {
 	manifest, ok := im.Functions[r.inv.Code.Export]
 	if !ok {
-		return failed(call.FunctionError, "the module has no function %q", r.inv.Code.Export), in
+		return report{Outcome: function.Outcome{Err: call.Crashf("the module has no function %q", r.inv.Code.Export)}}, in
 	}
 	if r.secret = r.inv.Secret; r.inv.Private {
 		r.secret = im.shelf.secret

@@ -78,7 +78,7 @@ func (r *run) stop(reason error) {
 }
 
 func (r *run) fail(format string, args ...any) {
-	r.stop(call.Errorf(call.FunctionError, format, args...))
+	r.stop(call.Crashf(format, args...))
 }
 
 // outgrowTurn ends an inline call, which will start again beside the node.

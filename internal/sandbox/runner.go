@@ -49,6 +49,10 @@ type LogLine struct {
 	Group  call.Group
 	Method string
 	Text   string
+	// Those of its run.
+	Caller  call.Caller
+	ID      function.RequestID
+	Version uint64
 }
 
 // Runner implements function.Runner. Like the node, it is used only within turns. Lanes may use Loaded, Try and Run at once.
@@ -175,6 +179,7 @@ func (r *Runner) tryUnlocked(im *image, inv *function.Invocation, fuel int64) re
 // conclude learns from a run that has an outcome.
 func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took time.Duration) {
 	m.Runs++
+	m.outcomes.note(inv.Version, done.Err)
 	m.noteTime(took)
 	m.Fuel, m.MostScanned = m.Fuel+uint64(done.fuel), max(m.MostScanned, uint64(done.scanned))
 	r.forecast.note(m, inv.Group.Name, weigh(done, took))
@@ -293,7 +298,7 @@ func (r *Runner) log(inv *function.Invocation, done report) {
 			if lines++; lines > maxLines {
 				break
 			}
-			r.cfg.Log(LogLine{inv.Now, inv.Group, inv.Method, strings.ToValidUTF8(strings.TrimRight(line, "\r\n"), "\uFFFD")})
+			r.cfg.Log(LogLine{inv.Now, inv.Group, inv.Method, strings.ToValidUTF8(strings.TrimRight(line, "\r\n"), "\uFFFD"), inv.Caller, inv.ID, inv.Version})
 		}
 	}
 }

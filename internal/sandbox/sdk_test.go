@@ -125,7 +125,7 @@ func testProbe(r *rig, hash, crashSite string) {
 	}
 
 	r.want(probe("log", ``), "{}")
-	if len(r.lines) != 2 || r.lines[0].Text != "one" || r.lines[1] != (LogLine{testTime, call.Group{Function: "probe", Name: "g"}, "log", "two"}) {
+	if len(r.lines) != 2 || r.lines[0].Text != "one" || r.lines[1] != (LogLine{Time: testTime, Group: call.Group{Function: "probe", Name: "g"}, Method: "log", Text: "two"}) {
 		r.Errorf("the log is %+v", r.lines)
 	}
 

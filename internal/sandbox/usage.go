@@ -16,6 +16,7 @@ type methodName struct{ function, method string }
 type method struct {
 	function.Cost
 	habit
+	outcomes  outcomes
 	salt      uint64 // for the forecast
 	overruns  ration
 	usualTime time.Duration
@@ -46,7 +47,8 @@ func (r *Runner) Usage() function.Usage {
 		}
 		for _, each := range slices.Sorted(maps.Keys(d.Manifest.Methods)) {
 			if m := r.methods[methodName{name, each}]; m != nil {
-				usage.Methods = append(usage.Methods, function.MethodUsage{Name: each, Cost: m.Cost})
+				usage.Methods = append(usage.Methods, function.MethodUsage{Name: each, Cost: m.Cost, Versions: m.outcomes.counts()})
+				all.Crashing = append(all.Crashing, m.outcomes.crashing(&d, each)...)
 			}
 		}
 		all.Functions = append(all.Functions, usage)

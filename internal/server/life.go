@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tagalong/internal/api"
 	"tagalong/internal/api/console"
+	"tagalong/internal/api/traces"
 	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
@@ -43,7 +45,8 @@ type life struct {
 	network  *transport.Network
 	runner   *sandbox.Runner
 	api      *api.Server
-	outbound env.Outbound // nil at an edge
+	outbound env.Outbound     // nil at an edge
+	traces   *traces.Exporter // nil unless a collector is named
 
 	published    atomic.Pointer[pki.Trust]
 	trustChanged chan struct{}
@@ -75,6 +78,11 @@ var (
 func (p *process) newLife() (_ *life, err error) {
 	l := &life{process: p, failed: make(chan struct{}), trustChanged: make(chan struct{}, 1)}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	if os.Getenv(traces.EndpointVariable) != "" {
+		if l.traces, err = traces.New(l.ctx, p.cfg.Self.Name, p.cfg.Log); err != nil {
+			return nil, fmt.Errorf("can't export traces: %w", err)
+		}
+	}
 	if l.loop, err = loop.New(); err != nil {
 		return nil, err
 	}
@@ -90,7 +98,7 @@ func (p *process) newLife() (_ *life, err error) {
 	apiConfig := api.Config{
 		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
 		SpoolDir: p.folder.dir, LoginKeys: p.folder.loginKeys(), TimeByUptime: l.uptime.now,
-		Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
+		Traces: l.traces, Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
 	}
 	if p.cfg.Self.Kind == member.Edge {
 		apiConfig.DialRegional = l.dialRegional
@@ -116,7 +124,9 @@ func (p *process) newLife() (_ *life, err error) {
 	}
 	l.runner, err = sandbox.New(sandbox.Config{
 		Post: l.loop.Do, Crew: &l.loop.Crew, CacheDir: p.cfg.CacheDir, MemoryBytes: shares.sandbox, ModuleBytes: shares.modules, RunCompiler: p.cfg.governor.runCompiler,
-		Log: func(line sandbox.LogLine) { l.api.FunctionLog(line.Group, line.Method, line.Text) },
+		Log: func(line sandbox.LogLine) {
+			l.api.Log(api.LogLine{Group: line.Group, Method: line.Method, Text: line.Text, Caller: line.Caller.String(), RequestID: node.RequestIDText(line.ID), Version: line.Version})
+		},
 		Fetch: func(ctx context.Context, hash string) ([]byte, error) {
 			module, failure := l.Module(ctx, hash)
 			return module, asError(failure)
@@ -297,7 +307,9 @@ func (l *life) stop(cause error) {
 func (l *life) end(cause error) error {
 	l.stop(cause)
 	l.current.CompareAndSwap(l, nil)
-	l.api.Close()
+	if l.api.Close(); l.traces != nil {
+		l.traces.Close()
+	}
 	if l.network != nil {
 		l.network.Close()
 	}

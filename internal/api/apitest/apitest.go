@@ -94,7 +94,7 @@ func Start(t testing.TB, names ...string) *Cluster {
 		n := &Node{Cluster: c, Name: name, HTTP: httptest.NewUnstartedServer(nil)}
 		n.URL = "http://" + n.HTTP.Listener.Addr().String()
 		self := member.Profile{Name: name, Kind: member.Edge, Domain: "hub-" + name, Lat: float64(i), MemoryMiB: 128, URL: n.URL}
-		n.API = api.New(api.Config{
+		n.API = api.New(api.Config{Usage: usage,
 			Self: self, Host: n, Crew: &n.Crew, Log: slog.New(slog.DiscardHandler), Version: "test", Vault: endpoint.NewVault(nil),
 			TimeByUptime: func() time.Time { return c.ByUptime },
 		})
@@ -422,3 +422,9 @@ func (n inner) Status() service.Status {
 
 // Outdated implements api.Host.
 func (*Node) Outdated(version.Cluster) []string { return nil }
+
+// usage is that of a node on which one method has run.
+func usage() function.Usage {
+	put := function.MethodUsage{Name: "put", Cost: function.Cost{Runs: 1}, Versions: []function.Outcomes{{Version: 1, Runs: 1}}}
+	return function.Usage{Functions: []function.FunctionUsage{{Name: "f", Methods: []function.MethodUsage{put}}}}
+}

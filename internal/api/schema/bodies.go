@@ -126,26 +126,29 @@ type KeysFailure struct {
 
 // Overview is the cluster at a glance.
 type Overview struct {
-	Time     time.Time      `json:"time"`
-	BudgetMs float64        `json:"budget_ms"` // a call is on time if its entry answered it within this
-	Nodes    []NodeGlance   `json:"nodes"`
-	Seconds  []Second       `json:"seconds"`
-	Moves    []service.Move `json:"moves"` // newest first
+	Time     time.Time           `json:"time"`
+	Node     string              `json:"node"` // that gathered it
+	Crashing []function.Crashing `json:"crashing,omitempty"`
+	BudgetMs float64             `json:"budget_ms"` // a call is on time if its entry answered it within this
+	Nodes    []NodeGlance        `json:"nodes"`
+	Seconds  []Second            `json:"seconds"`
+	Moves    []service.Move      `json:"moves"` // newest first
 }
 
 // NodeGlance is one node of an Overview.
 type NodeGlance struct {
 	Entry
-	Standing       member.Standing `json:"standing"`
-	State          string          `json:"state"` // up, starting, cut_off or silent
-	Owned          int64           `json:"owned"`
-	Voters         int64           `json:"seats"`
-	CallsPerSecond float64         `json:"calls_per_s"`
-	MovesPerSecond float64         `json:"moves_per_s"` // handoffs from it and takeovers by it
-	Cores          int             `json:"cores"`
-	MemoryMiB      int             `json:"memory_mib"`
-	CPU            float64         `json:"cpu"` // cores in use
-	RSSBytes       int64           `json:"rss_bytes"`
+	Standing           member.Standing `json:"standing"`
+	State              string          `json:"state"` // up, starting, cut_off or silent
+	Owned              int64           `json:"owned"`
+	Voters             int64           `json:"seats"`
+	CallsPerSecond     float64         `json:"calls_per_s"`
+	MovesPerSecond     float64         `json:"moves_per_s"` // handoffs from it
+	TakeoversPerSecond float64         `json:"takeovers_per_s"`
+	Cores              int             `json:"cores"`
+	MemoryMiB          int             `json:"memory_mib"`
+	CPU                float64         `json:"cpu"` // cores in use
+	RSSBytes           int64           `json:"rss_bytes"`
 }
 
 // Second counts the calls that ended in one Unix second.
@@ -153,6 +156,7 @@ type Second struct {
 	At     int64  `json:"at"`
 	Calls  uint64 `json:"calls"`
 	OnTime uint64 `json:"on_time"`
+	Bulk   uint64 `json:"bulk,omitempty"` // besides those, since they have no deadline
 }
 
 // LogLine is one line that a function logged.
@@ -162,6 +166,10 @@ type LogLine struct {
 	call.Group
 	Method string `json:"method"`
 	Text   string `json:"text"`
+	// The platform's own lines lack these. RequestID is also empty if the client gave none.
+	Caller    string `json:"caller,omitempty"`
+	RequestID string `json:"request_id,omitempty"`
+	Version   uint64 `json:"version,omitempty"`
 	// Silent makes this no function's line, but a note of the nodes that gave no answer. Their lines are missing.
 	Silent []string `json:"silent,omitempty"`
 }

@@ -72,15 +72,19 @@ func WriteReply(r *call.Reply, now time.Time, set func(name, value string)) {
 	if r.Created {
 		set(Created, "yes")
 	}
-	var path []string
-	for bit, name := range pathNames {
-		if r.Path&(1<<bit) != 0 {
-			path = append(path, name)
-		}
-	}
-	set(Path, strings.Join(path, ","))
+	set(Path, strings.Join(PathNames(r.Path), ","))
 	set(Timing, formatTiming(&r.Timing))
 	set(TimeMs, strconv.FormatInt(now.UnixMilli(), 10))
+}
+
+// PathNames spells out a path's flags.
+func PathNames(path call.Path) (names []string) {
+	for bit, name := range pathNames {
+		if path&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // ReadReply undoes WriteReply. What is absent or unknown reads as zero.

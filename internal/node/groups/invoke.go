@@ -65,8 +65,8 @@ func (s *Server) bind(g *group, c *route.Call, by trigger) (*invoke.Job, verdict
 		return nil, stop
 	}
 	if refusal != nil {
-		job = &invoke.Job{Version: s.VersionOf(g.Group), Deployed: s.VersionOf(g.Group)}
-		job.Method, job.Argument, job.Write = c.Method, c.Argument, c.MayWrite && !c.Order.Read
+		job = &invoke.Job{Deployed: s.VersionOf(g.Group)}
+		job.Version, job.Method, job.Argument, job.Write = job.Deployed, c.Method, c.Argument, c.MayWrite && !c.Order.Read
 	}
 	reads := s.onlyReads(g, c, job)
 	if !reads {

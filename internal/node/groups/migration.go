@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -66,7 +67,7 @@ func (s *Server) noteFailedMigration(g *group, job *invoke.Job, err *call.Error)
 	if job.Version != job.Deployed {
 		detail = fmt.Sprintf("the hook of version %d, which the group still owes, failed: %s. Patch the group, or export it and import it with other --hooks", job.Version, err.Detail)
 	}
-	g.migration, g.migrationOf, g.migrateAt = &call.Error{Code: err.Code, Detail: detail, Trace: err.Trace}, job.Deployed, s.Now()+time.Second
+	g.migration, g.migrationOf, g.migrateAt = &call.Error{Code: err.Code, Detail: detail, Trace: cmp.Or(err.Trace, detail)}, job.Deployed, s.Now()+time.Second
 	if err.Code != call.Overloaded {
 		s.Log.Warn("a migration has failed", "group", string(g.Group), "migration", job.Method[1:], "cause", err.Detail)
 	}

@@ -127,7 +127,7 @@ func (g *group) checkMail(c *route.Call, d *state.Draft, effects []function.Effe
 	if d.Header.Bytes <= limit || d.OverheadFrom(g.countOverhead()).Mail <= limit {
 		return nil
 	}
-	return call.Errorf(call.FunctionError, "%q would have over %d MiB of messages to send: they breed faster than they run", g.Group, limit>>20)
+	return call.Crashf("%q would have over %d MiB of messages to send: they breed faster than they run", g.Group, limit>>20)
 }
 
 // breeds reports whether a message's run sends several, or a larger one.

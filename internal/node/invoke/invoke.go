@@ -39,7 +39,6 @@ type Invoker struct {
 // Job is a call bound to a version of its function.
 type Job struct {
 	function.Invocation
-	Version uint64
 	// Deployed is the function's current version. It is later than Version if a migration lies between them.
 	Deployed uint64
 	Bound    time.Duration
@@ -110,7 +109,7 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 	if iv.spare = nil; job == nil {
 		job = new(Job)
 	}
-	*job = Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller, Timeout: c.Timeout}}
+	*job = Job{Invocation: function.Invocation{Group: c.Group.Public(), Method: c.Method, Argument: c.Argument, Caller: c.Caller, Timeout: c.Timeout, ID: function.RequestID(c.ID)}}
 	if c.Timed {
 		job.timed = &c.Run
 	}
@@ -261,7 +260,7 @@ func CheckSize(group state.Group, before, after *state.Header) *call.Error {
 // CheckGrowth is CheckSize for two sizes.
 func CheckGrowth(group state.Group, before, after int64) *call.Error {
 	if after > call.MaxGroupBytes && after > before && !group.System() {
-		return call.Errorf(call.FunctionError, "the write would grow %q to %d bytes, and the limit is %d", group, after, call.MaxGroupBytes)
+		return call.Crashf("the write would grow %q to %d bytes, and the limit is %d", group, after, call.MaxGroupBytes)
 	}
 	return nil
 }
@@ -270,7 +269,7 @@ func CheckGrowth(group state.Group, before, after int64) *call.Error {
 func CheckSends(group state.Group, header *state.Header, keys state.Keys, effects []function.Effect) *call.Error {
 	for i := range effects {
 		if e := &effects[i]; header.Failing && e.Op == function.Send && state.Jammed(keys, state.GroupOf(e.To)) {
-			return call.Errorf(call.FunctionError, "%s%q keeps over %d MiB of failed messages to %q, and can send it no more until they arrive or are discarded",
+			return call.Crashf("%s%q keeps over %d MiB of failed messages to %q, and can send it no more until they arrive or are discarded",
 				state.JamCause, group, state.MaxFailedBytes>>20, e.To)
 		}
 	}

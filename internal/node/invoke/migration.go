@@ -54,7 +54,7 @@ func refuseAhead(group call.Group, versions []function.Deployment, header *state
 	if function.Follows(d.Manifest.Migrations, had) {
 		lacked = fmt.Sprintf("the hook of version %d, and a restore has since left its function with earlier code", d.LackedHook(versions, header.Form()))
 	}
-	return route.Refusal(call.FunctionError, "%q has had %s: import or restore the group, or bring its code back with `tagalong rollback %s %d`", group, lacked, d.Name, header.Form())
+	return &route.Answer{Err: call.Crashf("%q has had %s: import or restore the group, or bring its code back with `tagalong rollback %s %d`", group, lacked, d.Name, header.Form())}
 }
 
 // bindStep makes a job the next migration of an outdated state: the current code's, or the hook of an earlier version unless that is zero.

@@ -49,6 +49,17 @@ func (id RequestID) Minted() bool {
 	return timed && id[7]>>4 == 0
 }
 
+// Text undoes ParseRequestID, but for the end of a long ID. It is empty for one that no client has made.
+func (id RequestID) Text() string {
+	if _, timed := id.time(); timed && !id.Minted() {
+		return uuid.UUID([]byte(id[1:])).String()
+	}
+	if text, named := strings.CutPrefix(string(id), namedKeys); named && !RequestID(text).Minted() {
+		return text[:min(len(text), longID)]
+	}
+	return ""
+}
+
 // Timeless gives an ID that never expires, in place of one that a slow clock has minted.
 func (id RequestID) Timeless() RequestID { return RequestID(namedKeys) + id }
 

@@ -194,7 +194,7 @@ func (r *Request) stampRaised(keys Keys, effects []function.Effect, now, latest 
 	for i := range effects {
 		e := &effects[i]
 		if (e.Op == function.Add || e.Op == function.AddFor) && strings.HasPrefix(e.Key, r.Prefix) {
-			return call.Errorf(call.FunctionError, "can't add to %.100q: in a causal group, a key that begins with %q is only put or deleted", e.Key, r.Prefix)
+			return call.Crashf("can't add to %.100q: in a causal group, a key that begins with %q is only put or deleted", e.Key, r.Prefix)
 		}
 		if !r.covers(e) {
 			continue

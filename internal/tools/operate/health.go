@@ -131,6 +131,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 		h.note(fmt.Sprintf("%d messages, timers or causal writes have failed, and are kept", h.Failed),
 			"they are tried again, and at once after a deploy, unless they are writes or may have run; see why: tagalong failed")
 	}
+	h.noteCrashes()
 	h.noteUpgrade(upgrade)
 	h.noteRestore()
 	h.noteStranded()

@@ -15,13 +15,16 @@
  * @property {number} seats
  * @property {number} calls_per_s
  * @property {number} moves_per_s
+ * @property {number} [takeovers_per_s]
  * @property {number} cpu
  * @property {number} rss_bytes
  *
  * @typedef {{function: string, group: string}} GroupName
  * @typedef {{group: GroupName, at: string, from: string, to: string, reason: string}} Move
  * @typedef {{at: number, calls: number, on_time: number}} Second
- * @typedef {{time: string, budget_ms: number, nodes: Node[], seconds: Second[], moves: Move[]}} Overview
+ * @typedef {{function: string, method: string, version: number, crashes: number, cause: string}} Crashing
+ * @typedef {{time: string, node: string, budget_ms: number, nodes: Node[], seconds: Second[], moves: Move[], crashing?: Crashing[]}} Overview
+ * @typedef {GroupName & {time: string, entry: string, method: string, caller: string, outcome: string, ms: number, cause?: string, path?: string[]}} LoggedCall
  *
  * @typedef {object} Group
  * @property {string} consistency
@@ -67,6 +70,11 @@ function pathOf(...names) {
 /** @param {number} since @returns {Promise<Overview>} */
 export async function overview(since) {
   return (await request(`overview?since=${since}`)).json();
+}
+
+/** @param {Record<string, string>} query @returns {Promise<{calls: LoggedCall[], silent?: string[]}>} */
+export async function calls(query) {
+  return (await request(`calls?${new URLSearchParams(query)}`)).json();
 }
 
 /** @param {GroupName} name @returns {Promise<Group>} */

@@ -18,6 +18,9 @@ export function moveItem(move, title, prefix) {
 const facts = (rows) =>
   h("dl", "", ...Object.entries(rows).flatMap(([term, values]) => [h("dt", "", term), h("dd", "", ...values)]));
 
+/** A pasted name has stray spaces. One that really ends in a space is typed in quotes. @param {string} text */
+const typedName = (text) => text.trim().replace(/^"(.*)"$/s, "$1");
+
 /** The panel about one group or one node. */
 export class Detail {
   /** @type {{node?: string, group?: GroupName, asking?: boolean}} */
@@ -32,9 +35,9 @@ export class Detail {
     byId("close").onclick = () => this.choose({});
     onSubmit("read", () => this.#read());
     onSubmit("search", () => {
-      const query = inputById("query").value;
+      const query = typedName(inputById("query").value);
       const slash = query.indexOf("/");
-      if (slash < 0) this.choose({ node: query.trim() });
+      if (slash < 0) this.choose({ node: query });
       else this.choose({ group: { function: query.slice(0, slash), group: query.slice(slash + 1) } });
     });
   }

@@ -1,4 +1,5 @@
 import * as api from "./api.js";
+import { showCalls } from "./calls.js";
 import { Chart } from "./chart.js";
 import { Detail, moveItem } from "./detail.js";
 import { button, byId, h, inputById, onSubmit, refill } from "./dom.js";
@@ -16,7 +17,7 @@ const minuteMs = 60_000;
 const maxListedMoves = 40;
 const maxOfferedNodes = 3;
 
-/** @type {{at: number, rate: number}[]} Moves come in bursts, so their rate is averaged over the last minute's reports. */
+/** @type {{at: number, moves: number, takeovers: number}[]} Moves come in bursts, so their rate is averaged over the last minute's reports. */
 let moveRates = [];
 const chart = new Chart();
 /** @type {Detail} */
@@ -35,8 +36,11 @@ function showFigures({ nodes, budget_ms, time }) {
   say("calls", count(sum((node) => node.calls_per_s)));
   const at = Date.parse(time);
   moveRates = moveRates.filter((report) => Math.abs(at - report.at) < minuteMs);
-  moveRates.push({ at, rate: sum((node) => node.moves_per_s) });
-  say("move-rate", count((60 * moveRates.reduce((total, { rate }) => total + rate, 0)) / moveRates.length));
+  moveRates.push({ at, moves: sum((node) => node.moves_per_s), takeovers: sum((node) => node.takeovers_per_s ?? 0) });
+  const perMinute = (/** @type {"moves" | "takeovers"} */ kind) =>
+    count((60 * moveRates.reduce((total, report) => total + report[kind], 0)) / moveRates.length);
+  say("move-rate", perMinute("moves"));
+  say("takeover-rate", perMinute("takeovers"));
   say("groups", count(sum((node) => node.owned)));
   const up = sum((node) => Number(node.state === "up"));
   say("nodes-up", `${count(up)} of ${count(nodes.length)}`, up < nodes.length ? "warn" : "");
@@ -46,27 +50,33 @@ function showFigures({ nodes, budget_ms, time }) {
   );
 }
 
-/** @param {Node[]} nodes */
-function showFaults(nodes) {
+/** @param {Overview} overview */
+function showFaults({ nodes, crashing = [] }) {
+  const crashes = crashing.map((c) => {
+    const list = () => showCalls({ function: c.function, outcome: "crashed" });
+    return h("p", "bad", button(`${c.function}.${c.method} crashes`, list), ` in version ${c.version}: ${c.cause}`);
+  });
   const faults = nodes.flatMap((node) => {
     const fault = faultOf(node);
     const choose = () => detail.choose({ node: node.name });
     return fault ? [h("span", fault.tone, button(`${node.name} ${fault.text}`, choose))] : [];
   });
-  refill(byId("faults"), ...(faults.length > 0 ? faults : [h("p", "dim", "Every node is up.")]));
+  refill(byId("faults"), ...crashes, ...(faults.length > 0 ? faults : [h("p", "dim", "Every node is up.")]));
 }
 
 /** @type {Node[]} As last heard. */
 let known = [];
 
-/** With its own node silent, the page knows nothing of the others but where they were. */
-function offerOtherNodes() {
+/** With its own node silent or cut off, the page knows nothing of the others but where they were. @param {string} trouble */
+function offerOtherNodes(trouble) {
   const others = known
-    .filter(({ state, url }) => state === "up" && /^https?:/.test(url) && URL.parse(url)?.origin !== location.origin)
-    .filter(({ kind }) => kind === "regional")
+    .filter(
+      ({ kind, url }) => kind === "regional" && /^https?:/.test(url) && URL.parse(url)?.origin !== location.origin,
+    )
+    .sort((a, b) => Number(b.state === "up") - Number(a.state === "up"))
     .slice(0, maxOfferedNodes)
     .map(({ name, url }) => h("p", "", Object.assign(h("a", "", name), { href: `${url}/console/` })));
-  refill(byId("faults"), h("p", "bad", "Unknown: this node is not answering. These serve the console too:"), ...others);
+  refill(byId("faults"), h("p", "bad", `Unknown: this node ${trouble}. These serve the console too:`), ...others);
 }
 
 /** @param {Move[]} moves */
@@ -81,24 +91,30 @@ function showMoves(moves) {
 /** @param {Overview} overview */
 function show(overview) {
   [byId("login").hidden, byId("console").hidden] = [true, false];
+  known = overview.nodes;
+  if (known.some(({ name, state }) => name === overview.node && state === "cut_off")) {
+    showBlindness("is cut off", "it hears no other");
+    return;
+  }
   byId("console").classList.remove("stale");
   say("link", "Live", "dim");
   chart.add(overview.seconds, Math.floor(Date.parse(overview.time) / 1000) - reportLagSeconds);
   map.show(overview, pollEveryMs);
   detail.refresh(overview.nodes);
-  known = overview.nodes;
   showFigures(overview);
-  showFaults(overview.nodes);
+  showFaults(overview);
   showMoves(overview.moves);
 }
 
-/** @param {string} cause */
-function showSilence(cause) {
-  const why = `This node is not answering (${cause}). Any other node serves the console too.`;
+const showSilence = (/** @type {string} */ cause) => showBlindness("is not answering", cause);
+
+/** @param {string} trouble @param {string} cause */
+function showBlindness(trouble, cause) {
+  const why = `This node ${trouble} (${cause}). Any other node serves the console too.`;
   byId("console").classList.add("stale");
   say("link", why, "bad");
   say("nodes-up", "unknown", "warn");
-  offerOtherNodes();
+  offerOtherNodes(trouble);
   return why;
 }
 
@@ -156,6 +172,7 @@ onSubmit("login", () => {
   void logIn(inputById("token").value);
   inputById("token").value = "";
 });
+onSubmit("find-calls", () => showCalls({ player: inputById("player").value.trim() }));
 byId("log-out").onclick = () => logIn("");
 addEventListener("hashchange", start);
 start();

@@ -94,6 +94,28 @@ test("faults come and go, the console's own node's included", async () => {
   await textOf(page, "#link").toBe("Live");
 });
 
+test("a node that is cut off says so, and offers the others", async () => {
+  const page = await open(`${cluster.node("n-r2").url}/console/#token=${cluster.token}`);
+  await textOf(page, "#link").toBe("Live");
+  await cluster.run("fault", "partition", "n-r2");
+  await textOf(page, "#link").toContain("cut off");
+  expect(await page.locator("#nodes-up").innerText()).toBe("unknown");
+  expect(await page.locator("#faults a").allInnerTexts()).toEqual(["n-r1", "n-r3"]);
+  await cluster.run("fault", "heal");
+  await textOf(page, "#nodes-up").toBe("15 of 15");
+});
+
+test("it lists a player's failed calls as text, and finds a pasted name", async () => {
+  await expect(cluster.admin("POST", "call/kv/zoe/%3Cb%3E", {})).rejects.toThrow("not_found");
+  const page = await openConsole();
+  await page.getByLabel("Player").fill(" zoe ");
+  await page.getByRole("button", { name: "List" }).click();
+  await textOf(page, "#logged-calls").toMatch(/kv\/zoe <b>.*failed.*has no method/s);
+  await cluster.admin("POST", "call/kv/pasted/put", { key: "k", value: "v" });
+  await inspect(page, " kv/pasted ");
+  await textOf(page, "#facts").toContain("strict");
+});
+
 test("it draws 1,240 nodes on a canvas, and each can be pointed at", async () => {
   const nodes = Array.from({ length: 1240 }, (_, i) => {
     const [metro, turn, reach] = [i % 3, i * 2.4, Math.sqrt(i / 1240) * 0.13];
