@@ -78,6 +78,8 @@ const (
 	SlotPrefixBytes = 9
 	// FirstRecordKind and the kinds after it are request records, which are many and seldom read.
 	FirstRecordKind = 't'
+	// ColdNames is where those begin in fact. The few records before it are looked for by every write, so they are worth caching.
+	ColdNames = string(FirstRecordKind) + "\x01"
 	// ScheduleSpace and ReleaseSpace list work to come, and are scanned often. Their keys go on with a time or a peer, in eight bytes.
 	ScheduleSpace, ReleaseSpace = 'w', 'q'
 )

@@ -9,6 +9,7 @@ import (
 )
 
 // anyID is that of a wide fence which stops all of one caller's earlier attempts. No call has it.
+// Every write with a nonce looks for that fence, whose key is therefore before env.ColdNames.
 const anyID = RequestID(namedKeys)
 
 // A wide fence stops the attempts under a request ID that were sent before a repeat of it failed, whatever their nonce.

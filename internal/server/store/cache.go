@@ -40,11 +40,11 @@ func split(key []byte) (prefix, name []byte, cached bool) {
 	case len(key) > 1 && (key[0] == env.ScheduleSpace || key[0] == env.ReleaseSpace):
 		prefix, name = key[:1], key[1:]
 	}
-	return prefix, name, name != nil && name[0] < env.FirstRecordKind
+	return prefix, name, name != nil && string(name) < env.ColdNames
 }
 
 // The bounds of the names that pages hold. A scan that goes further is for copying or deleting a slot.
-var firstName, endOfNames = []byte{0}, []byte{env.FirstRecordKind}
+var firstName, endOfNames = []byte{0}, []byte(env.ColdNames)
 
 func (c *cache) Get(key []byte) ([]byte, bool) {
 	_, name, cached := split(key)

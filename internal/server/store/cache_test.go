@@ -5,17 +5,34 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tagalong/internal/env"
 	"tagalong/internal/node/keyspace"
 )
 
 func TestOneReadOfPebbleLoadsAllKindsOfASmallGroup(t *testing.T) {
 	s := newRig(t, vfs.NewMem(), "store")
 	defer s.mustClose(t)
-	for _, name := range []string{"s1", "akey", "d1", "q1", "r"} {
+	for _, name := range []string{"s1", "akey", "d1", "q1", "r", "t\x00fence"} {
 		s.Get(keyspace.Data.Numbered(7, name))
 	}
 	if s.reads != 1 {
 		t.Errorf("%d reads", s.reads)
+	}
+}
+
+func TestRecordsOnEitherSideOfTheCachesEndAreReadAlike(t *testing.T) {
+	s := newRig(t, vfs.NewMem(), "store")
+	defer s.mustClose(t)
+	names := []string{"s", "t", "t\x00", "t\x00\xff", env.ColdNames, "ta", "u"}
+	for i, name := range names {
+		key := keyspace.Data.Numbered(7, name)
+		_, before := s.Get(key)
+		s.Set(key, []byte(name))
+		scanned := 0
+		s.Scan(keyspace.Data.Numbered(7, "a"), keyspace.Data.Numbered(7, name+"\x00"), func(_, _ []byte) bool { scanned++; return true })
+		if value, _ := s.Get(key); before || string(value) != name || scanned != i+1 {
+			t.Errorf("%q: found before: %v; it then holds %q, and a scan gives %d keys", name, before, value, scanned)
+		}
 	}
 }
 

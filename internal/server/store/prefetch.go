@@ -45,6 +45,9 @@ var _ env.Prefetcher = (*Store)(nil)
 // Slow reports whether reads have lately waited for the device.
 func (s *Store) Slow() bool { return s.seeks.slow.Load() }
 
+// Seeks counts the reads that have reached Pebble. It wraps round.
+func (s *Store) Seeks() int32 { return s.seeks.all.Load() }
+
 // Prefetch has read bring its keys into Pebble's cache and the system's. It sees Pebble alone, since the layers are in memory already.
 func (s *Store) Prefetch(read func(env.Reader), done func()) {
 	s.prefetches.running.Add(1)

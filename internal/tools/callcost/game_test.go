@@ -85,9 +85,9 @@ func newGame(tb testing.TB, players int) *game {
 }
 
 func (g *game) call(s *membership, method string) {
-	s.request.Method, s.request.ID, s.request.Sent = method, "", s.entry.Wall()
+	s.request.Method, s.request.ID, s.request.Order.Nonce, s.request.Sent = method, "", 0, s.entry.Wall()
 	if method == "write" {
-		s.request.ID = g.newID(s.entry.Wall())
+		s.request.ID, s.request.Order.Nonce = g.newID(s.entry.Wall()), 1
 	}
 	g.sent++
 	s.entry.node.Call(s.request, s.done)
@@ -127,6 +127,7 @@ func (g *game) cost(tb testing.TB, mix []action, calls int) map[string]float64 {
 			"syncs": g.syncs, "reads": g.reads, "writes": g.writes, "stored-B": g.writtenBytes,
 		}
 		for _, m := range g.machines {
+			counts["seeks"] += int64(m.Seeks())
 			for _, n := range m.node.Status().Messages {
 				counts["messages"] += int64(n)
 			}
@@ -166,7 +167,7 @@ func BenchmarkCall(b *testing.B) {
 func TestACallKeepsToItsBudget(t *testing.T) {
 	g := newGame(t, 100*edges)
 	costs := g.cost(t, actions, callsPerSecond)
-	for unit, limit := range map[string]float64{"allocs": 30, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 880, "reads": 5.5, "writes": 16.5} {
+	for unit, limit := range map[string]float64{"allocs": 31, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 880, "reads": 5.5, "seeks": 0.1, "writes": 16.5} {
 		if costs[unit] > limit {
 			t.Errorf("a call takes %.1f %s, and its budget is %v", costs[unit], unit, limit)
 		}
