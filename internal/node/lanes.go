@@ -41,7 +41,8 @@ func (n *Node) openLanes(e env.Env) {
 	m := n.mesh
 	m.Time.OnCorroboration, m.Time.Draining, m.Time.AcceptsJumps = n.onCorroboration, n.isDraining, n.config.AcceptsJumps
 	m.Health.OnVerdict, m.Links.OnGap, n.locator.OnSummons = n.onVerdict, n.onGap, n.onSummons
-	m.Guard.OnUnconfirmed, m.Guard.ShortcutWrites, m.BeforeSync = n.onUnconfirmed, n.shortcutWritesOn, append(m.BeforeSync, n.lanes[0].Table.StoreOwnWrites)
+	m.Guard.OnUnconfirmed, m.Guard.ShortcutWrites = n.onUnconfirmed, n.shortcutWritesOn
+	m.BeforeSync = append(m.BeforeSync, func() { n.lanes[0].Table.StoreOwnWrites(m.Disk) })
 	m.Merge(n.views...)
 }
 

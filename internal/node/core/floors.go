@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
@@ -56,7 +57,10 @@ func (w *inFlight) unconfirmedOn(wanted func(member.ID) bool) (unconfirmedWrites
 // ownWrites is the owner's unconfirmed writes. Each sync stores them afresh, and only a restart hands them to the guard.
 type ownWrites struct {
 	listed []ownWrite
+	noted  []inFlight // as the next sync is to store them
 	stored []inFlight // of all lanes, in the first
+	record []byte
+	coder  wire.Coder
 }
 
 type ownWrite struct {
@@ -72,6 +76,7 @@ const longestFlight = 8 * turn.Tick
 
 func (t *Table) openFloors() {
 	t.floors.open(t.Disk, keyspace.Floors)
+	t.OnDetach = t.noteOwnWrites
 	if value, ok := t.Disk.Get(keyspace.OwnWrites.Start()); ok && t.Lane == 0 {
 		wire.MustDecode(value, &t.ownWrites)
 	}
@@ -95,34 +100,39 @@ func (r *Replica) listOwnWrite() {
 	}
 }
 
-// StoreOwnWrites stores every lane's, before each sync. It is for the first lane's table.
-func (t *Table) StoreOwnWrites() {
+// StoreOwnWrites stores every lane's on the node's own disk, before each sync. It is for the first lane's table.
+func (t *Table) StoreOwnWrites(disk env.Disk) {
 	f, wasEmpty := &t.ownWrites, len(t.ownWrites.stored) == 0
 	clear(f.stored)
 	f.stored = f.stored[:0]
 	for _, each := range *t.siblings {
+		if !each.Detached() {
+			each.noteOwnWrites()
+		}
 		if each == t || !mutant.On("only the first lane's owners keep unconfirmed writes") {
-			f.stored = each.ownWrites.appendTo(f.stored, t.Now())
+			f.stored = append(f.stored, each.ownWrites.noted...)
 		}
 	}
 	if !wasEmpty || len(f.stored) > 0 {
-		t.record = t.coder.Append(t.record[:0], f)
-		t.Disk.Set(keyspace.OwnWrites.Start(), t.record)
+		f.record = f.coder.Append(f.record[:0], f)
+		disk.Set(keyspace.OwnWrites.Start(), f.record)
 	}
 }
 
-// appendTo forgets the flights that are over.
-func (f *ownWrites) appendTo(stored []inFlight, now time.Duration) []inFlight {
+// noteOwnWrites also forgets the flights that are over.
+func (t *Table) noteOwnWrites() {
+	f := &t.ownWrites
+	clear(f.noted)
+	f.noted = f.noted[:0]
 	f.listed = slices.DeleteFunc(f.listed, func(w ownWrite) bool {
 		r, l := w.replica, w.lead
-		if r.lead != l || l.handed || l.committed.Position == r.Header.Position || now-max(w.since, l.committedAt) > longestFlight {
+		if r.lead != l || l.handed || l.committed.Position == r.Header.Position || t.Now()-max(w.since, l.committedAt) > longestFlight {
 			l.listed = 0
 			return true
 		}
-		stored = append(stored, inFlight{r.Group, r.Header.Position, r.Header.Config.AllVoters()})
+		f.noted = append(f.noted, inFlight{r.Group, r.Header.Position, r.Header.Config.AllVoters()})
 		return false
 	})
-	return stored
 }
 
 // keepOwnersWrite is for an update that left before its owner had synced it. A learner keeps no unconfirmed write:
@@ -138,7 +148,7 @@ func (r *Replica) keepOwnersWrite(from frames.Sender, u *update) {
 	}
 }
 
-// OnUnconfirmed gives the mark that covers the floors that it has set.
+// OnUnconfirmed gives the count of syncs that covers the floors that it has set.
 func (t *Table) OnUnconfirmed(holder state.VoterID, unconfirmedWrites []rollback.UnconfirmedWrite) (written turn.Mark) {
 	for _, unconfirmed := range unconfirmedWrites {
 		if !t.Has(unconfirmed.Group.Bucket()) || holder.Node != 0 && !t.hears(holder.Node, unconfirmed.Group) {
@@ -158,7 +168,7 @@ func (t *Table) OnUnconfirmed(holder state.VoterID, unconfirmedWrites []rollback
 			}
 			r.save()
 		}
-		written = max(written, r.dirty)
+		written = max(written, t.Count(r.dirty))
 	}
 	return written
 }

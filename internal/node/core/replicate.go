@@ -84,7 +84,7 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	u := &r.table.outgoing
 	u.Lazy, u.Durable, u.Header, u.Steps, u.PendingCalls = lazy, 0, *header, steps, nil
 	if header.Position.Seq > r.lead.synced.Position.Seq {
-		u.Durable = r.dirty
+		u.Durable = r.table.Count(r.dirty)
 	}
 	u.Bare = k.Match == header.Position.Seq && !k.isCopy() && k.heldBase == header.Base
 	if !lazy {

@@ -24,7 +24,7 @@ func (deaf) MintedBeforeThisRun(state.Group) bool { return false }
 func voting(t *testing.T, nodes ...string) (*lanetest.Node, *Replica) {
 	n := lanetest.New(t)
 	table := NewTable(n.View, 1<<20)
-	table.Listener, n.Flush, n.Mesh.BeforeSync = deaf{}, table.Flush, append(n.Mesh.BeforeSync, table.StoreOwnWrites)
+	table.Listener, n.Flush, n.Mesh.BeforeSync = deaf{}, table.Flush, append(n.Mesh.BeforeSync, func() { table.StoreOwnWrites(n.Mesh.Disk) })
 	first := state.Header{Level: call.Strict, Config: state.Config{Number: 1}}
 	for _, name := range nodes {
 		first.Config.Voters = append(first.Config.Voters, lanetest.Voter(name))

@@ -7,7 +7,8 @@ import (
 
 // NewView makes a lane's view. The caller sets its port's Overtaken.
 func (m *Mesh) NewView() shared.View {
-	v := shared.View{Agenda: m.NewAgenda(), Self: m.Self, Links: m.Links.NewPort(), Health: m.Health.NewView(), Time: m.Time.NewView(), Guard: m.Guard.NewView()}
+	agenda := m.NewAgenda()
+	v := shared.View{Agenda: agenda, Self: m.Self, Links: m.Links.NewPort(), Health: m.Health.NewView(), Time: m.Time.NewView(), Guard: m.Guard.NewView(agenda)}
 	v.Links.Admit = v.Guard.Admits
 	return v
 }

@@ -134,10 +134,13 @@ func (x *box) work(heardBy *box) {
 
 // promise tells of some promises that the next sync will hold.
 func (x *box) promise(count int) (made []UnconfirmedWrite) {
+	var lane lanePromises
 	for range count {
 		made = append(made, UnconfirmedWrite{Group: "kv/g", Position: state.Position{Ballot: state.Ballot{Round: 1, Run: x.turns.Rand.Uint64(), Owner: x.id}}})
-		x.promiseEarly(&made[len(made)-1], x.turns.Dirty())
+		lane.unlogged = lane.coder.Append(lane.unlogged, &made[len(made)-1])
 	}
+	x.turns.Dirty()
+	x.logPromises(&lane)
 	return made
 }
 

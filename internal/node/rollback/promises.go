@@ -18,25 +18,26 @@ type promises struct {
 	forgotten []UnconfirmedWrite // the last run's
 }
 
-// promiseRoom is what one lane has taken of its part of each page. A promise that doesn't fit waits for its sync.
-type promiseRoom struct {
-	pages [len(env.PromiseLog{}.Pages)]struct {
-		mark  turn.Mark
-		bytes int
-	}
-	coder  wire.Coder
-	record []byte
+// lanePromises are one lane's. They are logged in the page of the sync that is to come at its merge, of which each lane has a part.
+type lanePromises struct {
+	unlogged []byte
+	coder    wire.Coder
+	logged   int       // bytes, in the page of
+	count    turn.Mark // this sync
 }
 
-func (r *promiseRoom) take(promise *markedUnconfirmed, lanes int) bool {
+// take reports whether a promise fits. One that doesn't waits for its sync.
+func (p *lanePromises) take(promise *UnconfirmedWrite, lane *turn.Agenda) bool {
 	const pageBytes = len(env.PromiseLog{}.Pages[0].UnconfirmedWrites)
-	page := &r.pages[int(promise.mark)%len(r.pages)]
-	if page.mark < promise.mark {
-		page.mark, page.bytes = promise.mark, 0
+	if lane.Issued(p.count) {
+		p.logged = 0
 	}
-	r.record = r.coder.Append(r.record[:0], &promise.UnconfirmedWrite)
-	page.bytes += len(r.record)
-	return page.bytes <= pageBytes/lanes || mutant.On("a promise leaves though its log is full")
+	more := p.coder.Append(p.unlogged, promise)
+	if p.logged+len(more) > pageBytes/lane.Lanes && !mutant.On("a promise leaves though its log is full") {
+		return false
+	}
+	p.unlogged = more
+	return true
 }
 
 func (g *Guard) openPromises() {
@@ -47,16 +48,18 @@ func (g *Guard) openPromises() {
 	}
 }
 
-func (g *Guard) promiseEarly(promise *UnconfirmedWrite, mark turn.Mark) {
-	p := &g.promises
-	if g.watermark == nil || mark <= g.turns.Synced() {
+func (g *Guard) logPromises(of *lanePromises) {
+	p, count, made := &g.promises, g.turns.Unsynced(), of.unlogged
+	if of.unlogged = made[:0]; len(made) == 0 || g.watermark == nil {
 		return
 	}
-	if g.record = g.coder.Append(g.record[:0], promise); p.log != nil && !p.add(g.record, mark) {
-		p.log.Unlogged = max(p.log.Unlogged, uint64(mark)) // which promiseRoom should have prevented
+	if of.count != count {
+		of.count, of.logged = count, 0
 	}
-	p.latest = max(p.latest, mark)
-	g.watermark.Promised = max(g.watermark.Promised, uint64(mark))
+	if of.logged += len(made); p.log != nil && !p.add(made, count) {
+		p.log.Unlogged = uint64(count) // which take should have prevented
+	}
+	p.latest, g.watermark.Promised = count, uint64(count)
 }
 
 // add reuses the page of an earlier mark. That is synced, since only one sync is in flight and one to come.

@@ -37,13 +37,13 @@ type knowledge interface {
 type View struct {
 	knowledge
 	guard     *Guard
-	witnessed turn.Mark
+	lane      *turn.Agenda
+	witnessed turn.Mark // the lane's
 
 	witnesses         []frames.Sender
 	unheeded          []frames.Sender
 	unconfirmedWrites []markedUnconfirmed
-	promises          []markedUnconfirmed
-	room              promiseRoom
+	promises          lanePromises
 	met               []state.VoterID
 	asked             []member.ID
 	surveyed          bool
@@ -56,8 +56,8 @@ type markedUnconfirmed struct {
 }
 
 // NewView makes a lane's view.
-func (g *Guard) NewView() *View {
-	v := &View{knowledge: g, guard: g}
+func (g *Guard) NewView(lane *turn.Agenda) *View {
+	v := &View{knowledge: g, guard: g, lane: lane}
 	g.views = append(g.views, v)
 	return v
 }
@@ -70,16 +70,14 @@ func (g *Guard) Merge(v *View) {
 	for i := range v.unconfirmedWrites {
 		g.unconfirmed(&v.unconfirmedWrites[i].UnconfirmedWrite, v.unconfirmedWrites[i].mark)
 	}
-	for i := range v.promises {
-		g.promiseEarly(&v.promises[i].UnconfirmedWrite, v.promises[i].mark)
-	}
+	g.logPromises(&v.promises)
 	for _, voter := range v.met {
 		g.meet(voter.Node, voter.Incarnation)
 	}
 	for _, id := range v.asked {
 		g.VouchedBy(id)
 	}
-	v.witnesses, v.unconfirmedWrites, v.promises = v.witnesses[:0], v.unconfirmedWrites[:0], v.promises[:0]
+	v.witnesses, v.unconfirmedWrites = v.witnesses[:0], v.unconfirmedWrites[:0]
 	v.met, v.asked = v.met[:0], v.asked[:0]
 }
 
@@ -130,7 +128,7 @@ func (v *View) Meet(id member.ID, incarnation uint32) bool {
 	g := v.guard
 	stranger, awaited := id != g.self && !g.peers.Peek(id).met, g.awaits(id, incarnation)
 	if stranger {
-		v.witnessed = g.turns.Unsynced()
+		v.witnessed = v.lane.Unsynced()
 	}
 	if stranger || awaited {
 		v.met = append(v.met, state.VoterID{Node: id, Incarnation: incarnation})
@@ -151,26 +149,21 @@ func (v *View) VouchedBy(id member.ID) bool {
 func (v *View) Witness(from frames.Sender) {
 	g := v.guard
 	if t := &g.peers.Peek(from.ID).storedCount; from.ID != g.self && (from.Incarnation > t.incarnation || from.Synced > t.mark) {
-		v.witnesses, v.witnessed = append(v.witnesses, from), g.turns.Unsynced()
+		v.witnesses, v.witnessed = append(v.witnesses, from), v.lane.Unsynced()
 	}
 }
 
-// Witnessed is the mark that covers all stored count.
-func (v *View) Witnessed() turn.Mark { return max(v.witnessed, v.guard.witnessed) }
+// Witnessed is the lane's mark that covers all stored count: Witness and Meet add nothing that the guard has from another lane.
+func (v *View) Witnessed() turn.Mark { return max(v.witnessed, v.lane.Own(v.guard.witnessed)) }
 
 // KeepUnconfirmed stores an unconfirmed write, with this turn's writes, until a stored count shows that the voter's disk has reached a mark.
 func (v *View) KeepUnconfirmed(unconfirmed UnconfirmedWrite, until turn.Mark) {
-	v.unconfirmedWrites, v.witnessed = append(v.unconfirmedWrites, markedUnconfirmed{unconfirmed, until}), v.guard.turns.Unsynced()
+	v.unconfirmedWrites, v.witnessed = append(v.unconfirmedWrites, markedUnconfirmed{unconfirmed, until}), v.lane.Unsynced()
 }
 
-// PromiseEarly reports whether the lane may now tell of a promise that the disk will hold only from a mark.
+// PromiseEarly reports whether the lane may now tell of a promise that the disk will hold only from its mark.
 func (v *View) PromiseEarly(promise UnconfirmedWrite, mark turn.Mark) bool {
-	v.promises = append(v.promises, markedUnconfirmed{promise, mark})
-	if last := len(v.promises) - 1; !v.guard.mayPromiseEarly() || !v.room.take(&v.promises[last], len(v.guard.views)) {
-		v.promises = v.promises[:last]
-		return false
-	}
-	return true
+	return v.guard.mayPromiseEarly() && (mark <= v.lane.Synced() || v.promises.take(&promise, v.lane))
 }
 
 // SurveyDue reports whether some of the lane's idle voters may have yet to be confirmed.

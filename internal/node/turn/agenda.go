@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/node/quota"
 )
 
-// An Agenda is what one lane, or the rest of the node, has put off, and what it wants of the next sync. It only reads the marks.
+// An Agenda is what one lane, or the rest of the node, has put off, and what it wants of the next sync.
 type Agenda struct {
 	*env.Env
 	Run   uint64 // random, and never zero
@@ -15,13 +15,14 @@ type Agenda struct {
 
 	Lane, Lanes int // which of how many
 
-	turns         *Turns
-	reading       *reading
-	later         []task
-	outside       []task
-	next, current []func() // awaiting the sync to come, and the one in flight
-	chores        chores
+	turns   *Turns
+	reading *reading
+	later   []task
+	outside []task
+	chores  chores
 	wishes
+	marks
+	cover progress // as it is now. It is the hub's, even while the lane is detached
 
 	own     reading   // while Forked
 	written quota.Sum // bytes of values, in this run
@@ -37,6 +38,7 @@ type wishes struct {
 	wanted   bool
 	owed     bool          // a sync is wanted, lazily
 	wantedAt time.Duration // of a sync that has been put off briefly, or zero
+	hurried  Mark          // the highest that a sync is wanted for
 
 	gaplessUntil                   time.Duration
 	alert, reserve, endReservation bool // see urgent.go
@@ -82,7 +84,9 @@ func (a *Agenda) UsualSync() time.Duration { return a.turns.SyncTime }
 // A write is in memory several times over on its way there.
 func (a *Agenda) Swamped() bool {
 	swamped := a.turns.MaxUnsynced > 0 && int64(a.written.Total()-a.turns.bytes.synced) > a.turns.MaxUnsynced
-	a.wanted = a.wanted || swamped
+	if swamped {
+		a.Dirty()
+	}
 	return swamped
 }
 
@@ -129,61 +133,4 @@ func (a *Agenda) Drain() bool {
 	clear(a.later)
 	a.later = a.later[:0]
 	return true
-}
-
-// Dirty asks for a sync, and gives the mark that will cover this turn's writes.
-func (a *Agenda) Dirty() Mark {
-	a.wanted = true
-	return a.Unsynced()
-}
-
-// DirtyLazily is Dirty for writes that can wait.
-func (a *Agenda) DirtyLazily() Mark {
-	a.owed = true
-	return a.Unsynced()
-}
-
-// Hurry asks for a sync now, if the mark still needs one.
-func (a *Agenda) Hurry(mark Mark) { a.wanted = a.wanted || mark > a.turns.issued }
-
-// Grace is how long a sync is put off when its caller has so much time to spare, in the hope of sharing it with another's.
-func Grace(spare time.Duration) time.Duration {
-	const least, most = 1500 * time.Microsecond, 5 * time.Millisecond
-	if spare < least {
-		return 0
-	}
-	return min(spare, most)
-}
-
-// HurrySparing is Hurry for a caller who must wait so much longer for some other node in any case.
-func (a *Agenda) HurrySparing(mark Mark, spare time.Duration) {
-	if grace := Grace(spare); grace == 0 {
-		a.Hurry(mark)
-	} else if at := a.Now() + grace; mark > a.turns.issued && (a.wantedAt == 0 || at < a.wantedAt) {
-		a.wantedAt = at
-	}
-}
-
-// Unsynced is Dirty for writes that need no sync until something awaits them.
-func (a *Agenda) Unsynced() Mark { return a.turns.issued + 1 }
-
-// Synced is the highest mark that is durable.
-func (a *Agenda) Synced() Mark { return a.turns.synced }
-
-// Await runs f once the mark is durable, which may be at once.
-func (a *Agenda) Await(mark Mark, f func()) {
-	a.Hurry(mark)
-	a.AwaitLazily(mark, f)
-}
-
-// AwaitLazily is Await for work that can wait.
-func (a *Agenda) AwaitLazily(mark Mark, f func()) {
-	switch {
-	case mark <= a.turns.synced:
-		f()
-	case mark <= a.turns.issued:
-		a.current = append(a.current, f)
-	default:
-		a.next, a.owed = append(a.next, f), true
-	}
 }

@@ -1,6 +1,9 @@
 package turn
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // NearlyDue reports whether work that must be done by a time should be done in this turn. Left any longer it would probably
 // need a wake-up of its own, which costs more than the work. Zero is no time.
@@ -15,8 +18,12 @@ const Gap = 2 * time.Millisecond
 // Syncing reports whether a sync is in flight.
 func (t *Turns) Syncing() bool { return t.inFlight }
 
+func (t *Turns) maySync() bool {
+	return !t.inFlight && !slices.ContainsFunc(t.agendas, (*Agenda).outOfLeeway)
+}
+
 func (t *Turns) syncDue() bool {
-	return !t.inFlight && (t.wanted || t.NearlyDue(t.wantedAt)) && t.Now() >= t.reservedUntil
+	return (t.wanted || t.NearlyDue(t.wantedAt)) && t.maySync() && t.Now() >= t.reservedUntil
 }
 
 // QuickSyncDue reports whether this turn will start a sync that should end well within a gap, and no sync has ended in it.

@@ -13,7 +13,8 @@ import (
 // NewAgenda makes the next lane's agenda, with a way of its own to the disk, the runner and chance.
 func (t *Turns) NewAgenda() *Agenda {
 	a := &Agenda{Env: new(*t.Env), Run: t.Run, Fresh: t.Fresh, Lane: len(t.agendas) - 1, Lanes: t.Lanes, turns: t, reading: t.reading}
-	t.agendas = append(t.agendas, a)
+	t.agendas, a.cover = append(t.agendas, a), t.cover
+	t.catchUp(a)
 	if a.Share("bytes written", &a.written); a.Lanes > 1 {
 		a.Disk, a.Runner = countedDisk{t.Threads.Disk(a.Lane), &a.written}, t.Threads.Runner(a.Lane)
 		var seed [32]byte

@@ -17,9 +17,6 @@ const Tick = 25 * time.Millisecond
 // LazyDelay is how long a message or a sync that no caller waits for may be put off, to share a wake-up with one that somebody does.
 const LazyDelay = 4 * Tick
 
-// A Mark counts a disk's syncs, across runs. It names the writes that its sync covers.
-type Mark uint64
-
 // Turns is one run of a node.
 type Turns struct {
 	Agenda       // of all but the lanes
@@ -42,7 +39,6 @@ type Turns struct {
 	sums             quota.Sums
 	resting, hedging uint64 // a bit for each lane
 	siblings         map[reflect.Type]any
-	issued, synced   Mark
 	bytes            struct{ issued, synced int } // of those written
 	issuedAt         time.Duration
 	syncedAt         time.Duration
@@ -69,7 +65,8 @@ func New(e env.Env) *Turns {
 		return true
 	})
 	t.Share("bytes written", &t.written)
-	t.synced, t.Disk = t.issued, countedDisk{e.Disk, &t.written}
+	t.cover, t.Disk = progress{t.issued, t.issued, t.issued + 1}, countedDisk{e.Disk, &t.written}
+	t.catchUp(&t.Agenda)
 	t.runKey, t.onDurable = keyspace.Run.Numbered(t.Run, ""), t.durable
 	return t
 }
@@ -86,7 +83,7 @@ func (d countedDisk) Set(key, value []byte) {
 
 // SyncAt is when a turn is needed to start a sync, or zero.
 func (t *Turns) SyncAt() time.Duration {
-	if t.inFlight || !t.wanted && t.wantedAt == 0 {
+	if !t.maySync() || !t.wanted && t.wantedAt == 0 {
 		return 0
 	}
 	if t.wanted {
@@ -123,12 +120,13 @@ func (t *Turns) Sync() {
 	for _, write := range t.BeforeSync {
 		write()
 	}
-	t.issued++
 	t.Syncs++
 	t.bytes.issued, t.reservedUntil = t.written.Total(), 0
 	t.wanted, t.owed, t.inFlight, t.issuedAt, t.wantedAt = false, false, true, t.Now(), 0
 	for _, a := range t.agendas {
-		a.current, a.next = a.next, a.current
+		if a.cover.issued, a.cover.next = a.cover.next, a.cover.next+1; !a.detached {
+			t.catchUp(a)
+		}
 	}
 	binary.BigEndian.PutUint64(t.mark[:], uint64(t.issued))
 	t.Disk.Set(t.runKey, t.mark[:])
@@ -144,16 +142,14 @@ func (t *Turns) durable() {
 	}
 	t.slowDisk.note(t.Stalled())
 	t.syncedAt = t.Now()
-	t.synced, t.bytes.synced, t.inFlight, t.justSynced = t.issued, t.bytes.issued, false, true
+	t.bytes.synced, t.inFlight, t.justSynced = t.bytes.issued, false, true
+	for _, a := range t.agendas {
+		if a.cover.synced = a.cover.issued; !a.detached {
+			t.catchUp(a)
+		}
+	}
 	if t.AfterSync != nil {
 		t.AfterSync()
-	}
-	for _, a := range t.agendas {
-		for _, f := range a.current {
-			a.Later(f)
-		}
-		clear(a.current)
-		a.current = a.current[:0]
 	}
 }
 

@@ -1,0 +1,165 @@
+package turn
+
+import (
+	"time"
+)
+
+// A Mark names writes, so that work can wait until they are durable. The node's marks are its counts of syncs, across runs, and peers see them.
+//
+// A sync covers the turns that have returned, and doesn't wait for a detached one. So such a turn can't know which sync will cover it,
+// and each lane numbers its writes for itself. Count and Own translate.
+type Mark uint64
+
+// leeway is how many syncs may start during one detached turn. Each makes the peers keep its unconfirmed writes for a sync longer.
+const leeway = 2
+
+// progress is the highest marks that the syncs cover: the last that has ended, the last that has started, and the one to come.
+type progress struct{ synced, issued, next Mark }
+
+// marks are an agenda's. They stand still while it is detached.
+type marks struct {
+	progress
+	counts   progress // the node's, at the same moment
+	detached bool
+	waiters  []waiter
+
+	// OnDetach may be nil. It notes what the syncs need of a lane, which they can't ask during its turn.
+	OnDetach func()
+}
+
+type waiter struct {
+	mark Mark
+	run  func()
+}
+
+// Detach comes before a lane's turn beside the hub's. All that the lane has changed must be on its way to the disk.
+func (t *Turns) Detach(a *Agenda) {
+	if a.OnDetach != nil {
+		a.OnDetach()
+	}
+	a.detached = true
+}
+
+// Attach comes first at its return. The next sync covers the turn.
+func (t *Turns) Attach(a *Agenda) {
+	a.cover.next, a.detached = a.Unsynced(), false
+	if t.catchUp(a); a.hurried <= a.issued {
+		a.wanted, a.wantedAt = false, 0
+	}
+}
+
+// Detached reports whether the lane is in such a turn.
+func (a *Agenda) Detached() bool { return a.detached }
+
+// outOfLeeway reports whether the next sync is the last that the lane may have named, and can't cover its turn yet.
+func (a *Agenda) outOfLeeway() bool {
+	return a.detached && a.cover.next >= a.Unsynced()
+}
+
+// catchUp shows a lane how far the syncs have got, and frees the work that has waited for them.
+func (t *Turns) catchUp(a *Agenda) {
+	ended := a.cover.synced > a.synced
+	if a.progress, a.counts = a.cover, t.cover; !ended {
+		return
+	}
+	kept := a.waiters[:0]
+	for _, w := range a.waiters {
+		if w.mark <= a.synced {
+			a.Later(w.run)
+		} else {
+			kept = append(kept, w)
+		}
+	}
+	clear(a.waiters[len(kept):])
+	a.waiters = kept
+}
+
+// Unsynced is the mark of this turn's writes. They need no sync until something awaits them.
+func (a *Agenda) Unsynced() Mark {
+	if a.detached {
+		return a.next + leeway
+	}
+	return a.next
+}
+
+// Synced is the highest mark that is durable.
+func (a *Agenda) Synced() Mark { return a.synced }
+
+// Count gives a count of the node's syncs at which its disk holds a mark, or zero if it does already.
+func (a *Agenda) Count(mark Mark) Mark {
+	switch {
+	case mark <= a.synced:
+		return 0
+	case mark <= a.issued:
+		return a.counts.issued
+	case mark <= a.next:
+		return a.counts.next
+	}
+	return a.counts.next + leeway
+}
+
+// Own gives the mark that is durable once the node has made a sync: at most, the one to come.
+func (a *Agenda) Own(count Mark) Mark {
+	switch {
+	case count <= a.counts.synced:
+		return 0
+	case count <= a.counts.issued:
+		return a.issued
+	}
+	return a.next
+}
+
+// Issued reports whether the node has started the sync with a count.
+func (a *Agenda) Issued(count Mark) bool { return count <= a.counts.issued }
+
+// Dirty asks for a sync, and gives the mark of this turn's writes.
+func (a *Agenda) Dirty() Mark {
+	a.Hurry(a.Unsynced())
+	return a.Unsynced()
+}
+
+// DirtyLazily is Dirty for writes that can wait.
+func (a *Agenda) DirtyLazily() Mark {
+	a.owed = true
+	return a.Unsynced()
+}
+
+// Hurry asks for a sync now, if the mark still needs one.
+func (a *Agenda) Hurry(mark Mark) {
+	if mark > a.issued {
+		a.wanted, a.hurried = true, max(a.hurried, mark)
+	}
+}
+
+// Grace is how long a sync is put off when its caller has so much time to spare, in the hope of sharing it with another's.
+func Grace(spare time.Duration) time.Duration {
+	const least, most = 1500 * time.Microsecond, 5 * time.Millisecond
+	if spare < least {
+		return 0
+	}
+	return min(spare, most)
+}
+
+// HurrySparing is Hurry for a caller who must wait so much longer for some other node in any case.
+func (a *Agenda) HurrySparing(mark Mark, spare time.Duration) {
+	if grace := Grace(spare); grace == 0 {
+		a.Hurry(mark)
+	} else if mark > a.issued {
+		a.wantedAt, a.hurried = Sooner(a.wantedAt, a.Now()+grace), max(a.hurried, mark)
+	}
+}
+
+// Await runs f once the mark is durable, which may be at once.
+func (a *Agenda) Await(mark Mark, f func()) {
+	a.Hurry(mark)
+	a.AwaitLazily(mark, f)
+}
+
+// AwaitLazily is Await for work that can wait.
+func (a *Agenda) AwaitLazily(mark Mark, f func()) {
+	if mark <= a.synced {
+		f()
+		return
+	}
+	a.waiters, a.owed = append(a.waiters, waiter{mark, f}), a.owed || mark > a.issued
+}
