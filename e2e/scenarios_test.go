@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -69,6 +70,23 @@ func TestACrowdRaidsInAParkOverTLS(t *testing.T) {
 	}
 	if called := c.Run("call", "score/team", "get"); called.Code != 0 {
 		t.Errorf("other commands don't trust the city: %v", called)
+	}
+}
+
+func TestARunPlaysInPartsWhenOneProcessCannotHoldItsSockets(t *testing.T) {
+	t.Parallel()
+	c, history := localtest.Up(t, "far-3"), filepath.Join(t.TempDir(), "whole.zst")
+	r := localtest.StartCommand(t, exec.Command("sh", "-c", `ulimit -n 700 && exec "$@"`, "sh", localtest.Binary(t),
+		"replay", "steady", "--dir", c.Dir, "--players", "50", "--rate", "50", "--duration", "2s", "--own-sockets", "all", "--history", history, "--json")).Wait()
+	wantRows(t, r, "on a player's own socket")
+	got := decode[struct {
+		Run        struct{ Parts int }
+		OwnSockets int `json:"players_with_own_sockets"`
+		Check      struct{ Operations int }
+	}](t, r.Stdout)
+	kept := decode[struct{ Operations int }](t, localtest.Run(t, "check", history, "--json").Stdout)
+	if got.Run.Parts != 2 || got.OwnSockets != 50 || kept.Operations != got.Check.Operations {
+		t.Errorf("%+v, and its history has %d operations", got, kept.Operations)
 	}
 }
 

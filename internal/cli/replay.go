@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ func replayCommand() *cobra.Command {
 	var names []string
 	var long strings.Builder
 	long.WriteString("Play moving players against a running cluster, check every answer, and report how many were on time.\n" +
-		"It exits 1 if a promise was broken or too few calls were answered. Sizes and times suit the city unless flags say otherwise.\n\nScenarios:")
+		"It exits 1 if a promise was broken, too few calls were answered, or the generator could not keep up. Sizes and times suit the city unless flags say otherwise.\n\nScenarios:")
 	for name, about := range replay.Scenarios() {
 		names = append(names, name)
 		fmt.Fprintf(&long, "\n  %-9s %s", name, about)
@@ -57,7 +58,7 @@ func replayCommand() *cobra.Command {
 	flags.DurationVar(&cfg.ShortestOutage, "outage-min", 0, "the `length` of the shortest outage (default 1s)")
 	flags.DurationVar(&cfg.LongestOutage, "outage-max", 0, "the `length` of the longest outage (default 30s)")
 	flags.StringVar(&cfg.Outages, "outages", "", "`what` goes out: single edges (the default), whole domains for half of the downtime, or the busiest cell for 5 s in every 15")
-	sockets := flags.String("own-sockets", "", "give this `many` of the busiest players their own sockets and tokens; \"all\" is as many as open files allow")
+	sockets := flags.String("own-sockets", "", "give this `many` of the busiest players their own sockets and tokens, or \"all\"; the run takes up to 8 processes to hold them")
 	flags.BoolVar(&cfg.Warm, "warm", false, "with day: don't wait some minutes for the nodes to drop the seeded groups from memory")
 	flags.Float64Var(&cfg.Capacity, "capacity", 0, "with overload: take the cluster's capacity to be this many `calls` a second, and don't search for it")
 	flags.BoolVar(&cfg.HTTP, "http", false, "players make plain HTTP calls, and hear of no outage")
@@ -349,10 +350,20 @@ func (f *playFlags) prepare(cmd *cobra.Command) (err error) {
 	return cmp.Or(f.Validate(), writable(f.reportPath, append([]string{f.History}, f.traces...)), writable(f.History, f.traces))
 }
 
+func (f *playFlags) play(ctx context.Context, cluster *local.Cluster) (*report.Report, error) {
+	split, err := replay.NewSplit(cluster, f.Config)
+	if err != nil {
+		return nil, err
+	} else if split != nil {
+		return split.Run(ctx, os.Args[1:])
+	}
+	return replay.Run(ctx, cluster, f.Config)
+}
+
 func (f *playFlags) against(cmd *cobra.Command, cluster *local.Cluster) error {
 	display := newProgress(cmd.ErrOrStderr())
 	f.Progress = display.show
-	r, err := replay.Run(cmd.Context(), cluster, f.Config)
+	r, err := f.play(cmd.Context(), cluster)
 	display.end()
 	if err != nil {
 		return err

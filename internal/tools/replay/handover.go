@@ -182,7 +182,7 @@ func (c *crew) unpack(at time.Duration, p *player, bags luggage) {
 	p.tile.Store(fix.Tile)
 	p.embers.Store(bags.Embers)
 	p.token, p.shownIn, p.tiles = bags.Token, bags.ShownIn, bags.Tiles
-	if p.token != "" && int(c.ownSockets.Add(1)) > c.run.roomForSockets() {
+	if p.token != "" && int(c.ownSockets.Add(1)) > roomForSockets(len(c.run.net.nodes)) {
 		c.ownSockets.Add(-1)
 		p.token = ""
 	}

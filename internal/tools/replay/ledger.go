@@ -14,7 +14,6 @@ import (
 
 // The names of timings and events that every scenario may have.
 const (
-	generatorLag  = "generator's lag"
 	travelLag     = "lag of the players' movement"
 	ownerOutCalls = "calls whose owner was out"
 	movesForced   = "forced moves"
@@ -178,7 +177,7 @@ func (l *ledger) count(res *result) {
 		return
 	}
 	t, a := l.tally, l.account(res.step)
-	t.Timing(generatorLag).Add(res.lag)
+	t.Timing(report.Lag).Add(res.lag)
 	switch {
 	case res.timing == "":
 		o := l.outcome(res, a)
@@ -202,7 +201,7 @@ func (l *ledger) outcome(res *result, a *account) *report.Outcome {
 	if isRead(res.method) {
 		kind = " read"
 	}
-	o := &report.Outcome{At: res.at, Latency: res.latency, Radio: res.radio, Attempts: res.reply.Attempts, Method: res.group.Function + "." + res.method, Rows: []string{a.level.String() + kind}}
+	o := &report.Outcome{At: res.at, Latency: res.latency, Radio: res.radio, Cell: l.run.net.nodes[res.cell].Name, Attempts: res.reply.Attempts, Method: res.group.Function + "." + res.method, Rows: []string{a.level.String() + kind}}
 	if res.personal {
 		o.Rows = append(o.Rows, report.PersonalStrict)
 	}

@@ -121,6 +121,10 @@ func Run(ctx context.Context, cluster *local.Cluster, cfg Config) (*report.Repor
 
 // Merge adds up the parts of a run, and checks their histories together.
 func Merge(ctx context.Context, reports, histories []string) (*report.Report, error) {
+	return merge(ctx, reports, histories, func(*report.Tally) {})
+}
+
+func merge(ctx context.Context, reports, histories []string, amend func(*report.Tally)) (*report.Report, error) {
 	if len(reports) == 0 || len(reports) > len(histories) {
 		return nil, fmt.Errorf("each part has a report and a history, but there are %d reports and %d histories", len(reports), len(histories))
 	}
@@ -137,7 +141,7 @@ func Merge(ctx context.Context, reports, histories []string) (*report.Report, er
 	if err != nil {
 		return nil, err
 	}
-	if len(tally.Drafts) > 0 {
+	if amend(tally); len(tally.Drafts) > 0 {
 		scratch, err := os.MkdirTemp("", "tagalong-replay-")
 		if err != nil {
 			return nil, err
@@ -357,7 +361,7 @@ func (r *run) playTimed() error {
 	r.ledger.tally.GeneratorCPU = processCPU() - cpu
 	r.noteFaults(faults)
 	if refused := r.filesRefused.Load(); refused > 0 {
-		r.ledger.update(func(t *report.Tally) { t.Events[noFileToSpare] = refused })
+		r.ledger.update(func(t *report.Tally) { t.Events[report.NoFileToSpare] = refused })
 	}
 	return context.Cause(playing)
 }

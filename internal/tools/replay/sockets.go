@@ -15,17 +15,15 @@ import (
 	"tagalong/internal/tools/replay/game"
 )
 
-// AllSockets, as Config.OwnSockets, is as many players as the limit on open files allows.
+// AllSockets, as Config.OwnSockets, is every player, or as many as the limit on open files allows a Split or a part.
 const AllSockets = -1
 
 // The process's open files are shared out, so that phones can't take those of the game's server, nor either of them the run's own.
 const (
-	filesPerPhone = 3   // an entry and a standby, and more for a while after a move or in an outage
+	filesPerPhone = 4   // an entry and a standby; in an outage a third, and a probe
 	serversFiles  = 256 // and all that the phones leave
 	runsFiles     = 256 // for its history, and to order faults
 	filesPerNode  = 4   // more for each of those two
-
-	noFileToSpare = "connections refused by the limit on open files"
 )
 
 func fileLimit() int64 {
@@ -34,17 +32,25 @@ func fileLimit() int64 {
 	return int64(min(limit.Cur, 1<<30))
 }
 
-func (r *run) serversDialer() *dialer {
+func filesForSockets(nodes int) int64 {
 	limit := fileLimit()
-	return &dialer{run: r, mostFiles: max(limit-int64(runsFiles+filesPerNode*len(r.net.nodes)), limit/2)}
+	return max(limit-int64(runsFiles+filesPerNode*nodes), limit/2)
+}
+
+func keptForServer(nodes int) int64 { return int64(serversFiles + filesPerNode*nodes) }
+
+func (r *run) serversDialer() *dialer {
+	return &dialer{run: r, mostFiles: filesForSockets(len(r.net.nodes))}
 }
 
 func (r *run) phonesDialer() *dialer {
-	return &dialer{run: r, mostFiles: r.dialer.mostFiles - int64(serversFiles+filesPerNode*len(r.net.nodes))}
+	return &dialer{run: r, mostFiles: r.dialer.mostFiles - keptForServer(len(r.net.nodes))}
 }
 
-// roomForSockets says how many phones of this process can have their own.
-func (r *run) roomForSockets() int { return int(max(r.phonesDialer().mostFiles, 0) / filesPerPhone) }
+// roomForSockets says how many phones of one process can have their own.
+func roomForSockets(nodes int) int {
+	return int(max(filesForSockets(nodes)-keptForServer(nodes), 0) / filesPerPhone)
+}
 
 func addresses(cluster *local.Cluster) map[string]int {
 	nodes := map[string]int{}
@@ -60,12 +66,12 @@ func addresses(cluster *local.Cluster) map[string]int {
 // logIn gives the busiest players their own tokens, with which they will open their own sockets.
 func (l *lanternfield) logIn() error {
 	r, count := l.run, min(l.run.OwnSockets, len(l.players))
-	if room := r.roomForSockets(); count == AllSockets {
+	if room := roomForSockets(len(r.net.nodes)); count == AllSockets {
 		count = min(room, len(l.players))
 	} else if count == 0 && l.world.Movement == game.Daily {
 		count = min(room, len(l.players)/20)
 	} else if count > room {
-		return fmt.Errorf("the limit on open files leaves room for %d players with their own sockets, not %d: raise it, or play in parts", room, count)
+		return fmt.Errorf("the limit on open files leaves room for %d players with their own sockets, not %d: raise it, or play in more parts", room, count)
 	}
 	busiest := slices.SortedStableFunc(slices.Values(l.players), func(a, b *player) int {
 		return cmp.Compare(l.world.AllCalls(b.number), l.world.AllCalls(a.number))

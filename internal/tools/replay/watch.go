@@ -69,7 +69,7 @@ type watch struct {
 }
 
 func (r *run) newWatch() *watch {
-	w := &watch{run: r, sum: report.Cluster{Messages: map[string]int64{}, MovesByReason: map[string]int64{}, ReconfigurationsByReason: map[string]int64{}, Snapshots: service.Snapshots{}}, links: map[string]uint64{}}
+	w := &watch{run: r, sum: report.Cluster{CPUSecondsByNode: map[string]float64{}, Messages: map[string]int64{}, MovesByReason: map[string]int64{}, ReconfigurationsByReason: map[string]int64{}, Snapshots: service.Snapshots{}}, links: map[string]uint64{}}
 	w.first = w.sampleAll()
 	return w
 }
@@ -143,6 +143,7 @@ func (w *watch) add(node int, last *client.NodeStatus) {
 	sum.FailoverStall = max(sum.FailoverStall, report.MillisOf(now.FailoverStall))
 	sum.CPUSeconds += last.Process.CPUSeconds - first.Process.CPUSeconds
 	profile := w.run.net.nodes[node]
+	sum.CPUSecondsByNode[profile.Name] += last.Process.CPUSeconds - first.Process.CPUSeconds
 	if profile.Kind == member.Regional {
 		sum.RegionalCPUSeconds += last.Process.CPUSeconds - first.Process.CPUSeconds
 	}

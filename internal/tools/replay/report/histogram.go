@@ -71,8 +71,20 @@ func (b *buckets) UnmarshalJSON(data []byte) error {
 // Add counts a duration.
 func (h *Histogram) Add(d time.Duration) {
 	d = max(d, 0)
-	h.fill(int(math.Ceil(math.Log1p(float64(d)/float64(time.Microsecond))/bucketGrowth)), 1)
+	h.fill(bucketOf(d), 1)
 	h.Sum, h.Max = h.Sum+d, max(h.Max, d)
+}
+
+func bucketOf(d time.Duration) int {
+	return int(math.Ceil(math.Log1p(float64(d)/float64(time.Microsecond)) / bucketGrowth))
+}
+
+// over counts the durations that are longer than one, but for those within 1% of it.
+func (h *Histogram) over(d time.Duration) (count int64) {
+	for _, n := range h.Buckets[min(bucketOf(d)+1, len(h.Buckets)):] {
+		count += n
+	}
+	return count
 }
 
 func (h *Histogram) fill(bucket int, count int64) {

@@ -54,28 +54,29 @@ type Fault struct {
 
 // Cluster is what the nodes counted while the clock ran. Counts of a killed process are known up to its last sample.
 type Cluster struct {
-	Moves                    uint64           `json:"moves"`
-	MovesByReason            map[string]int64 `json:"moves_by_reason"`
-	ReconfigurationsByReason map[string]int64 `json:"reseats_by_reason"` // changes of voters, with or without a move
-	Reversals                uint64           `json:"reversals"`
-	Takeovers                uint64           `json:"takeovers"`
-	Verdicts                 uint64           `json:"verdicts"` // of a node that a peer is down
-	Births                   uint64           `json:"births"`
-	Syncs                    uint64           `json:"syncs"`
-	Frames                   uint64           `json:"frames"`
-	Messages                 map[string]int64 `json:"messages"` // between nodes, by kind
-	Repairs                  uint64           `json:"repairs"`
-	Evictions                uint64           `json:"evictions"`
-	BytesCopied              uint64           `json:"bytes_copied"`
-	BytesSent                uint64           `json:"bytes_sent"`
-	BusiestLink              string           `json:"busiest_link"`
-	LinkMbit                 float64          `json:"busiest_link_mbit_s"` // its mean over the run
-	MoveStall                Millis           `json:"longest_move_stall_ms"`
-	FailoverStall            Millis           `json:"longest_failover_stall_ms"`
-	CPUSeconds               float64          `json:"cpu_seconds"`
-	RegionalCPUSeconds       float64          `json:"regional_cpu_seconds"` // of those
-	LargestEdge              string           `json:"largest_edge"`
-	PeakMiB                  float64          `json:"largest_edge_peak_mib"`
+	Moves                    uint64             `json:"moves"`
+	MovesByReason            map[string]int64   `json:"moves_by_reason"`
+	ReconfigurationsByReason map[string]int64   `json:"reseats_by_reason"` // changes of voters, with or without a move
+	Reversals                uint64             `json:"reversals"`
+	Takeovers                uint64             `json:"takeovers"`
+	Verdicts                 uint64             `json:"verdicts"` // of a node that a peer is down
+	Births                   uint64             `json:"births"`
+	Syncs                    uint64             `json:"syncs"`
+	Frames                   uint64             `json:"frames"`
+	Messages                 map[string]int64   `json:"messages"` // between nodes, by kind
+	Repairs                  uint64             `json:"repairs"`
+	Evictions                uint64             `json:"evictions"`
+	BytesCopied              uint64             `json:"bytes_copied"`
+	BytesSent                uint64             `json:"bytes_sent"`
+	BusiestLink              string             `json:"busiest_link"`
+	LinkMbit                 float64            `json:"busiest_link_mbit_s"` // its mean over the run
+	MoveStall                Millis             `json:"longest_move_stall_ms"`
+	FailoverStall            Millis             `json:"longest_failover_stall_ms"`
+	CPUSeconds               float64            `json:"cpu_seconds"`
+	RegionalCPUSeconds       float64            `json:"regional_cpu_seconds"` // of those
+	CPUSecondsByNode         map[string]float64 `json:"cpu_seconds_by_node"`
+	LargestEdge              string             `json:"largest_edge"`
+	PeakMiB                  float64            `json:"largest_edge_peak_mib"`
 	// FullStrength is how long after the last fault no node had a group to repair. It is null if that time didn't come.
 	FullStrength *float64 `json:"full_strength_after_s"`
 
@@ -86,6 +87,7 @@ type Cluster struct {
 type Row struct {
 	Name     string          `json:"name"`
 	Calls    int64           `json:"calls"`
+	Late     int64           `json:"late"` // or never answered
 	OnTime   float64         `json:"on_time"`
 	Answered float64         `json:"answered"`
 	Ceiling  float64         `json:"ceiling"`
@@ -97,7 +99,7 @@ type Row struct {
 
 func (c *Counts) row(name string) Row {
 	share := func(n int64) float64 { return float64(n) / float64(max(c.Calls, 1)) }
-	return Row{name, c.Calls, share(c.OnTime()), share(c.AtPlayer.Count), share(c.Reachable), share(c.Attempts), c.AtPlayer.Spread(c.Calls), c.NoRadio.Spread(c.Calls), c.Misses}
+	return Row{name, c.Calls, c.Calls - c.OnTime(), share(c.OnTime()), share(c.AtPlayer.Count), share(c.Reachable), share(c.Attempts), c.AtPlayer.Spread(c.Calls), c.NoRadio.Spread(c.Calls), c.Misses}
 }
 
 // Report is the result of a run.
@@ -124,6 +126,7 @@ type Report struct {
 	Faults              []Fault       `json:"faults"`
 	Sweep               *Sweep        `json:"sweep,omitempty"`
 	Minutes             []Minute      `json:"minutes,omitempty"`
+	Loads               []Load        `json:"by_cell_load,omitempty"`
 	Seconds             []Row         `json:"seconds"`
 	Strength            []Strength    `json:"strength,omitempty"`
 
@@ -158,7 +161,7 @@ func New(t *Tally, verdict *check.Report) *Report {
 	if answers.Count > 0 {
 		r.Timings[TimeToAnswer] = answers.Spread(answers.Count)
 	}
-	r.Worst, r.Minutes = worst(t.Seconds), t.minutes()
+	r.Worst, r.Minutes, r.Loads = worst(t.Seconds), t.minutes(), t.loads()
 	if t.Cluster != nil && t.Strength != nil {
 		t.Cluster.FullStrength = t.fullStrength()
 	}
@@ -171,7 +174,7 @@ func New(t *Tally, verdict *check.Report) *Report {
 	if t.Cluster != nil {
 		r.NodeCPUPerCall = t.Cluster.CPUSeconds * 1e6 / calls
 	}
-	r.Problems = slices.Concat(r.Problems, t.wrongTotals(), r.unanswered())
+	r.Problems = slices.Concat(r.Problems, t.wrongTotals(), r.unanswered(), t.unsound())
 	if verdict == nil || !verdict.Passed() {
 		r.Problems = append(r.Problems, "the history did not pass the check")
 	}

@@ -35,6 +35,44 @@ func TestPercentilesAreWithinOnePercentAndNeverLow(t *testing.T) {
 	}
 }
 
+func TestARunThatMeasuredItsGeneratorFails(t *testing.T) {
+	for _, c := range []struct {
+		prompt, behind int
+		refused        int64
+		want           string
+	}{{0, 5000, 0, ""}, {600_000, 5001, 0, ""}, {400_000, 5001, 0, "sent 1.234% of calls over 30ms late"}, {0, 0, 1, "no open file"}} {
+		tally := play(NewTally(Run{}), func(int) bool { return true })
+		tally.Timing(Lag).fill(bucketOf(Deadline), int64(c.prompt))
+		tally.Timing(Lag).fill(bucketOf(time.Second), int64(c.behind))
+		tally.Events[NoFileToSpare] = c.refused
+		if r := New(tally, passed); r.Passed != (c.want == "") || !strings.Contains(r.verdict(), c.want) {
+			t.Errorf("%+v: %s", c, r.verdict())
+		}
+	}
+}
+
+func TestLateCallsAreCountedInAllAndByTheirCellsLoad(t *testing.T) {
+	parts := []*Tally{NewTally(Run{Seconds: 1, Part: 1, Parts: 2}), NewTally(Run{Seconds: 1, Part: 2, Parts: 2})}
+	for cell, calls := range map[string]int{"quiet": 10, "calm": 124, "hot": 1000} {
+		for i := range calls {
+			o := &Outcome{Cell: cell}
+			if cell == "hot" && i < 37 {
+				o.Cause = Queueing
+			}
+			parts[i%2].Add(o)
+		}
+	}
+	whole, _ := Merge(parts)
+	r := New(whole, passed)
+	if want := []Load{{0, 2, Cell{134, 0}}, {1000, 1, Cell{1000, 37}}}; !slices.Equal(r.Loads, want) {
+		t.Errorf("the loads are %v", r.Loads)
+	}
+	var page strings.Builder
+	if err := r.WriteHTML(&page); err != nil || !strings.Contains(page.String(), "37 were not") {
+		t.Errorf("the page lacks the number of late calls: %v", err)
+	}
+}
+
 // play counts 100 calls in each of 30 seconds. In seconds 12 to 21, the first ten of each are refused.
 func play(t *Tally, mine func(call int) bool) *Tally {
 	for i := range 3000 {

@@ -50,6 +50,12 @@ const (
 	CellJustOut    = "in a cell that is out, first second"
 )
 
+// Lag is the timing of how long after its time the generator wrote each call to its socket.
+const Lag = "generator's lag"
+
+// NoFileToSpare is the event that the generator could not open a connection.
+const NoFileToSpare = "connections refused by the limit on open files"
+
 // TimeToAnswer is the timing of how soon an edge's groups answer again.
 const TimeToAnswer = "from an owner's outage to the next answer"
 
@@ -58,6 +64,7 @@ type Outcome struct {
 	At        time.Duration // scheduled, from the start of the run
 	Latency   time.Duration // from then until the answer reached the player
 	Radio     time.Duration
+	Cell      string
 	Attempts  int
 	Refusal   string // an error's code; empty if the call was answered
 	Reachable bool   // an all-knowing placement would have been on time
@@ -116,6 +123,7 @@ type Tally struct {
 	Run      Run                   `json:"run"`
 	Rows     map[string]*Counts    `json:"rows"`
 	Methods  map[string]*Counts    `json:"methods"`
+	Cells    map[string]*Cell      `json:"cells"`
 	Seconds  []*Counts             `json:"seconds"`
 	Refusals map[string]int64      `json:"refusals"`
 	Timings  map[string]*Histogram `json:"timings"`
@@ -145,7 +153,7 @@ type Tally struct {
 // NewTally starts a Tally.
 func NewTally(run Run) *Tally {
 	return &Tally{
-		Run: run, Rows: map[string]*Counts{All: NewCounts()}, Methods: map[string]*Counts{}, Refusals: map[string]int64{},
+		Run: run, Rows: map[string]*Counts{All: NewCounts()}, Methods: map[string]*Counts{}, Cells: map[string]*Cell{}, Refusals: map[string]int64{},
 		Timings: map[string]*Histogram{}, Events: map[string]int64{}, Totals: map[string]*Total{}, FirstAnswers: map[time.Duration]time.Duration{},
 	}
 }
@@ -158,6 +166,9 @@ func (t *Tally) Add(o *Outcome) {
 	}
 	entry(t.Methods, o.Method, NewCounts).add(o)
 	t.second(int(o.At / time.Second)).add(o)
+	if t.cell(o.Cell).Calls++; o.Cause != "" {
+		t.cell(o.Cell).Late++
+	}
 	if o.Refusal != "" {
 		t.Refusals[o.Refusal]++
 	}
@@ -174,6 +185,8 @@ func (t *Tally) AddAnswer(outage, after time.Duration) {
 		t.FirstAnswers[outage] = after
 	}
 }
+
+func (t *Tally) cell(name string) *Cell { return entry(t.Cells, name, func() *Cell { return &Cell{} }) }
 
 func (t *Tally) second(i int) *Counts {
 	for len(t.Seconds) <= i {
@@ -216,6 +229,9 @@ func (t *Tally) merge(other *Tally) {
 	}
 	for name, counts := range other.Methods {
 		entry(t.Methods, name, NewCounts).Merge(counts)
+	}
+	for name, cell := range other.Cells {
+		t.cell(name).add(*cell)
 	}
 	for i, counts := range other.Seconds {
 		t.second(i).Merge(counts)

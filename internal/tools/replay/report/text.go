@@ -55,13 +55,13 @@ func (r *Report) headline() string {
 		all, births := float64(r.All.Calls), float64(r.Rows[i].Calls)
 		without = fmt.Sprintf(", or %s without births", percent((all*r.All.OnTime-births*r.Rows[i].OnTime)/(all-births)))
 	}
-	return fmt.Sprintf("%s of %d calls on time (within %v)%s; %s answered. An all-knowing placement would reach %s.",
-		percent(r.All.OnTime), r.All.Calls, Deadline, without, percent(r.All.Answered), percent(r.All.Ceiling))
+	return fmt.Sprintf("%s of %d calls on time (within %v)%s; %d were not; %s answered. An all-knowing placement would reach %s.",
+		percent(r.All.OnTime), r.All.Calls, Deadline, without, r.All.Late, percent(r.All.Answered), percent(r.All.Ceiling))
 }
 
 func (r *Report) tables() []table {
 	rows := slices.Concat([]Row{r.All}, r.Rows, []Row{r.Worst})
-	tables := []table{latencyTable(rows), missTable(slices.Concat(rows, r.Methods)), r.timingTable(), minuteTable(r.Minutes)}
+	tables := []table{latencyTable(rows), missTable(slices.Concat(rows, r.Methods)), loadTable(r.Loads, r.All.Late), r.timingTable(), minuteTable(r.Minutes)}
 	if r.Sweep != nil {
 		tables = append(tables, r.Sweep.table())
 	}
@@ -79,15 +79,15 @@ func latencyTable(rows []Row) table {
 
 // missTable has a column for each cause in the first row, which covers all calls.
 func missTable(rows []Row) table {
-	t := table{Title: "Misses by cause"}
+	t := table{Title: "Misses by cause", Head: []string{"all"}}
 	for _, cause := range Causes {
 		if rows[0].Misses[cause] > 0 {
 			t.Head = append(t.Head, string(cause))
 		}
 	}
 	for _, row := range rows {
-		cells := []any{row.Name}
-		for _, cause := range t.Head {
+		cells := []any{row.Name, row.Late}
+		for _, cause := range t.Head[1:] {
 			cells = append(cells, row.Misses[Cause(cause)])
 		}
 		if len(row.Misses) > 0 {
