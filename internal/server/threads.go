@@ -39,10 +39,14 @@ func (t threads) Pays(events int) bool {
 }
 
 func (t threads) Fork(step func(lane int)) {
-	t.store.Fork()
+	for _, disk := range t.disks {
+		disk.Detach()
+	}
 	t.loop.Fork(len(t.disks), func(lane int) {
 		step(lane)
 		t.disks[lane].Flush()
 	})
-	t.store.Join()
+	for _, disk := range t.disks {
+		disk.Attach()
+	}
 }

@@ -23,7 +23,7 @@ func (v *view) aboveStored(key []byte) bool {
 	f := familyOf(key)
 	ceiling, known := v.ceilings[f]
 	if !known {
-		if v.layers[0].families[f].keys < busyKeys {
+		if v.layers[0].keysOf(f) < busyKeys {
 			return false
 		}
 		slot := key[:prefixBytes:prefixBytes]

@@ -20,6 +20,14 @@ func (c changes) add(op op, key, value []byte) changes {
 	return appendField(appendField(append(c, byte(op)), key), value)
 }
 
+// emptied gives the buffer to be used again, unless it has grown large.
+func (c changes) emptied() changes {
+	if cap(c) > keptBufferBytes {
+		return nil
+	}
+	return c[:0]
+}
+
 func appendField(b, field []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(field))), field...)
 }

@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"tagalong/internal/env"
+)
 
 // cursor walks a range of a layer, which may be written meanwhile. It holds the lock only to copy the addresses of its next keys.
 type cursor struct {
@@ -15,6 +19,7 @@ type cursor struct {
 	cells       cells // as they were when the batch was taken
 	batch       [256]address
 	place, size int
+	copied      []byte
 }
 
 // start is for a new cursor.
@@ -79,13 +84,19 @@ func (c *cursor) next() {
 	c.key, c.value = nil, nil
 }
 
-// valueAt takes the lock only for a key that has been written since the moment.
+// valueAt spares a snapshot the lock, unless the key has been written since.
 func (c *cursor) valueAt(key address) []byte {
-	if at := address(c.cells.cell(key).sharedLatest().Load()); at < c.end {
-		return c.cells.cell(at).bytes()
+	if !c.isLive() {
+		if at := address(c.cells.cell(key).sharedLatest().Load()); at < c.end {
+			return c.cells.cell(at).bytes()
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	value, _ := c.valueOf(key)
+	if len(value) > 0 && c.isLive() && c.key[0] != env.SlotSpace { // it may be another lane's, and be rewritten in place
+		c.copied = append(c.copied[:0], value...)
+		return c.copied
+	}
 	return value
 }

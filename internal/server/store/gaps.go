@@ -32,7 +32,8 @@ func (l *layer) deleteRange(from, to []byte) {
 		l.apply(opDelete, c.key, nil)
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.endWriting()
+	l.gapped.Store(true)
 	l.gaps.count++
 	g, f := gap{bytes.Clone(from), bytes.Clone(to), l.gaps.count}, familyOf(from)
 	if _, taken := l.gaps.narrow[f]; taken || f != familyOf(to) {

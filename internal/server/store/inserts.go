@@ -34,10 +34,12 @@ func (in *inserts) keep(b []byte) []byte {
 }
 
 func (in *inserts) applyTo(l *layer) {
+	l.mu.Lock()
 	l.warm(in.list)
 	for _, w := range in.list {
-		l.apply(w.op, w.key, w.value)
+		l.put(w.op, w.key, w.value)
 	}
+	l.endWriting()
 	in.list, in.bytes = in.list[:0], in.bytes[:0]
 }
 
@@ -62,25 +64,4 @@ func (l *layer) warm(writes []insert) {
 			l.warmed += l.cell(values[i]).get(room)
 		}
 	}
-}
-
-// current reads a store below its cache.
-type current struct{ store *Store }
-
-func (c current) view() *view {
-	if c.store.forked {
-		panic("store: only its lanes may use it in a fork")
-	}
-	return c.store.upToDate()
-}
-
-func (c current) Get(key []byte) ([]byte, bool) { return c.view().Get(key) }
-
-func (c current) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	c.view().Scan(from, to, visit)
-}
-
-func (s *Store) upToDate() *view {
-	s.inserts.applyTo(s.layers[0].layer)
-	return &s.view
 }

@@ -1,54 +1,84 @@
 package store
 
 import (
-	"bytes"
+	"slices"
 
 	"tagalong/internal/env"
 )
 
-// A Lane is one lane's way to a Store, with a cache of its own. So a read of a warm group takes no lock.
-// Between Fork and Join lanes may be used at once. They then gather their writes, and take turns at the layers, the log and Pebble.
+// A Lane is one lane's way to a Store, with a cache of its own. It is used on the Store's goroutine, or else is detached for one turn.
+//
+// A detached lane's writes go straight into the newest layer, but into the log only when it is attached again, and so whole.
+// No layer retires meanwhile, or Pebble would have a part of a turn.
 type Lane struct {
-	*Store
-	cache  cache
-	putOff changes
+	store *Store
+	cache cache
+	via   *access // the store's, or own
+	own   access
+	stale bool // own's view
 }
 
-// putOffBytes is a dozen calls' writes, which keep other lanes waiting for a few microseconds.
-const putOffBytes = 4 << 10
+var _ env.Prefetcher = (*Lane)(nil)
 
 // Lanes divides the cache among so many. Only they may then use the slots and the lists of work.
-func (s *Store) Lanes(n int) (lanes []*Lane) {
+func (s *Store) Lanes(n int) []*Lane {
 	for range n {
-		l := &Lane{Store: s}
-		l.cache, lanes = newCache(belowLane{l}, s.cache.budget/n), append(lanes, l)
+		l := &Lane{store: s, via: &s.access, own: access{view: view{engine: s.engine, ceilings: ceilings{}, seeks: s.seeks}}}
+		l.cache, s.lanes = newCache(current{&l.via}, s.cache.budget/n), append(s.lanes, l)
 	}
-	s.cache = newCache(current{s}, 0)
-	return lanes
+	s.cache.budget = 0
+	s.cache.evict()
+	return s.lanes
 }
 
-// Fork comes before lanes are used at once, and Join after each has been flushed.
-func (s *Store) Fork() { s.forked = true }
+// Detach lets one other goroutine use the lane. It must read only its own keys, and those that nobody writes meanwhile, though a scan may pass others.
+func (l *Lane) Detach() {
+	l.store.flush()
+	l.via, l.own.layers = &l.own, l.store.layers
+}
 
-// Join ends a Fork.
-func (s *Store) Join() { s.forked = false }
-
-// Flush ends a lane's part in a fork.
+// Flush may end a detached turn, to do on its goroutine what Attach would have to.
 func (l *Lane) Flush() {
-	if len(l.putOff) > 0 {
-		l.lock()
-		l.mu.Unlock()
+	if l.own.flush(); l.own.iter != nil {
+		l.own.refresh()
 	}
 }
 
-// lock also makes the writes that have been put off.
-func (l *Lane) lock() {
-	l.mu.Lock()
-	_ = l.putOff.each(func(op op, key, value []byte) { l.record(op, key, value) }) // they were never on a disk
-	if l.putOff = l.putOff[:0]; cap(l.putOff) > keptBufferBytes {
-		l.putOff = nil
+// Attach follows the turn, on the Store's goroutine, and adds its writes to the log's next record.
+func (l *Lane) Attach() {
+	s, own := l.store, &l.own
+	own.flush()
+	s.unlogged, s.written, s.erased = append(s.unlogged, own.unlogged...), s.written+own.written, s.erased+own.erased
+	own.unlogged, own.written, own.erased, own.layers = own.unlogged.emptied(), 0, 0, nil
+	if l.via = &s.access; l.stale {
+		l.dropView()
 	}
 }
+
+func (l *Lane) detached() bool { return l.via == &l.own }
+
+// dropView waits for the end of a detached turn. The iterator suits only the layers that it was made beside, and keeps Pebble's old tables.
+func (l *Lane) dropView() {
+	if l.stale = l.detached(); !l.stale && l.own.iter != nil {
+		l.own.closeIter()
+		l.own.iter = nil
+		clear(l.own.ceilings)
+	}
+}
+
+func (s *Store) dropLanesViews() {
+	for _, l := range s.lanes {
+		l.dropView()
+	}
+}
+
+// NeedsLanes reports whether a layer is due to retire, for which the next EndTurn must find no lane detached.
+func (s *Store) NeedsLanes() bool {
+	due, _ := s.retirementDue()
+	return due && !s.writing || s.Swamped()
+}
+
+func (s *Store) hasLanes() bool { return !slices.ContainsFunc(s.lanes, (*Lane).detached) }
 
 // Get is that of Store.
 func (l *Lane) Get(key []byte) ([]byte, bool) { return l.cache.Get(key) }
@@ -59,51 +89,22 @@ func (l *Lane) Scan(from, to []byte, visit func(key, value []byte) bool) {
 }
 
 // Set is that of Store.
-func (l *Lane) Set(key, value []byte) { l.change(opSet, key, value) }
+func (l *Lane) Set(key, value []byte) { l.via.change(&l.cache, opSet, key, value) }
 
 // Delete is that of Store.
-func (l *Lane) Delete(key []byte) { l.change(opDelete, key, nil) }
+func (l *Lane) Delete(key []byte) { l.via.change(&l.cache, opDelete, key, nil) }
 
 // DeleteRange is that of Store.
-func (l *Lane) DeleteRange(from, to []byte) {
-	if from = afterMark(from); string(from) < string(to) {
-		l.change(opDeleteRange, from, to)
-	}
-}
+func (l *Lane) DeleteRange(from, to []byte) { l.via.deleteRange(&l.cache, from, to) }
 
-func (l *Lane) change(op op, key, value []byte) {
-	if !l.forked {
-		l.cache.apply(op, key, l.record(op, key, value))
-		return
-	}
-	l.putOff = l.putOff.add(op, key, value)
-	if l.cache.apply(op, key, l.putOff[len(l.putOff)-len(value):]); len(l.putOff) >= putOffBytes {
-		l.Flush()
-	}
-}
+// Snapshot is that of Store. It may have any part of other lanes' detached turns.
+func (l *Lane) Snapshot() env.Snapshot { return l.store.freeze(l.via) }
 
-// Snapshot is that of Store. It may lack what other lanes have written in this fork.
-func (l *Lane) Snapshot() env.Snapshot {
-	l.lock()
-	defer l.mu.Unlock()
-	return l.Store.Snapshot()
-}
+// Sync is that of Store, and not for a detached lane.
+func (l *Lane) Sync(done func()) { l.store.Sync(done) }
 
-// belowLane reads a store below a lane's cache.
-type belowLane struct{ *Lane }
+// Slow is that of Store.
+func (l *Lane) Slow() bool { return l.store.Slow() }
 
-func (l belowLane) Get(key []byte) ([]byte, bool) {
-	if !l.forked {
-		return l.upToDate().Get(key)
-	}
-	l.lock()
-	defer l.mu.Unlock()
-	value, ok := l.upToDate().Get(key)
-	return bytes.Clone(value), ok // the next lane's read may reuse it
-}
-
-func (l belowLane) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	l.lock()
-	defer l.mu.Unlock()
-	l.upToDate().Scan(from, to, visit)
-}
+// Prefetch is that of Store.
+func (l *Lane) Prefetch(read func(env.Reader), done func()) { l.store.Prefetch(read, done) }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 )
 
 // layer holds recent changes. It hides the older layer, and Pebble, wherever it has a key or a gap.
@@ -13,7 +14,7 @@ import (
 // Most keys are written and not read again while they are here, so a write keeps no order: it finds its key by hash,
 // and a new key joins the chain of its family. order.go sorts a family when it is scanned.
 type layer struct {
-	mu sync.Mutex // snapshots read on other goroutines
+	mu sync.Mutex // snapshots and detached lanes are on other goroutines
 	arena
 	index    []indexed // open addressing, at most half full
 	seed     maphash.Seed
@@ -23,10 +24,12 @@ type layer struct {
 	gaps     gaps
 	large    map[address]struct{} // the keys that have had a value of several pieces
 	sealed   address              // a snapshot may see the values below this, so they aren't rewritten in place
-	snapped  bool                 // a snapshot has been taken, so others may be reading
 	bytes    int
 	freed    uint64 // about how much of the disk its deletions leave unused, once Pebble has them
 	warmed   uint32 // keeps the compiler from dropping the loads of warm
+
+	shownBytes atomic.Int64
+	gapped     atomic.Bool
 }
 
 type indexed struct {
@@ -56,11 +59,22 @@ func (l *layer) apply(op op, key, value []byte) {
 		l.deleteRange(key, value)
 		return
 	}
-	// A lock would make each write wait for the last one's cache misses.
-	if l.snapped {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-	}
+	l.mu.Lock()
+	l.put(op, key, value)
+	l.endWriting()
+}
+
+// endWriting releases the lock.
+func (l *layer) endWriting() {
+	l.shownBytes.Store(int64(l.bytes))
+	l.mu.Unlock()
+}
+
+// size needs no lock.
+func (l *layer) size() int { return int(l.shownBytes.Load()) }
+
+// put needs the lock. To take that for each write would make it wait for the last one's cache misses.
+func (l *layer) put(op op, key, value []byte) {
 	place, hash := l.find(key)
 	at := place.key
 	if at == nowhere {
@@ -89,6 +103,12 @@ func (l *layer) find(key []byte) (place *indexed, hash uint32) {
 			return place, hash
 		}
 	}
+}
+
+func (l *layer) keysOf(f family) uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.families[f].keys
 }
 
 func (l *layer) growIndex() {
@@ -148,9 +168,13 @@ type moment struct {
 
 func (l *layer) live() moment { return moment{l, math.MaxUint32, math.MaxInt} }
 
+func (m moment) isLive() bool { return m.end == math.MaxUint32 }
+
 // seal gives the layer as it is now, for good, in constant time.
 func (l *layer) seal() moment {
-	l.sealed, l.snapped = l.end(), true
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sealed = l.end()
 	return moment{l, l.sealed, l.gaps.count}
 }
 

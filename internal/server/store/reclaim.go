@@ -17,7 +17,6 @@ const (
 
 // reclaimer runs one compaction of the whole store at a time.
 type reclaimer struct {
-	erased  uint64        // about what the keys that were deleted singly have freed, since the node was last quiet
 	freed   atomic.Uint64 // by the layers that Pebble has been given since the last compaction began
 	running atomic.Bool
 	ended   sync.WaitGroup
@@ -27,22 +26,17 @@ type reclaimer struct {
 
 // mayFreeMuch reports whether the newest layer is worth retiring for its deletions, once the node is quiet.
 func (s *Store) mayFreeMuch() bool {
-	return s.layers[0].gaps.count > 0 || s.reclaimer.erased >= leastFreedBytes
+	return s.layers[0].gapped.Load() || s.erased >= leastFreedBytes
 }
 
 func (s *Store) dropsHaveWaited() bool {
-	return s.layers[0].gaps.count > 0 && time.Since(s.layerBorn) > dropsWait
-}
-
-func (r *reclaimer) noteErased(key []byte) {
-	const withValueAndTombstone = 3
-	r.erased += uint64(withValueAndTombstone * len(key))
+	return s.layers[0].gapped.Load() && time.Since(s.layerBorn) > dropsWait
 }
 
 // countErased is for a quiet node. A busy one deletes request records all the time, and its ordinary compactions keep up.
 func (s *Store) countErased() {
-	s.layers[0].freed += s.reclaimer.erased
-	s.reclaimer.erased = 0
+	s.layers[0].freed += s.erased
+	s.erased = 0
 }
 
 func (e *engine) worthCompacting() bool {

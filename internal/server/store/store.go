@@ -34,28 +34,23 @@ const (
 
 // Store is an env.Disk. Keys start with a byte other than zero.
 type Store struct {
-	view
+	access
 	cache      cache
-	inserts    inserts
+	lanes      []*Lane
 	post       func(func())
 	layerBytes int
 	snapshots  sync.Map
 	prefetches prefetches
 
-	forked bool
-	mu     sync.Mutex // see Lane
-
-	log      *log
-	unlogged changes
-	wanted   func() // the Sync that no write covers yet
-	writing  bool
-	began    time.Time
-	onWrite  func(time.Duration)
-	covered  func() // the Sync that the write in flight covers
+	log     *log
+	wanted  func() // the Sync that no write covers yet
+	writing bool
+	began   time.Time
+	onWrite func(time.Duration)
+	covered func() // the Sync that the write in flight covers
 
 	layerBorn time.Time
 	lookedAt  time.Time
-	written   int           // bytes since then
 	unflushed int           // bytes of retired layers, which Pebble may still have in memory
 	retired   chan struct{} // closed when the older layer is in Pebble; nil if there is none
 	next      *layer        // empty, and made by then
@@ -65,7 +60,7 @@ type Store struct {
 func Open(opts Options) (*Store, error) {
 	limits := limitsFor(opts.MemoryBytes)
 	s := &Store{post: opts.Post, onWrite: opts.OnWrite, layerBytes: limits.layer, layerBorn: time.Now()}
-	s.cache = newCache(current{s}, limits.cache)
+	s.cache = newCache(current{new(&s.access)}, limits.cache)
 	e, version, err := openEngine(opts, limits)
 	if err != nil {
 		return nil, err
@@ -98,45 +93,24 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 }
 
 // Set writes one key.
-func (s *Store) Set(key, value []byte) { s.change(opSet, key, value) }
+func (s *Store) Set(key, value []byte) { s.change(&s.cache, opSet, key, value) }
 
 // Delete removes one key.
-func (s *Store) Delete(key []byte) { s.change(opDelete, key, nil) }
+func (s *Store) Delete(key []byte) { s.change(&s.cache, opDelete, key, nil) }
 
 // DeleteRange removes from <= key < to.
-func (s *Store) DeleteRange(from, to []byte) {
-	if from = afterMark(from); string(from) < string(to) {
-		s.change(opDeleteRange, from, to)
-	}
-}
-
-func (s *Store) change(op op, key, value []byte) { s.cache.apply(op, key, s.record(op, key, value)) }
-
-// record gives a copy of the value, since the caller's may be part of a page, or of the layer.
-func (s *Store) record(op op, key, value []byte) []byte {
-	if isReserved(key) {
-		panic("store: a key must start with a byte other than zero")
-	}
-	s.unlogged = s.unlogged.add(op, key, value)
-	if s.written += len(key) + len(value); op == opDelete {
-		s.reclaimer.noteErased(key)
-	}
-	value = s.unlogged[len(s.unlogged)-len(value):]
-	s.inserts.add(s.layers[0].layer, op, key, value)
-	return value
-}
+func (s *Store) DeleteRange(from, to []byte) { s.deleteRange(&s.cache, from, to) }
 
 // Sync has done called once all writes up to the end of this turn are durable.
 func (s *Store) Sync(done func()) { s.wanted = done }
 
 // Swamped reports whether the store holds as much as it may. The turn should then end, since only EndTurn makes room.
 func (s *Store) Swamped() bool {
-	return max(s.layers[0].bytes, len(s.unlogged)) > overrun*s.layerBytes || s.log.offset > 2*s.limits.log
+	return max(s.layers[0].size(), len(s.unlogged)) > overrun*s.layerBytes || s.log.offset > 2*s.limits.log
 }
 
 // EndTurn starts the writing that is due. It waits only if the disk has fallen far behind.
 func (s *Store) EndTurn() {
-	newest := s.layers[0]
 	swamped := s.Swamped()
 	if swamped {
 		if done := s.endWrite(true); done != nil {
@@ -144,11 +118,12 @@ func (s *Store) EndTurn() {
 		}
 	}
 	s.endRetirement(swamped)
-	s.refresh()
-	var quiet, full bool
-	if s.retired == nil { // one layer retires at a time
-		quiet = s.hasGoneQuiet()
-		full = quiet || newest.bytes > s.layerBytes || s.log.isFull(len(s.unlogged)) || s.dropsHaveWaited()
+	if s.refresh() {
+		s.dropLanesViews()
+	}
+	var full, quiet bool
+	if s.hasLanes() {
+		full, quiet = s.retirementDue()
 	}
 	due := s.wanted != nil || full || len(s.unlogged) >= maxUnloggedBytes
 	if s.writing || !due {
@@ -163,7 +138,16 @@ func (s *Store) EndTurn() {
 	}
 }
 
-func (s *Store) holdsMuch() bool { return s.layers[0].bytes+s.unflushed >= largeLayerBytes }
+// retirementDue is false until the last has ended.
+func (s *Store) retirementDue() (due, quiet bool) {
+	if s.retired != nil {
+		return false, false
+	}
+	quiet = s.hasGoneQuiet()
+	return quiet || s.layers[0].size() > s.layerBytes || s.log.isFull(len(s.unlogged)) || s.dropsHaveWaited(), quiet
+}
+
+func (s *Store) holdsMuch() bool { return s.layers[0].size()+s.unflushed >= largeLayerBytes }
 
 // hasGoneQuiet reports whether much has been written or deleted, and now little is. Retiring the layer frees memory, and shortens a restart.
 func (s *Store) hasGoneQuiet() bool {
@@ -180,10 +164,7 @@ func (s *Store) hasGoneQuiet() bool {
 func (s *Store) startWrite() {
 	s.began = time.Now()
 	s.log.append(s.unlogged)
-	s.writing, s.covered, s.wanted = true, s.wanted, nil
-	if s.unlogged = s.unlogged[:0]; cap(s.unlogged) > keptBufferBytes {
-		s.unlogged = nil
-	}
+	s.writing, s.covered, s.wanted, s.unlogged = true, s.wanted, nil, s.unlogged.emptied()
 }
 
 // endWrite gives the callback that is due, if the write in flight has ended and has one.
@@ -248,11 +229,12 @@ func (s *Store) endRetirement(wait bool) {
 		s.closeIter()
 		s.iter, s.layers, s.retired = s.newIter(), []moment{s.layers[0]}, nil
 		clear(s.ceilings)
+		s.dropLanesViews()
 	default:
 	}
 }
 
-// Close makes all writes durable, and closes open snapshots. Nothing may be using the store, or use it later.
+// Close makes all writes durable, and closes open snapshots. Nothing may be using the store, or use it later, and no lane be detached.
 func (s *Store) Close() error {
 	s.endWrite(true)
 	for range 2 { // the second record is empty, and shows that the first was whole
@@ -266,13 +248,17 @@ func (s *Store) Close() error {
 	for open := range s.snapshots.Range {
 		open.(*snapshot).Close()
 	}
+	s.dropLanesViews()
 	s.closeIter()
 	return errors.Join(s.log.close(), s.close())
 }
 
 // Snapshot freezes the store as it is, in mid-turn.
-func (s *Store) Snapshot() env.Snapshot {
-	frozen := &snapshot{s.newView(append([]moment{s.upToDate().layers[0].seal()}, s.layers[1:]...)...), &s.snapshots, s.layerBytes}
+func (s *Store) Snapshot() env.Snapshot { return s.freeze(&s.access) }
+
+func (s *Store) freeze(as *access) env.Snapshot {
+	as.flush()
+	frozen := &snapshot{as.newView(append([]moment{as.layers[0].seal()}, as.layers[1:]...)...), &s.snapshots, s.layerBytes}
 	s.snapshots.Store(frozen, nil)
 	return frozen
 }
@@ -293,7 +279,7 @@ func (s *snapshot) Crowded() bool {
 	for frozen := range s.open.Range {
 		for _, m := range frozen.(*snapshot).layers {
 			if !slices.Contains(seen, m.layer) {
-				seen, bytes = append(seen, m.layer), bytes+m.bytes
+				seen, bytes = append(seen, m.layer), bytes+m.size()
 			}
 		}
 	}

@@ -36,12 +36,15 @@ func (e *engine) newIter() *pebble.Iterator {
 
 func (v *view) closeIter() { v.check(v.iter.Close()) }
 
+func (v *view) openIter() { v.iter, v.reads, v.iterBorn = v.newIter(), 0, time.Now() }
+
 // refresh is not for a snapshot.
-func (v *view) refresh() {
-	if v.reads > readsPerIter || time.Since(v.iterBorn) > iterLife {
+func (v *view) refresh() (replaced bool) {
+	if replaced = v.reads > readsPerIter || time.Since(v.iterBorn) > iterLife; replaced {
 		v.closeIter()
-		v.iter, v.reads, v.iterBorn = v.newIter(), 0, time.Now()
+		v.openIter()
 	}
+	return replaced
 }
 
 // Pebble holds the mark below all of the node's keys.
