@@ -8,12 +8,12 @@ import (
 
 // A node is short of CPU from the first of these shares of what it may use, until the second. Pacing saves a sixth at most,
 // so it can't bring about its own end, nor its end a new start. journal/decisions/call-cost/pace-only-when-short.md
-const shortFrom, shortUntil = 0.8, 0.6
+const shortFrom, shortUntil = 0.9, 0.7
 
 const (
-	shortagePeriod = time.Second
+	shortagePeriod = 2 * time.Second // a reading takes about half a millisecond
 	// leastPacedTurns in that time are fewer than any loop takes that has events to gather.
-	leastPacedTurns = 100
+	leastPacedTurns = 200
 )
 
 // followShortage keeps l.short. It goes by the cores' idle time, which shows the machine's other processes, and what its host steals.

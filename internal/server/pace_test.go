@@ -18,9 +18,9 @@ func TestANodeIsShortOfCPUOnlyWhileItsCoresOrItsQuotaAreNearlyUsedUp(t *testing.
 	}{
 		{"a machine that is half busy", 16, none, 0, true, false},
 		{"one that other processes fill", 30, none, 0, false, true},
-		{"that one, once all have saved a fifth by pacing", 0.8 * 26, none, 0, true, true},
-		{"one that has just stopped pacing, and so takes a quarter more", 1.25 * 19, none, 0, false, false},
-		{"a quota that is nearly spent, on an idle machine", 2, 0.5, 0.45, false, true},
+		{"that one, once all have saved a fifth by pacing", 0.8 * 29, none, 0, true, true},
+		{"one that has just stopped pacing, and so takes a quarter more", 1.25 * 22, none, 0, false, false},
+		{"a quota that is nearly spent, on an idle machine", 2, 0.5, 0.48, false, true},
 		{"a quota that is half spent", 2, 0.5, 0.25, true, false},
 	} {
 		before := cpuUse{at: time.Hour, idle: time.Hour, cores: 32}

@@ -13,6 +13,23 @@ The generator had three other cores. Medians leave out the radio. Each cell is p
 | 11; 29% | 0.029 → 0.022 | 0.84 → 0.04 | 9.8 → 8.3 | 11.8 → 9.8 | 13.1 → 10.5 |
 | 4; 53% | 0.082 → 0.020 | 1.49 → 0.16 | 10.0 → 8.6 | 12.1 → 10.0 | 13.1 → 10.6 |
 | 3; 66% | 0.56 → 0.068 | 3.7 → 0.6 | 10.4 → 8.9 | 12.4 → 10.6 | 13.6 → 11.2 |
+| 2; 81% (30 s) | 2.7 → 1.2 | 9.2 → 3.9 | 11.0 → 9.7 | 13.4 → 11.6 | 14.3 → 12.3 |
+
+We had guessed that pacing would pay from about three quarters busy. It made more calls late at every load that we could play. So it is kept only for a machine that is all but full, or a quota that is about to stop the process.
+
+The district, for 45 s on a virtual EPYC of 32 cores with under 0.2% stolen, one build, in the order run:
+
+| seed | | on time, % | CPU a call, µs | machine busy, % | strict write, ms | bounded write | causal write |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 78101 | paced (15 s; the machine's first run) | 91.1 | 814 | 53 | 11.1 | 13.7 | 14.0 |
+| 78101 | unpaced | 95.6 | 819 | 52 | 9.5 | 11.2 | 11.5 |
+| 78102 | paced | 99.790 | 536 | 38 | 10.0 | 12.0 | 13.1 |
+| 78102 | unpaced | 99.926 | 645 | 44 | 8.9 | 10.3 | 11.0 |
+| 78103 | paced | 99.887 | 532 | 39 | 10.0 | 11.8 | 13.1 |
+| 78103 | unpaced | **99.317** | 683 | 44 | 9.0 | 10.3 | 11.0 |
+
+Three runs met seconds in which the same work took much more CPU, which we put down to the host's other guests. The two or three busiest edges then queued, paced or not.
+The last run lost two thirds of its late calls in three of its last five seconds. These runs can't show whether pacing would have softened that.
 
 ## What counts as short
 
@@ -23,7 +40,7 @@ The generator had three other cores. Medians leave out the radio. Each cell is p
 | The threads' wait for a core, or the kernel's pressure | No. The first is a file for each thread, and has the same faults. The second is of the whole machine, and not of the node's cores |
 | **The idle time of the cores that the node may use, and what is left of its quota** | Chosen. The crew goes by it already. It shows other processes and stolen time, and all nodes of a machine read the same |
 
-A node is short from a second over 80%, until one under 60%. Pacing saves a sixth at most, which leaves 67%, and to stop at 60% brings 72%. So neither change can bring about the other.
+A node is short from two seconds over 90%, until two under 70%. Pacing saves about a sixth, which leaves 75%, and to stop at 70% brings 84%. So neither change can bring about the other.
 A node with under 100 turns a second reads nothing.
 
 Peers on different machines may now differ. An unpaced owner then hedges 2 ms sooner than a paced voter deserves, which sends work past a machine that is short. We left that.

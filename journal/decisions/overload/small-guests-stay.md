@@ -12,3 +12,14 @@ In `steady` at 20,000 calls/s on `far-6-dense-2ms`, with the rule switched each 
 | **Only while such guests take over half a core together** | Chosen. Slow functions and one hot group both get there. A loop that is full of other work doesn't |
 
 Calls count wherever they run, so stepping aside doesn't end itself. Calls of over 250 µs still step aside on any node once they have had their share of the turns.
+
+## The result
+
+On 14 cores of a virtual Xeon, with 6 to 13% stolen:
+
+| | before | after |
+| --- | --- | --- |
+| late in `steady` at 18,000 calls/s on six edges, the rules taking turns of 1 s for 30 s, % | 1.98 | 1.38 |
+| `bench edge/go --duration 4s`, calls/s (run before, after, after, before) | 21,446; 21,660 | 20,731; 20,678 |
+
+The peak is 4% lower in both pairs, on as many cores. We have not traced that.
