@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -91,5 +92,102 @@ func TestFailuresShow(t *testing.T) {
 	c.Fault("kill", "e2")
 	if r := c.Run("calls", "--player", "ann"); r.Code != 0 || !strings.Contains(r.Stderr, "e2 did not answer") {
 		t.Error(r)
+	}
+}
+
+func TestSwitches(t *testing.T) {
+	c := up(t)
+	c.Must("deploy", "testdata/stall")
+	stories(t, c, story{"config", configReachesCalls}, story{"lockouts", playersAreKeptOut}, story{"a backup has both", switchesAreBackedUp})
+}
+
+func configReachesCalls(t *testing.T, c *localtest.Cluster) {
+	var shows []func(string)
+	for _, level := range levels {
+		c.Create("r1", "stall/"+level, level)
+		shows = append(shows, watchAt(t, c, "e1", c.Token, client.Request{Function: "stall", Group: level, Method: "price"}))
+	}
+	want := func(price string) {
+		t.Helper()
+		for i, level := range levels {
+			wantJSON(t, c.MustCall("e2", "stall/"+level, "price", ""), price)
+			shows[i](price)
+		}
+	}
+	want("10")
+	c.Must("config", "set", "price", "7")
+	want("7")
+	c.Must("config", "set", "price", "1", "--from", "2099-12-24 18:00", "--until", "02:00")
+	c.Must("config", "set", "price", "5", "--until", "+1h")
+	want("5")
+	for cause, args := range map[string][]string{
+		"must be JSON": {"set", "price", "five"}, "has passed": {"set", "price", "1", "--until", "2001-01-01"}, "not a time": {"set", "price", "1", "--from", "noon"},
+		"no config": {"unset", "price", "prize"}, "limit is 65536": {"set", "long", `"` + strings.Repeat("x", 1<<16) + `"`},
+	} {
+		wantFailure(t, c.Run(append([]string{"config"}, args...)...), cause)
+	}
+	wantMatch(t, c.Must("config"), `price +no +- +- +7\nprice +no +2099-12-24 18:00:00 \S+ +2099-12-25 02:00:00 \S+ +1\nprice +yes .* 5\n`)
+
+	c.Fault("kill", "e4")
+	if r := c.Run("config", "set", "price", "8"); r.Code != 0 || !strings.Contains(r.Stderr, "e4 may not have heard") {
+		t.Error(r)
+	}
+	want("8")
+	c.Fault("start", "e4")
+	awaitHealth(c)
+	c.Move("stall/strict", "e4")
+	wantJSON(t, c.MustCall("e4", "stall/strict", "price", ""), "8")
+}
+
+func playersAreKeptOut(t *testing.T, c *localtest.Cluster) {
+	tokens := map[string][]string{"ann": asPlayer(c, "ann"), "bob": asPlayer(c, "bob"), "eve": asPlayer(c, "eve")}
+	want := func(refusals map[string]string) {
+		t.Helper()
+		for player, token := range tokens {
+			if r := c.Insist("e2", "stall/"+player, "buy", `"lamp"`, token...); (r.Status == 403) != (refusals[player] != "") || !strings.Contains(r.Detail, refusals[player]) {
+				t.Errorf("%s got %v", player, r)
+			}
+		}
+	}
+	pool := client.NewPool(client.Config{Token: strings.TrimPrefix(tokens["eve"][1], "Bearer ")})
+	defer pool.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), localtest.Timeout)
+	defer cancel()
+	var ended error
+	for _, err := range pool.NewClient(client.Options{Entries: []client.Entry{{Name: "e1", URL: c.Node("e1").URL}}}).Watch(ctx, client.Request{Function: "stall", Group: "strict", Method: "price"}) {
+		if ended = err; err == nil {
+			c.Must("players", "ban", "eve", "--reason", "cheating")
+			c.Must("config", "set", "price", "9")
+		}
+	}
+	if client.CodeOf(ended) != client.Forbidden {
+		t.Errorf("a banned player's watch ended with %v", ended)
+	}
+	want(map[string]string{"eve": "banned: cheating"})
+	wantRefusal(t, c.Do("e2", "POST", "/v1/names/stall", `{"prefix":"eve/"}`, tokens["eve"]...), 403, "forbidden")
+
+	c.Must("players", "close", "--message", "back at six", "--except", "bob,eve")
+	want(map[string]string{"ann": "the game is closed: back at six", "eve": "banned"})
+	c.MustCall("e2", "stall/ann", "buy", `"lamp"`)
+	wantMatch(t, c.Must("status"), "the game is closed")
+	c.Restart("e2")
+	c.Must("players", "open")
+	c.Must("players", "ban", "bob", "--for", "72h")
+	want(map[string]string{"bob": "banned until", "eve": "banned"})
+	c.Must("players", "unban", "bob")
+	want(map[string]string{"eve": "banned"})
+	wantFailure(t, c.Run("players", "ban", "ann", ""), "no player's ID")
+	wantMatch(t, c.Must("players", "bans"), `REASON\neve +- +cheating\n$`)
+}
+
+func switchesAreBackedUp(t *testing.T, c *localtest.Cluster) {
+	file := filepath.Join(t.TempDir(), "backup")
+	c.Must("backup", file)
+	fresh := localtest.Up(t, "")
+	fresh.Must("restore", file)
+	for _, command := range [][]string{{"config"}, {"players", "bans"}} {
+		if got, want := fresh.Must(command...), c.Must(command...); got != want {
+			t.Errorf("%s gives %s, not %s", command, got, want)
+		}
 	}
 }

@@ -75,6 +75,9 @@ func (c *Call) Join(parts ...string) string {
 // Log writes a line to the function's log. So does printing.
 func (c *Call) Log(line string) { c.host.Log(line) }
 
+// Config gives the JSON that `tagalong config set` has given a name, as far as this node has heard.
+func (c *Call) Config(name string) (json []byte, ok bool) { return c.host.Config(name) }
+
 // Get reads a key. A counter's value is its count, in decimal.
 func (c *Call) Get(key string) (value []byte, ok bool) { return c.host.Get(key) }
 

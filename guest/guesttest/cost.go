@@ -52,7 +52,7 @@ func (w *World) cost(group, method, argument string, caller guest.Caller) (cost 
 	}
 	trial, _ := json.Marshal(map[string]any{
 		"Export": d.export, "Function": function, "Group": name, "Method": method, "Argument": []byte(argument),
-		"Player": caller.ID, "Now": w.now, "Keys": keys,
+		"Player": caller.ID, "Now": w.now, "Keys": keys, "Config": w.config,
 	})
 	if w.modules == "" {
 		w.modules = w.t.TempDir()

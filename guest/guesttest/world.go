@@ -38,6 +38,7 @@ type World struct {
 	deleted   map[string]bool
 	began     map[string]int64 // the life spans of groups, in Unix milliseconds
 	endpoints map[string]http.Handler
+	config    map[string]string
 	messages  []*chore
 	changes   map[string][]Change // by function
 	fullFeeds map[string]bool     // likewise
@@ -83,7 +84,7 @@ func New(t testing.TB, functions ...*guest.Function) *World {
 // NewForCompiled makes a World that belongs to no Go test. See Compiled.
 func NewForCompiled(ctx context.Context, logf func(format string, args ...any)) *World {
 	return &World{
-		ctx: ctx, logf: logf, functions: map[string]*deployment{}, groups: map[string]*group{}, deleted: map[string]bool{}, endpoints: map[string]http.Handler{},
+		ctx: ctx, logf: logf, config: map[string]string{}, functions: map[string]*deployment{}, groups: map[string]*group{}, deleted: map[string]bool{}, endpoints: map[string]http.Handler{},
 		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)), changes: map[string][]Change{}, fullFeeds: map[string]bool{}, began: map[string]int64{},
 	}
 }

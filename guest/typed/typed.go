@@ -52,6 +52,19 @@ func Get[T any](c *guest.Call, key string) (value T, ok bool) {
 	return value, ok
 }
 
+// Config decodes a name's config, or gives usual if it has none. It panics if the value doesn't fit T, which fails the call.
+func Config[T any](c *guest.Call, name string, usual T) T {
+	text, ok := c.Config(name)
+	if !ok {
+		return usual
+	}
+	var value T
+	if err := json.Unmarshal(text, &value); err != nil {
+		panic(fmt.Sprintf("the config %q doesn't fit: %v", name, err))
+	}
+	return value
+}
+
 // Each decodes the values of a Scan, or of any other read of many keys. It panics at one that doesn't fit T.
 func Each[T any](keys iter.Seq2[string, []byte]) iter.Seq2[string, T] {
 	return func(yield func(string, T) bool) {

@@ -43,7 +43,7 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 	if t.Caller.Kind == call.Player {
 		now := time.Now()
 		date := s.withLag(s.onClusterClock(now))
-		if err := cmp.Or(players.CheckRequestID(t.ID, date), who.player.Spend(now)); err != nil {
+		if err := cmp.Or(players.CheckRequestID(t.ID, date), who.player.Spend(now), s.lockout(t.Caller)); err != nil {
 			return err
 		}
 		t.Order.Stops = players.LimitStops(t.Order.Stops, date)

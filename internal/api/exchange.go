@@ -164,8 +164,10 @@ func (x *exchange) body(what string, limit int) ([]byte, *call.Error) {
 }
 
 // decode reads a JSON body. An empty one counts as {}.
-func (x *exchange) decode(into ...any) *call.Error {
-	data, err := x.body("body", maxJSONBytes)
+func (x *exchange) decode(into ...any) *call.Error { return x.decodeUpTo(maxJSONBytes, into...) }
+
+func (x *exchange) decodeUpTo(limit int, into ...any) *call.Error {
+	data, err := x.body("body", limit)
 	if err != nil || len(bytes.TrimSpace(data)) == 0 {
 		return err
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"time"
 
 	"tagalong/internal/api/schema"
@@ -11,7 +12,7 @@ import (
 // mintNames charges a player for the groups now: their births will ask nobody who could count them.
 func (s *Server) mintNames(x *exchange) *call.Error {
 	body := schema.NamesWanted{Count: 1}
-	if err := checkFunction(x.names[0]); err != nil {
+	if err := cmp.Or(checkFunction(x.names[0]), s.lockout(x.who.Caller)); err != nil {
 		return err
 	}
 	if err := x.decode(&body); err != nil {

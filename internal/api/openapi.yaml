@@ -701,6 +701,60 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Players"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/players/lockouts:
+    get:
+      operationId: getLockouts
+      tags: [admin]
+      summary: Say whether the game is closed, and who is banned.
+      responses:
+        "200": {description: The lockouts., content: {application/json: {schema: {$ref: "#/components/schemas/Lockouts"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: changeLockouts
+      tags: [admin]
+      summary: Close or open the game, or begin or end bans. It answers once the nodes in reach have heard.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                close: {$ref: "#/components/schemas/Closure"}
+                open: {type: boolean}
+                ban: {$ref: "#/components/schemas/Bans"}
+                unban: {type: array, items: {type: string}}
+      responses:
+        "200": {description: The lockouts., content: {application/json: {schema: {$ref: "#/components/schemas/Lockouts"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/config:
+    get:
+      operationId: getConfig
+      tags: [admin]
+      summary: Give the values that any call can read.
+      responses:
+        "200": {description: The config., content: {application/json: {schema: {$ref: "#/components/schemas/Config"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: changeConfig
+      tags: [admin]
+      summary: Unset some names and then set some, all at once. It answers once the nodes in reach have heard.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                unset: {type: array, items: {type: string}}
+                set:
+                  type: array
+                  items: {allOf: [{$ref: "#/components/schemas/ConfigValue"}, {type: object, required: [name], properties: {name: {type: string}}}]}
+      responses:
+        "200": {description: The config., content: {application/json: {schema: {$ref: "#/components/schemas/Config"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     post:
       operationId: mintToken
@@ -1077,6 +1131,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         restore: {$ref: "#/components/schemas/RestoreProgress"}
+        closure: {$ref: "#/components/schemas/Closure"}
     RestoreProgress:
       type: object
       description: Unless functions are `closed`, all but `barrier` lapses after a day, as a restore's holds do.
@@ -1116,6 +1171,34 @@ components:
               refused: {$ref: "#/components/schemas/Count"}
               most_scanned: {$ref: "#/components/schemas/Count"}
               versions: {type: array, items: {$ref: "#/components/schemas/Tally"}, description: "The version, runs, crashes and refusals of the last four to run."}
+    ConfigValue:
+      type: object
+      required: [value]
+      properties:
+        value: {nullable: true, description: Any JSON.}
+        from: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
+    Config:
+      type: object
+      required: [time, config]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        config:
+          type: object
+          description: Of a name's values, the last that covers a time holds then.
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/ConfigValue"}}
+        unaware: {type: array, items: {type: string}, description: The nodes that may not have heard of a change.}
+    Closure: {type: object, properties: {message: {type: string}, except: {type: array, maxItems: 100, items: {type: string}}}}
+    Bans:
+      type: array
+      items: {type: object, required: [player], properties: {player: {type: string}, until: {$ref: "#/components/schemas/Time"}, reason: {type: string}}}
+    Lockouts:
+      type: object
+      required: [bans]
+      properties:
+        closure: {$ref: "#/components/schemas/Closure"}
+        bans: {$ref: "#/components/schemas/Bans"}
+        unaware: {type: array, items: {type: string}, description: The nodes that may not have heard of a change.}
     Crashing:
       type: array
       description: The methods whose version in use has crashed in the last five minutes.
@@ -1244,6 +1327,7 @@ components:
       properties:
         time: {$ref: "#/components/schemas/Time"}
         node: {type: string, description: That gathered it.}
+        closure: {$ref: "#/components/schemas/Closure"}
         crashing: {$ref: "#/components/schemas/Crashing"}
         budget_ms: {type: number, description: A call is on time if its entry answered it within this.}
         moves: {$ref: "#/components/schemas/Moves"}

@@ -98,7 +98,7 @@ func (s *Server) showOverview(x *exchange) *call.Error {
 	now := s.now()
 	shown := schema.Overview{
 		Time: now.UTC(), BudgetMs: float64(service.ReadConditions(conditions).Allowance(0).Milliseconds()),
-		Node: s.cfg.Self.Name, Crashing: o.crashing, Nodes: o.nodes, Seconds: orEmpty(o.seconds.between(since-1, now.Unix())), Moves: orEmpty(slices.Clone(o.moves)),
+		Node: s.cfg.Self.Name, Closure: s.lockouts.Load().Closure(), Crashing: o.crashing, Nodes: o.nodes, Seconds: orEmpty(o.seconds.between(since-1, now.Unix())), Moves: orEmpty(slices.Clone(o.moves)),
 	}
 	o.mu.Unlock()
 	return x.send(shown, nil)

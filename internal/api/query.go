@@ -20,6 +20,7 @@ type question struct {
 	Logs    *logQuestion      `json:"logs,omitempty"`
 	Failing *failingQuestion  `json:"failing,omitempty"`
 	Calls   *schema.CallQuery `json:"calls,omitempty"`
+	Catalog bool              `json:"catalog,omitempty"` // asks for its version
 }
 
 type reportQuestion struct {
@@ -48,6 +49,8 @@ func (s *Server) Answer(n service.Node, _ string, asked []byte) []byte {
 		return mustJSON(s.glance(n, *q.Glance))
 	case q.Failing != nil:
 		return mustJSON(n.FailingGroups(q.Failing.From, failingPerPage+1))
+	case q.Catalog:
+		return mustJSON(n.CatalogVersion())
 	case q.Calls != nil:
 		return mustJSON(s.calls.Find(*q.Calls))
 	case q.Logs != nil:
@@ -155,7 +158,7 @@ func (s *Server) status(x *exchange) *call.Error {
 	if err != nil {
 		return err
 	}
-	status := schema.ClusterStatus{Time: s.now().UTC(), Nodes: make([]schema.NodeStatus, len(members))}
+	status := schema.ClusterStatus{Time: s.now().UTC(), Closure: s.lockouts.Load().Closure(), Nodes: make([]schema.NodeStatus, len(members))}
 	if status.Restore, err = s.restoreProgress(x); err != nil {
 		return err
 	}

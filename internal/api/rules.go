@@ -45,6 +45,7 @@ func (s *Server) CredentialsChanged(n service.Node) {
 }
 
 func (s *Server) learnRules(n service.Node) {
+	s.lockouts.Store(s.lockouts.Load().Follow(n.Setting))
 	stored, devKey := n.Setting(playersSetting), s.openDevKey(n.Setting(devKeySetting))
 	if old := s.rules(); !bytes.Equal(stored, old.stored) || !bytes.Equal(devKey, old.devKey) {
 		s.playerRules.Store(s.newPlayerRules(old, stored, devKey))

@@ -110,6 +110,7 @@ type Server struct {
 	idle     counter // for open sockets
 
 	playerRules atomic.Pointer[playerRules]
+	lockouts    atomic.Pointer[players.Lockouts]
 	generation  atomic.Uint64 // rises after anything but time may have ended a token
 	catchUp     players.Refresher
 

@@ -16,8 +16,14 @@ func (s *Server) changeSetting(x *exchange, name string, change func(stored []by
 		if err != nil {
 			return err
 		}
-		err = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.SwapSetting(name, stored, changed, done) })
+		barrier := x.barrier()
+		err = s.Order(x.Context(), func(n service.Node, done func(*call.Error)) {
+			n.Under(barrier).SwapSetting(name, stored, changed, done)
+		})
 		if err == nil || err.Code != call.Conflict || err.MaybeApplied {
+			return err
+		}
+		if err := s.readRoot(x); err != nil { // a restore's step may be over
 			return err
 		}
 	}

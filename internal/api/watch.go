@@ -95,6 +95,9 @@ func (w *watch) read(n service.Node) {
 			w.allowance.End(&w.Request, &reply, time.Now())
 			w.allowance = nil
 		}
+		if err := w.socket.server.lockout(w.Caller); err != nil {
+			reply = call.Reply{Err: err}
+		}
 		switch w.crowdedOut = req.Watch && reply.Err != nil && reply.Err.Code == call.Overloaded; {
 		case w.crowdedOut: // a plain read needs no such room, and its refusal ends the watch
 			w.starvedAt = time.Now()

@@ -49,11 +49,12 @@ func playersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "players [FILE]",
 		GroupID: groupOperate,
-		Short:   "Print how players log in and what they may do, or change it from a JSON file",
+		Short:   "Print or change how players log in and what they may do; close the game, or ban a player",
 		Long:    "Print how players log in and what they may do, or change the settings that a JSON file names. The others stay; null stands for a setting's default.",
 		Args:    operands(0, 1),
 	}
 	jsonFlag(cmd) // it prints nothing else
+	cmd.AddCommand(lockoutCommands()...)
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
 		ctx := cmd.Context()
 		if len(args) == 1 {

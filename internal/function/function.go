@@ -110,6 +110,7 @@ type Invocation struct {
 	Seed     uint64 // of the call's randomness
 	State    State  // the runner lays the call's own effects over it
 	Index    Index  // of that State, or nil
+	Config   Config
 
 	// HashSeed, unless zero, stands for Seed in a runtime's own hashing, on which even a blind run may depend.
 	HashSeed uint64
@@ -179,13 +180,18 @@ type Outcome struct {
 	Err     *call.Error
 	// Shareable says that the run succeeded without asking for its caller or for randomness, so any caller would have got this result.
 	Shareable bool
-	// Blind says that it read no key, and asked for neither time nor randomness, so all its runs with one HashSeed are alike. A lifetime doesn't count.
+	// Blind says that it read no key, and asked for no time, randomness or config, so all its runs with one HashSeed are alike. A lifetime doesn't count.
 	Blind bool
+	// ReadConfig says that the outcome may change with the config, or with its dates. That doesn't count as Observed: nodes differ in their config anyway.
+	ReadConfig bool
 	// Overran says that Err is the limit on a run's time.
 	Overran bool
 	// Observed is the run's Now in Unix milliseconds if the outcome may depend on it, and otherwise zero.
 	Observed int64
 }
+
+// MayDrift reports whether the same run on the same state may later give another result.
+func (o *Outcome) MayDrift() bool { return o.Observed != 0 || o.ReadConfig }
 
 // Runner runs functions for one node. The node calls it, and is called back, only within its turns.
 type Runner interface {

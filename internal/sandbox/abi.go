@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"strings"
 	"unicode/utf8"
 
@@ -30,6 +31,7 @@ var abi = map[string]hostFunction{
 	"caller_kind":   {"", "i", func(in *instance, a []uint64) { a[0], in.personal = uint64(in.inv.Caller.Kind), true }},
 	"now":           {"", "I", func(in *instance, a []uint64) { a[0] = uint64(in.now().UnixMilli()) }},
 	"skipped_ticks": {"", "I", func(in *instance, a []uint64) { a[0] = uint64(in.inv.SkippedTicks) }},
+	"config":        {"ii", "i", (*instance).config},
 	"random":        {"ii", "", func(in *instance, a []uint64) { in.fillRandom(in.bytes(a[0], a[1])) }},
 	"seed":          {"ii", "", (*instance).seed},
 	"get_value":     {"ii", "i", form(asValue).get},
@@ -76,6 +78,15 @@ func (in *instance) input(a []uint64) {
 		in.fail("there is no input %d", field)
 	}
 	in.offer(a)
+}
+
+func (in *instance) config(a []uint64) {
+	value := in.inv.Config.Get(in.key(a[0], a[1]), in.inv.Now)
+	in.charge(stateFuel)
+	in.pending, in.readConfig = append(in.pending[:0], value...), true
+	if in.offer(a); value == nil {
+		a[0] = math.MaxUint32
+	}
 }
 
 // seed is random for a runtime's own hashing, which every call draws, and so doesn't keep watchers from sharing a run, nor a run from being blind.

@@ -187,7 +187,7 @@ func (in *instance) execute(r run) report {
 	}
 
 	done := report{output: string(in.output), large: in.large, outgrown: errors.Is(in.stopped, errOutgrown)}
-	done.Overran, done.Observed = in.overran && in.refusal == nil, in.observed
+	done.Overran, done.Observed, done.ReadConfig = in.overran && in.refusal == nil, in.observed, in.readConfig
 	done.fuel, done.unbilled = in.usedFuel(), in.unbilled
 	if in.scannedAll {
 		done.scanned = in.scanned
@@ -198,7 +198,7 @@ func (in *instance) execute(r run) report {
 		done.Err, done.ending = in.failure(err)
 	default:
 		done.Result, done.Effects, done.Shareable = append([]byte(nil), in.result...), in.effects, !in.personal
-		done.Blind = !in.state.read && !in.varies
+		done.Blind = !in.state.read && !in.varies && !in.readConfig
 	}
 	if in.forget(spare); in.entry.stack.Len() > tryStackBytes {
 		in.enter(callExport)

@@ -34,8 +34,9 @@ type run struct {
 	random      *rand.ChaCha8
 	secret      function.Secret
 	hashing     *rand.ChaCha8
-	personal    bool   // it has asked for its caller, or for randomness
-	varies      bool   // it has asked for the time, or for randomness
+	personal    bool // it has asked for its caller, or for randomness
+	varies      bool // it has asked for the time, or for randomness
+	readConfig  bool
 	observed    int64  // its Now, once it has asked for that or given a key a lifetime
 	ticks       uint64 // the guest's monotonic clock, in nanoseconds
 	output      []byte // log lines and standard streams

@@ -18,6 +18,7 @@ type Trial struct {
 	Player                          string // empty for the admin
 	Now                             time.Time
 	Keys                            []trialKey
+	Config                          map[string]string
 }
 
 type trialKey struct {
@@ -54,7 +55,7 @@ func Measure(ctx context.Context, cacheDir string, binary []byte, t Trial) (Tria
 	}
 	inv := &function.Invocation{
 		Code: code, Group: call.Group{Function: t.Function, Name: t.Group}, Method: t.Method, Write: manifest.Methods[t.Method].Write,
-		Argument: t.Argument, Now: t.Now, State: StateOf(keys),
+		Argument: t.Argument, Now: t.Now, State: StateOf(keys), Config: function.ConfigOf(t.Config),
 	}
 	if t.Player != "" {
 		inv.Caller = call.Caller{Kind: call.Player, ID: t.Player}

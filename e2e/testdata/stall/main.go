@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tagalong/guest"
+	"tagalong/guest/typed"
 )
 
 var _ = guest.Define("stall", guest.Strict).
@@ -20,6 +21,7 @@ var _ = guest.Define("stall", guest.Strict).
 			}
 		}
 		return []byte(`{}`), nil
-	})
+	}).
+	Read("price", guest.AnyPlayer, typed.Handler(func(c *guest.Call, _ struct{}) (int, error) { return typed.Config(c, "price", 10), nil }))
 
 func main() {}

@@ -47,6 +47,7 @@ type Host interface {
 	Now() int64
 	SkippedTicks() int64
 	Uint64() uint64 // random
+	Config(name string) (json []byte, ok bool)
 	Get(key string) (value []byte, ok bool)
 	Count(key string) int64
 	Scan(prefix, from string, limit int) Page

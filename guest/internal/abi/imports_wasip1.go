@@ -28,6 +28,9 @@ func hostRandom(to unsafe.Pointer, length uint32)
 //go:noescape
 func hostSeed(to unsafe.Pointer, length uint32)
 
+//go:wasmimport tagalong_v1 config
+func hostConfig(name string) int32
+
 //go:wasmimport tagalong_v1 get_value
 func hostGet(key string) int32
 

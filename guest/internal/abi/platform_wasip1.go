@@ -70,6 +70,11 @@ func (*Platform) Uint64() (n uint64) {
 // Randomize fills the runtime's own generator from the call's randomness.
 func Randomize(b []byte) { hostSeed(unsafe.Pointer(unsafe.SliceData(b)), uint32(len(b))) }
 
+func (p *Platform) Config(name string) ([]byte, bool) {
+	value := p.take(func() int32 { return hostConfig(name) })
+	return value, value != nil
+}
+
 func (p *Platform) Get(key string) ([]byte, bool) {
 	value := p.take(func() int32 { return hostGet(key) })
 	return value, value != nil

@@ -416,7 +416,7 @@ func (n inner) TimeByClocks() (likely, latest time.Time) {
 
 func (n inner) Status() service.Status {
 	move := service.Move{Group: call.Group{Function: "f", Name: "g"}, At: time.Unix(1, 0), From: "elsewhere", To: n.Name, Reason: "latency"}
-	return service.Status{Name: n.Name, Ready: true, Owned: int64(len(n.groups)), RecentMoves: []service.Move{move},
+	return service.Status{Name: n.Name, Ready: true, Version: version.Fourth, Owned: int64(len(n.groups)), RecentMoves: []service.Move{move},
 		FeedHolds: []service.FeedHold{{Function: "f", Reader: "warehouse"}}}
 }
 

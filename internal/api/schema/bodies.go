@@ -83,8 +83,9 @@ type Standing struct {
 
 // ClusterStatus is what the nodes say of themselves.
 type ClusterStatus struct {
-	Time  time.Time    `json:"time"`
-	Nodes []NodeStatus `json:"nodes"`
+	Closure *Closure     `json:"closure,omitempty"`
+	Time    time.Time    `json:"time"`
+	Nodes   []NodeStatus `json:"nodes"`
 	// Restore is as the node that was asked knows it.
 	Restore RestoreProgress `json:"restore,omitzero"`
 }
@@ -128,6 +129,7 @@ type KeysFailure struct {
 type Overview struct {
 	Time     time.Time           `json:"time"`
 	Node     string              `json:"node"` // that gathered it
+	Closure  *Closure            `json:"closure,omitempty"`
 	Crashing []function.Crashing `json:"crashing,omitempty"`
 	BudgetMs float64             `json:"budget_ms"` // a call is on time if its entry answered it within this
 	Nodes    []NodeGlance        `json:"nodes"`

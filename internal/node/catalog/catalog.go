@@ -105,6 +105,7 @@ type Catalog struct {
 	seekingKey      bool
 	awaitingKey     []func(*call.Error)
 	endpoints       outbound.Table
+	config          function.Config
 	countsKeptUntil time.Duration
 	era             era
 	restoreStep     restoreStep
@@ -177,6 +178,7 @@ func (k *Catalog) add(news []entry) {
 			k.addKeepCounts(e)
 			k.addRestoreStep(e)
 			k.addEndpoints(e)
+			k.addConfig(e)
 			if e.Name[1:] == service.ConditionsSetting {
 				k.conditions = service.ReadConditions(e.Value)
 			}

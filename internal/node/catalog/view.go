@@ -29,6 +29,7 @@ type contents interface {
 	Deadline(function string) time.Duration
 	Allowance(function string) time.Duration
 	Unloadable(module string) bool
+	Config() function.Config
 
 	Endpoints() outbound.Table
 	EndpointsVersion() uint64

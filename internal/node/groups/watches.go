@@ -20,7 +20,7 @@ const (
 	// showingPace is the least time between two showings of a group, so that its watchers cost it a bounded rate of runs.
 	showingPace  = 50 * time.Millisecond
 	checkingPace = 500 * time.Millisecond
-	// rerunPace is how often a watched read that asks for the time runs, with no write.
+	// rerunPace is how often a watched read that asks for the time or the config runs, with no write.
 	rerunPace = time.Second
 	// showingBytes is about the most that a showing sends one entry: half of what the smallest link takes without loss.
 	showingBytes = 512 << 10
@@ -296,7 +296,7 @@ func (s *Server) holdIfSame(g *group, c *route.Call, job *invoke.Job, run *share
 	if !g.givesSame(c, job, run) {
 		return false
 	}
-	if c.RerunAt = math.MaxInt64; run.outcome.Observed != 0 {
+	if c.RerunAt = math.MaxInt64; run.outcome.MayDrift() && !mutant.On("a watch is run again only for a write") {
 		c.RerunAt = s.nextRerun()
 	}
 	c.SameAt = run.position
@@ -312,7 +312,7 @@ func (g *group) givesSame(c *route.Call, job *invoke.Job, run *sharedRun) bool {
 	switch unchanged := g.unchangedFor(c); {
 	case c.Watch.Shown == "" || run.outcome.Err != nil:
 		return false
-	case unchanged && run.outcome.Observed == 0 && g.Header.Level != call.Causal: // where a site may have shown another run at that version
+	case unchanged && !run.outcome.MayDrift() && g.Header.Level != call.Causal: // where a site may have shown another run at that version
 		return true
 	case !unchanged && (!forAll || g.Header.Level == call.Causal): // whose site would answer in the owner's place
 		return false

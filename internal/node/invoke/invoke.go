@@ -202,7 +202,7 @@ func (iv *Invoker) Try(job *Job, keys state.Keys) (function.Outcome, bool) {
 		life, _ := state.LifeOf(keys)
 		job.mortal = life.Began == 0 || life.Written < job.Version // a deploy may begin a life anew
 	}
-	job.reader, job.Index = iv.Indexes.Within(&job.values), &job.reader
+	job.reader, job.Index, job.Config = iv.Indexes.Within(&job.values), &job.reader, iv.Catalog.Config()
 	if job.timed != nil {
 		job.timed.Began = iv.Clock.Now()
 	}

@@ -249,6 +249,11 @@ export class Call {
     return host.skippedTicks();
   }
 
+  /** What `tagalong config set` has given a name, as far as this node has heard. */
+  config<Value>(name: string): Value | undefined {
+    return host.config(text(name)) as Value | undefined;
+  }
+
   get<Value>(key: string): Value | undefined {
     return host.get(text(key)) as Value | undefined;
   }
@@ -366,6 +371,7 @@ interface Host {
   callerKind(): number;
   now(): number;
   skippedTicks(): number;
+  config(name: string): unknown;
   random(): number;
   get(key: string): unknown;
   put(key: string, value: unknown, lifetimeMs: number | undefined): void;

@@ -37,6 +37,7 @@ type manifest struct {
 	Format    int                 `json:"tagalong_backup"`
 	Functions []client.Deployment `json:"functions"`
 	Players   client.Players      `json:"players"`
+	switches
 }
 
 type archiveWriter struct {

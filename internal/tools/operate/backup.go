@@ -155,6 +155,9 @@ func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter) (_ 
 	if m.Players, err = Get(ctx, c, func(a *client.Admin) (client.Players, error) { return a.Players(ctx) }); err != nil {
 		return nil, err
 	}
+	if m.switches, _, err = c.readSwitches(ctx); err != nil {
+		return nil, err
+	}
 	if err := archive.putJSON(manifestEntry, m); err != nil {
 		return nil, err
 	}

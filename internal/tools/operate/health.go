@@ -132,6 +132,7 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 			"they are tried again, and at once after a deploy, unless they are writes or may have run; see why: tagalong failed")
 	}
 	h.noteCrashes()
+	h.noteClosure()
 	h.noteUpgrade(upgrade)
 	h.noteRestore()
 	h.noteStranded()

@@ -87,6 +87,9 @@ func (r *restore) restoreCatalog(ctx context.Context, deploys []deployStep) erro
 			r.add(call.Group{Function: d.Name, Name: everyOther}, err)
 		}
 	}
+	if err := r.restoreSwitches(ctx); err != nil {
+		return err
+	}
 	return r.restorePlayers(ctx)
 }
 

@@ -217,9 +217,10 @@ func (l *ladder) importOne(at *Machine) {
 	})
 }
 
-func (l *ladder) move(at *Machine) {
-	g, to := Pick(l.Rand, l.groups...), Pick(l.Rand, l.Machines...)
-	if l.Chance(0.5) {
+func (l *ladder) move(at *Machine) { l.moveAtRandom(at, Pick(l.Rand, l.groups...)) }
+
+func (w *World) moveAtRandom(at *Machine, g call.Group) {
+	if to := Pick(w.Rand, w.Machines...); w.Chance(0.5) {
 		at.Campaign(&TrackedGroup{Group: g})
 	} else {
 		at.Operate(func(n *node.Node, done func(*call.Error)) { n.Move(g, to.Name, done) }, func(*call.Error) {})
@@ -227,9 +228,9 @@ func (l *ladder) move(at *Machine) {
 }
 
 // upset cuts a machine off for a while, so that it misses some deploys, or restarts it.
-func (l *ladder) upset(m *Machine) {
-	if l.Chance(0.7) {
-		l.After(l.UpTo(4*time.Second), l.Sever(&Cut{Blocks: func(from, to *Machine) bool { return (from == m) != (to == m) }}))
+func (w *World) upset(m *Machine) {
+	if w.Chance(0.7) {
+		w.After(w.UpTo(4*time.Second), w.Sever(&Cut{Blocks: func(from, to *Machine) bool { return (from == m) != (to == m) }}))
 	} else {
 		m.Crash()
 		m.Start()

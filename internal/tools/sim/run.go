@@ -149,6 +149,8 @@ func RunOn(seed uint64, trace io.Writer, goroutines bool) Result {
 			w.playRestore()
 		case seed%ladderEvery == 0:
 			w.playLadder()
+		default:
+			w.PlayConfig()
 		}
 	})
 	return Result{Seed: seed, Failure: failure, Simulated: w.Now - w.skipped, Stats: w.Stats, Digest: w.digest}

@@ -91,7 +91,7 @@ func (r *runner) run(inv *function.Invocation) function.Outcome {
 	if result == nil {
 		return function.Outcome{Err: call.Errorf(call.FunctionError, "refused%s", c.Reason), Observed: c.observed}
 	}
-	return function.Outcome{Result: Encode(result), Effects: c.Effects, Shareable: !c.personal, Observed: c.observed, Blind: !keys.read && !c.askedTime}
+	return function.Outcome{Result: Encode(result), Effects: c.Effects, Shareable: !c.personal, Observed: c.observed, Blind: !keys.read && !c.askedTime && !c.readConfig, ReadConfig: c.readConfig}
 }
 
 func Encode(value any) []byte {
@@ -110,11 +110,12 @@ type Invocation struct {
 	Arg     Argument
 	Effects []function.Effect
 
-	personal  bool
-	observed  int64
-	askedTime bool
-	Reason    string // of a refusal
-	Overruns  bool   // the limit on its time
+	personal   bool
+	observed   int64
+	askedTime  bool
+	readConfig bool
+	Reason     string // of a refusal
+	Overruns   bool   // the limit on its time
 }
 
 // readState notes whether a run has read a key.

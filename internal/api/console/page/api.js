@@ -23,7 +23,7 @@
  * @typedef {{group: GroupName, at: string, from: string, to: string, reason: string}} Move
  * @typedef {{at: number, calls: number, on_time: number}} Second
  * @typedef {{function: string, method: string, version: number, crashes: number, cause: string}} Crashing
- * @typedef {{time: string, node: string, budget_ms: number, nodes: Node[], seconds: Second[], moves: Move[], crashing?: Crashing[]}} Overview
+ * @typedef {{time: string, node: string, budget_ms: number, nodes: Node[], seconds: Second[], moves: Move[], crashing?: Crashing[], closure?: object}} Overview
  * @typedef {GroupName & {time: string, entry: string, method: string, caller: string, outcome: string, ms: number, cause?: string, path?: string[]}} LoggedCall
  *
  * @typedef {object} Group

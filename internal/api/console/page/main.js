@@ -51,7 +51,8 @@ function showFigures({ nodes, budget_ms, time }) {
 }
 
 /** @param {Overview} overview */
-function showFaults({ nodes, crashing = [] }) {
+function showFaults({ nodes, crashing = [], closure }) {
+  const closed = closure ? [h("p", "warn", "The game is closed to players.")] : [];
   const crashes = crashing.map((c) => {
     const list = () => showCalls({ function: c.function, outcome: "crashed" });
     return h("p", "bad", button(`${c.function}.${c.method} crashes`, list), ` in version ${c.version}: ${c.cause}`);
@@ -61,7 +62,7 @@ function showFaults({ nodes, crashing = [] }) {
     const choose = () => detail.choose({ node: node.name });
     return fault ? [h("span", fault.tone, button(`${node.name} ${fault.text}`, choose))] : [];
   });
-  refill(byId("faults"), ...crashes, ...(faults.length > 0 ? faults : [h("p", "dim", "Every node is up.")]));
+  refill(byId("faults"), ...closed, ...crashes, ...(faults.length > 0 ? faults : [h("p", "dim", "Every node is up.")]));
 }
 
 /** @type {Node[]} As last heard. */

@@ -19,6 +19,9 @@ func now() int64
 //wasm:import tagalong_v1 skipped_ticks
 func skippedTicks() int64
 
+//wasm:import tagalong_v1 config
+func config(name, nameBytes uint32) int32
+
 //wasm:import tagalong_v1 random
 func random(to, length uint32)
 

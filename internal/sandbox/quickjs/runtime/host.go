@@ -22,6 +22,7 @@ func newHost() value {
 	offer(host, cString("callerKind"), 0, functionPointer(hostCallerKind))
 	offer(host, cString("now"), 0, functionPointer(hostNow))
 	offer(host, cString("skippedTicks"), 0, functionPointer(hostSkippedTicks))
+	offer(host, cString("config"), 1, functionPointer(hostConfig))
 	offer(host, cString("random"), 0, functionPointer(hostRandom))
 	offer(host, cString("get"), 1, functionPointer(hostGet))
 	offer(host, cString("put"), 3, functionPointer(hostPut))
@@ -138,7 +139,14 @@ func hostGet(_ *realm, _ value, _ uint32, a *values) value {
 	return takeValue(length)
 }
 
-// takeValue decodes what getValue has found.
+func hostConfig(_ *realm, _ value, _ uint32, a *values) value {
+	name, nameBytes := borrow(a[0])
+	length := config(name, nameBytes)
+	freeUTF8(js, name)
+	return takeValue(length)
+}
+
+// takeValue decodes what getValue or config has found.
 func takeValue(length int32) value {
 	if length < 0 {
 		return undefined

@@ -22,7 +22,7 @@ func (w *world) compiled(code function.Code, manifest function.Manifest) guestte
 		run := w.modules.box.Run(&function.Invocation{
 			Code: code, Group: call.Group{Function: name, Name: group}, Method: r.Method, Write: manifest.Methods[r.Method].Write,
 			Argument: r.Argument, Caller: call.Caller{Kind: call.CallerKind(r.Caller.Kind), ID: r.Caller.ID},
-			Now: time.UnixMilli(r.Now()), Seed: r.Uint64(), SkippedTicks: r.SkippedTicks(), State: sandbox.StateOf(r.Keys),
+			Now: time.UnixMilli(r.Now()), Seed: r.Uint64(), SkippedTicks: r.SkippedTicks(), State: sandbox.StateOf(r.Keys), Config: w.config,
 		})
 		w.fuel += run.Fuel
 		for _, line := range run.Log {

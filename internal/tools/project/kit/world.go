@@ -13,6 +13,7 @@ import (
 
 	"tagalong/guest/guesttest"
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 )
 
 // world does what one test asks.
@@ -27,11 +28,12 @@ type world struct {
 	serving int // the request's ID
 	log     []string
 	drains  map[string]func() // by function
-	fuel    uint64            // that its functions have burnt
+	config  function.Config
+	fuel    uint64 // that its functions have burnt
 }
 
 func newWorld(ctx context.Context, modules *modules, send func(reply)) *world {
-	w := &world{ctx: ctx, modules: modules, send: send, responses: make(chan request), drains: map[string]func(){}}
+	w := &world{ctx: ctx, modules: modules, send: send, responses: make(chan request), drains: map[string]func(){}, config: function.Config{}}
 	w.World = guesttest.NewForCompiled(ctx, func(format string, args ...any) { w.log = append(w.log, fmt.Sprintf(format, args...)) })
 	return w
 }
@@ -72,6 +74,10 @@ func (w *world) do(r request) (any, error) {
 		w.Delete(r.Group)
 	case "advance":
 		w.Advance(time.Duration(r.Ms) * time.Millisecond)
+	case "setConfig":
+		if delete(w.config, r.Name); r.Argument != "" {
+			return nil, badRequest(w.config.Set(r.Name, function.ConfigValue{Value: []byte(r.Argument)}, w.Now()))
+		}
 	case "deliver":
 		return w.Deliver(), nil
 	case "failed":

@@ -116,6 +116,11 @@ export class World {
     await this.#ask({ op: "advance", ms });
   }
 
+  /** Gives a name a value for all later calls, as `tagalong config set` does. Undefined removes it. */
+  async setConfig(name: string, value: unknown): Promise<void> {
+    await this.#ask({ op: "setConfig", name, argument: JSON.stringify(value) ?? "" });
+  }
+
   /** Tries to deliver one message or request, and says whether any was ready. Those between the same two groups keep their order. */
   deliver(): Promise<boolean> {
     return this.#ask({ op: "deliver" });

@@ -42,6 +42,13 @@ test("a refusal undoes its writes and its messages", async () => {
   expect([await walletOf("ann").dump(), await walletOf("bob").dump()]).toEqual([{ coins: 10 }, {}]);
 });
 
+test("calls read the config that a test sets", async () => {
+  await world.setConfig("sale", { off: 20, wares: ["lamp 🏮"] });
+  expect(await probeOf().call("config", "sale")).toEqual({ off: 20, wares: ["lamp 🏮"] });
+  await world.setConfig("sale", undefined);
+  expect(await probeOf().call("config", "sale")).toBe("none");
+});
+
 test("the sandbox's limits hold", async () => {
   await expect(probeOf().call("spin")).rejects.toThrow("ran out of fuel");
   await expect(probeOf().call("echo", "x".repeat(1 << 20))).rejects.toMatchObject({ code: "too_large" });

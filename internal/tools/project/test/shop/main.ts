@@ -48,6 +48,7 @@ export const probe = define("probe", {
   methods: {
     who: read("any", (call) => ({ ...call.caller, calls: ++calls, now: Date.now(), in: [call.function, call.group] })),
     roll: read("any", () => Math.random()),
+    config: read("any", (call, name: string) => call.config(name) ?? "none"),
     echo: write("any", (call, value) => {
       console.log("got", value);
       call.put("last", value);
