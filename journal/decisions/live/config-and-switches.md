@@ -11,7 +11,8 @@
 | A setting for each name | Not built. Several names couldn't change at once, and a removed name would leave an entry for ever |
 | One setting of the catalog | Chosen. Every node already copies those, and the root seals them, so an edge can't make one up. A read is a lookup in a map |
 
-@@REACH@@
+In the simulator's far city of 1,240 nodes, with 24 edges just killed, a config of the full 64 KiB was at all the others when the command returned, after 350 ms (`TestConfigReachesACityWithEdgesOut`, with `-sim.large`).
+Those links have no cap, and the node that made the change sent 80 MB: it asks each node whether it has heard, and each then pulls from it. At 1 Gbit/s that adds 0.6 s. This is why the limit is no higher.
 
 ## What a read promises
 

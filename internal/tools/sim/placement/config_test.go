@@ -40,8 +40,8 @@ func TestConfigReachesACityWithEdgesOut(t *testing.T) {
 			}
 		}
 		value := sim.Encode(string(bytes.Repeat([]byte("x"), function.MaxConfigBytes-100)))
-		began, err := w.Now, w.Command(up[0], sim.SetDial(function.ConfigValue{Value: value}))
-		if err != nil || w.Now-began > 5*time.Second {
+		began := w.Now
+		if err := w.Command(up[0], sim.SetDial(function.ConfigValue{Value: value})); err != nil || w.Now-began > 5*time.Second {
 			w.Failf("the change took %v: %v", w.Now-began, err)
 		}
 		if slices.ContainsFunc(up, func(m *sim.Machine) bool {
