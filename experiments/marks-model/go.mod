@@ -1,0 +1,3 @@
+module tagalong/experiments/marks-model
+
+go 1.26.0
