@@ -83,7 +83,7 @@ func newCore(groups int) cluster {
 			m.Links.Learn(fmt.Sprint(peer), "")
 		}
 		n.mesh, n.Table = m, core.NewTable(m.NewView(), 1<<40)
-		n.Links.Overtaken = n.run
+		m.Links.DeliverAll = n.run
 		n.Table.Listener, c.nodes[i] = n, n
 		first.Config.Voters = append(first.Config.Voters, state.VoterID{Node: m.Self, Incarnation: 1})
 	}

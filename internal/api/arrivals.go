@@ -46,7 +46,7 @@ func (s *Server) startInOrder(n service.Node, req *call.Request, done func(call.
 			a.pass(n, req, done)
 		}
 	}
-	a.waiting[earlier], timer = release, time.AfterFunc(awaitEarlier, func() { s.inTurn(release) })
+	a.waiting[earlier], timer = release, time.AfterFunc(awaitEarlier, func() { s.postNow(release) })
 }
 
 func (a *arrivals) pass(n service.Node, req *call.Request, done func(call.Reply)) {

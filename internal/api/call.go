@@ -53,7 +53,7 @@ func (w waiter) answer(_ uint64, reply call.Reply) { w <- reply }
 func (s *Server) await(c *pendingCall) call.Reply {
 	answered := make(waiter, 1)
 	c.client = answered
-	s.inTurn(c.start)
+	s.postNow(c.start)
 	select {
 	case reply := <-answered:
 		return reply

@@ -21,7 +21,7 @@ type batch struct {
 	queue func()
 }
 
-// post queues work for a turn. Off the loop, the host's Flush must follow.
+// post queues work for a turn, in which it may only start calls and approaches. Off the loop, the host's Flush must follow.
 func (s *Server) post(work func(service.Node)) {
 	in := &s.inbox
 	in.mu.Lock()
@@ -31,6 +31,12 @@ func (s *Server) post(work func(service.Node)) {
 		in.open.queue()
 	}
 	in.open.work = append(in.open.work, work)
+}
+
+// postNow is for clients' calls, which needn't stop the lanes as inTurn does. It must not be called within a turn.
+func (s *Server) postNow(work func(service.Node)) {
+	s.post(work)
+	s.cfg.Host.Flush()
 }
 
 // flushPosted has the host flush, unless all that was posted has begun.

@@ -213,7 +213,7 @@ func (s *Server) metrics(x *exchange) *call.Error {
 	counter("repairs", "Lost replicas replaced.", c.Repairs)
 	counter("evictions", "Groups dropped from memory.", c.Evictions)
 	counter("copied_bytes", "Bytes of state copied to other nodes.", c.BytesCopied)
-	counter("lane_forks", "Times that the node's lanes ran on several threads.", c.Forks)
+	counter("lane_turns", "Turns that the node's lanes took on threads of their own.", c.LaneTurns)
 	counter("disk_syncs", "Syncs of the disk.", c.Syncs)
 	counter("peer_verdicts", "Times that a peer was found to be down.", c.Verdicts)
 	counter("peer_frames", "Frames received from other nodes.", c.Frames)

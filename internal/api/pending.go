@@ -62,7 +62,7 @@ func (c *pendingCall) answered(reply call.Reply) {
 	if reply.Absent && c.asksLate && c.allowance != nil {
 		c.asksLate, c.NoCreate = false, false
 		c.allowance.Begin(&c.Request, time.Now())
-		go c.server.inTurn(c.start)
+		go c.server.postNow(c.start)
 		return
 	}
 	if c.newer != nil {

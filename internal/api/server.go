@@ -30,7 +30,7 @@ import (
 
 // Host is the process around the node.
 type Host interface {
-	// Do runs f within a turn, on this goroutine or later on another. It must not be called within one.
+	// Do runs f within a turn and while no lane runs, on this goroutine or later on another. It must not be called within one.
 	Do(f func(service.Node))
 	// Bind gives a function that has f run within a later turn, and never blocks. Unless the loop calls that, Flush must follow.
 	Bind(f func(service.Node)) (queue func())

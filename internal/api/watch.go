@@ -163,7 +163,7 @@ func (w *watch) rest(starved bool) {
 		s.watches.fed = append(s.watches.fed, w)
 	}
 	if len(s.watches.starved)+len(s.watches.fed) == 1 {
-		time.AfterFunc(watchRest, func() { s.inTurn(s.wakeWatches) })
+		time.AfterFunc(watchRest, func() { s.postNow(s.wakeWatches) })
 	}
 }
 

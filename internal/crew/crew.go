@@ -1,4 +1,4 @@
-// Package crew runs, on a node's other cores, the work that its loop needn't do itself: sockets, with their TLS and coding, and the node's other lanes.
+// Package crew runs, on a node's other cores, the work that its loop needn't do itself: sockets, with their TLS and coding, and costly guests.
 //
 // A hand-over costs a wake-up, which is more than a quiet node's whole turn spends on such work. So a crew is Needed only while
 // the loop is busy, and otherwise has no goroutine. journal/decisions/call-cost/all-cores.md has the figures, and the designs that lost.
@@ -53,7 +53,7 @@ type Load int32
 const (
 	Calm    Load = iota // only many connections at once
 	Busy                // a few writes to sockets, which no call has to come back from
-	Pressed             // lanes and guests too
+	Pressed             // guests too
 )
 
 // SetLoad tells the crew of its loop's.
@@ -72,6 +72,15 @@ func (c *Crew) Needed(from Load) bool {
 
 // Worked is how long workers have spent on tasks, in all.
 func (c *Crew) Worked() time.Duration { return time.Duration(c.worked.Load()) }
+
+// Count runs work on the caller's goroutine, as if that were a worker.
+func (c *Crew) Count(work func()) (took time.Duration) {
+	began := time.Now()
+	work()
+	took = time.Since(began)
+	c.worked.Add(int64(took))
+	return took
+}
 
 // Add queues a task.
 func (c *Crew) Add(run func()) {
@@ -140,9 +149,7 @@ func (c *Crew) work() {
 	for c.tasks.Len() > 0 {
 		run := c.take()
 		c.mu.Unlock()
-		began := time.Now()
-		run()
-		c.worked.Add(int64(time.Since(began)))
+		c.Count(run)
 		c.mu.Lock()
 	}
 	c.workers--

@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/lane"
 	"tagalong/internal/node/state"
 	"tagalong/internal/session"
 )
@@ -12,13 +13,15 @@ import (
 // Approach implements service.Node.
 func (n *Node) Approach(group call.Group, text string, caller call.Caller) {
 	n.mesh.Health.NoteCaller(caller.Player())
-	switch l := n.laneFor(group); {
-	case l.Busy():
-	case group.Function == "":
-		n.summon(group.Name, caller)
-	default:
-		l.Approach(group, text, caller)
-	}
+	n.tell(n.entryFor(group), func(l *lane.Lane) {
+		switch {
+		case l.Busy():
+		case group.Function == "":
+			l.AtHub(func() { n.summon(group.Name, caller) })
+		default:
+			l.Approach(group, text, caller)
+		}
+	})
 }
 
 // summon draws all the groups that are named for a player. A player speaks only for itself.
@@ -32,7 +35,11 @@ func (n *Node) summon(player string, caller call.Caller) {
 }
 
 func (p places) Owner(group state.Group) member.ID {
-	return p.planner().StandIn(p.locator.Owner(group))
+	owner := p.locator.Owner(group)
+	if p.lane().Links.Name(owner) == "" {
+		owner = 0
+	}
+	return p.planner().StandIn(owner)
 }
 
 func (p places) Far(group state.Group, route session.Route) bool {

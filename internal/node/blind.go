@@ -11,7 +11,7 @@ func (n *Node) SkipSurveys() {
 }
 
 // WatchLane lets it check that the shared parts, which this returns, don't change while a lane runs. Around must call run.
-func (n *Node) WatchLane(around func(forked bool, run func())) (shared []any) {
+func (n *Node) WatchLane(around func(detached bool, run func())) (shared []any) {
 	n.aroundLane = around
 	return []any{n, n.mesh.Turns, n.mesh.Links, n.mesh.Health, n.mesh.Time, n.mesh.Guard, n.catalog, n.locator}
 }

@@ -18,7 +18,11 @@ func (n *Node) Call(req call.Request, done func(call.Reply)) {
 	if req.Bulk && req.Caller.Player() == "" { // or any player could keep the node from diverting
 		n.mesh.Health.NoteBulk()
 	}
-	n.laneFor(req.Group).Call(&req, done)
+	if l := n.entryFor(req.Group); n.threaded {
+		l.Queue(&req, done, n.mesh.Now())
+	} else {
+		l.Call(&req, done)
+	}
 }
 
 // check also settles the request's Timeout.

@@ -27,18 +27,20 @@ func (n *Node) openLanes(e env.Env) {
 			e.Disk = e.Threads.Disk(i)
 		}
 		prefetcher, _ := e.Disk.(env.Prefetcher)
-		feeds := n.feedPolicies()
+		feeds, known, locator := n.feedPolicies(), n.catalog.NewView(view.Agenda), n.locator.NewView(view.Agenda)
+		where := places{n, i, known, locator}
 		n.lanes = append(n.lanes, lane.New(lane.Node{
-			View: *view, Catalog: n.catalog.NewView(view.Agenda), Locator: n.locator.NewView(view.Agenda),
-			Planner: n.planner, Places: places{n, i}, Prefetcher: prefetcher, Feeds: feeds,
+			View: *view, Catalog: known, Locator: locator,
+			Planner: n.planner, Places: where, Prefetcher: prefetcher, Feeds: feeds,
 			Natives: map[string]invoke.Native{
-				directory.Root.Public().Function: n.catalog.RootFunction(view.Disk, places{n, i}.makeViable), directory.ShardFunction: n.catalog.ShardFunction(places{n, i}.makeViable),
+				directory.Root.Public().Function: known.RootFunction(where.makeViable), directory.ShardFunction: known.ShardFunction(where.makeViable),
 				admin.BlobFunction: admin.RunBlob, feed.Function: feeds.RunShard, feed.VolumeFunction: feed.RunVolume,
 			},
 		}, n.config.laneLimits()))
-		view.Links.Overtaken = n.Deliver
+		n.laneTurns = append(n.laneTurns, n.newLaneTurn(n.lanes[i]))
 	}
 	m := n.mesh
+	m.Links.DeliverAll = n.Deliver
 	m.Time.OnCorroboration, m.Time.Draining, m.Time.AcceptsJumps = n.onCorroboration, n.isDraining, n.config.AcceptsJumps
 	m.Health.OnVerdict, m.Links.OnGap, n.locator.OnSummons = n.onVerdict, n.onGap, n.onSummons
 	m.Guard.OnUnconfirmed, m.Guard.ShortcutWrites = n.onUnconfirmed, n.shortcutWritesOn
@@ -46,14 +48,16 @@ func (n *Node) openLanes(e env.Env) {
 	m.Merge(n.views...)
 }
 
-// laneAt and allLanes stir those that they give, since the caller may leave them work.
+// laneAt and allLanes park the lanes, and stir those that they give, since the caller may leave them work.
 func (n *Node) laneAt(bucket wire.Bucket) *lane.Lane {
+	n.Park()
 	l := n.lanes[bucket.Lane(len(n.lanes))]
 	l.Stir()
 	return l
 }
 
 func (n *Node) allLanes() []*lane.Lane {
+	n.Park()
 	n.mesh.StirLanes()
 	return n.lanes
 }
@@ -67,10 +71,20 @@ func (n *Node) laneFor(group call.Group) *lane.Lane {
 	return n.laneAt(state.BucketOf(group))
 }
 
+// entryFor is laneFor, but the lane may be detached.
+func (n *Node) entryFor(group call.Group) *lane.Lane {
+	i := state.BucketOf(group).Lane(len(n.lanes))
+	n.mesh.StirLane(i)
+	return n.lanes[i]
+}
+
 // anyLane is for what all lanes would answer alike.
 func (n *Node) anyLane() *lane.Lane { return n.laneAt(0) }
 
-func (n *Node) census() state.Census { return n.lanes[0].Table.Store.Total() }
+func (n *Node) census() state.Census {
+	n.Park()
+	return n.lanes[0].Table.Store.Total()
+}
 
 // send gets an answer to one of the node's own calls.
 func (n *Node) send(c *route.Call, options route.Options, done func(*route.Answer)) {
@@ -100,9 +114,8 @@ func (n *Node) onVerdict(peer member.ID, up bool) {
 }
 
 func (n *Node) onGap(peer member.ID) {
-	for _, l := range n.allLanes() {
-		l.Router.OnGap(peer)
-	}
+	n.mesh.StirLanes()
+	n.tellLanes(func(l *lane.Lane) { l.Router.OnGap(peer) })
 }
 
 func (n *Node) onSummons(summons *locate.Summons) (found bool) {

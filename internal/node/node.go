@@ -39,6 +39,10 @@ type Node struct {
 	locator *locate.Locator
 	catalog *catalog.Catalog
 
+	laneTurns []laneTurn
+	threaded  bool
+	parks     uint64 // as of the last turn's end
+
 	changedMembers   []member.Member // since the last tick
 	calls, runs      uint64
 	startedAt        time.Duration
@@ -48,7 +52,7 @@ type Node struct {
 
 	clocksJumped, acceptingClocks bool
 
-	aroundLane func(forked bool, run func()) // see WatchLane
+	aroundLane func(detached bool, run func()) // see WatchLane
 }
 
 var _ service.Node = (*Node)(nil)
@@ -67,6 +71,7 @@ func New(config Config, e env.Env) (*Node, error) {
 	m.MaxUnsynced = config.unsyncedBytes()
 	m.Health.Geography, m.Time.Geography, m.Guard.OldDisks = n.planner, n.planner, oldDisks{n}
 	m.Guard.OnOldDisk = func(reason string) {
+		n.Park()
 		for _, view := range n.views {
 			view.Guard.Condemn(reason)
 		}

@@ -5,8 +5,10 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/lane"
+	"tagalong/internal/node/locate"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/state"
 )
@@ -14,7 +16,9 @@ import (
 // places turns the planner's choices into voters, for one lane and while that runs.
 type places struct {
 	*Node
-	index int
+	index   int
+	catalog *catalog.View
+	locator *locate.View
 }
 
 func (p places) lane() *lane.Lane { return p.lanes[p.index] }
@@ -81,7 +85,7 @@ func (p places) VotersForLoad() []state.VoterID {
 
 func (p places) FirstEntry(group state.Group) (*directory.Entry, int64, *call.Error) {
 	first, at, err := p.catalog.FirstEntry(group)
-	if p.Thinned(first) {
+	if first != nil && p.catalog.Thinned(first.Config.Voters) {
 		return nil, 0, call.Errorf(call.NoQuorum, "%q was minted for a disk that is lost or draining, and its nodes have yet to say whether it is unused", group)
 	}
 	return first, at, err

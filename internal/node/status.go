@@ -48,7 +48,7 @@ func (n *Node) Status() service.Status {
 		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(),
 		Diverted:   m.Health.Diverted(), LosesPackets: m.Links.LosesPackets(),
 		VerdictsByCause: maps.Clone(m.Health.ByCause.Reached), FalseVerdictsByCause: maps.Clone(m.Health.ByCause.False),
-		Counters: service.Counters{Calls: n.calls, Syncs: m.Syncs, Forks: m.Forks, Verdicts: m.Health.Verdicts, Frames: m.Links.Frames}, Messages: m.Links.Messages(),
+		Counters: service.Counters{Calls: n.calls, Syncs: m.Syncs, LaneTurns: m.Detachments, Verdicts: m.Health.Verdicts, Frames: m.Links.Frames}, Messages: m.Links.Messages(),
 		TakeoversByCause: map[string]uint64{}, MovesByReason: map[string]uint64{}, ReconfigurationsByReason: map[string]uint64{}, Snapshots: service.Snapshots{},
 	}
 	if paths, measures := m.Network.(pathFaults); measures {

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/clustertime"
+	"tagalong/internal/node/lane"
 	"tagalong/internal/node/mutant"
 )
 
@@ -42,9 +43,7 @@ func (n *Node) isDraining(id member.ID) bool {
 }
 
 func (n *Node) onCorroboration() {
-	for _, l := range n.lanes {
-		l.Invoker.ReviewHeld()
-	}
+	n.tellLanes(func(l *lane.Lane) { l.Invoker.ReviewHeld() })
 }
 
 // AwaitsOperator implements service.Node.

@@ -15,37 +15,39 @@ func (n *Node) Receive(from string, frame []byte) {
 	}
 }
 
+// Park waits for the lanes that are in turns of their own. The host calls it before any method but Receive, Call, Approach, EndTurn
+// and those that only tell of the time, the catalog or the pace.
+func (n *Node) Park() { n.mesh.Park() }
+
 // Deliver has the lanes handle the messages that have come, without waiting for the turn to end.
 func (n *Node) Deliver() {
-	n.spread((*lane.Lane).Deliver, func(l *lane.Lane) int { return l.Links.Waiting() })
+	n.Park()
+	n.runHere((*lane.Lane).Deliver)
 }
 
-// stirred yields the lanes that don't rest.
+// stirred yields the parked lanes that don't rest.
 func (n *Node) stirred(yield func(*lane.Lane) bool) {
 	for i, l := range n.lanes {
-		if !n.mesh.Rests(i) && !yield(l) {
+		if !n.mesh.Rests(i) && !l.Detached() && !yield(l) {
 			return
 		}
 	}
 }
 
-// spread runs the lanes at once, if those beside the busiest have enough of a load.
-func (n *Node) spread(step func(*lane.Lane), loadOf func(*lane.Lane) int) {
-	busy, all, most := 0, 0, 0
-	for l := range n.stirred {
-		if load := loadOf(l); load > 0 {
-			busy, all, most = busy+1, all+load, max(most, load)
-		}
-	}
-	if n.mesh.BusyLanes = busy; busy > 0 && len(n.lanes) > 1 && n.mesh.Threads.Pays(all-most) {
-		n.fork(step)
-	} else {
-		n.run(step)
+// run takes a step of the lanes' turn, and merges their output. Lanes that take their own turns only finish what the hub has begun in them.
+func (n *Node) run(step func(*lane.Lane)) {
+	switch {
+	case !n.threaded:
+		n.runHere(step)
+	case n.mesh.Parks != n.parks:
+		n.runHere((*lane.Lane).Finish)
+		fallthrough
+	default:
+		n.mergeParked()
 	}
 }
 
-// run runs the lanes one after another, and merges their output.
-func (n *Node) run(step func(*lane.Lane)) {
+func (n *Node) runHere(step func(*lane.Lane)) {
 	n.mesh.Time.NotePause()
 	n.ran = n.ran[:0]
 	for l := range n.stirred {
@@ -58,23 +60,6 @@ func (n *Node) run(step func(*lane.Lane)) {
 	n.mesh.Merge(n.ran...)
 }
 
-// fork runs them at once, and merges their output in the same order.
-func (n *Node) fork(step func(*lane.Lane)) {
-	n.mesh.Time.NotePause()
-	n.planner.Neighbours() // which lanes then only read
-	n.mesh.Fork(func(i int) {
-		if l := n.lanes[i]; n.aroundLane == nil {
-			l.RunForked(step)
-		} else {
-			n.aroundLane(true, func() { l.RunForked(step) })
-		}
-	})
-	for _, l := range n.lanes {
-		l.Join()
-	}
-	n.mesh.Merge(n.views...)
-}
-
 // EndTurn finishes the turn's work, and says when the node next needs one.
 func (n *Node) EndTurn() (wakeAt time.Duration) {
 	n.unannouncedBytes = 0
@@ -84,21 +69,24 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 	if n.condemned {
 		return now + time.Hour
 	}
-	n.spread((*lane.Lane).Settle, (*lane.Lane).Load)
+	n.chooseThreads()
+	n.run((*lane.Lane).Settle)
 	n.settle()
 	if now >= n.nextTick() {
 		n.tick(now)
 	}
 	verdictAt := n.mesh.Health.Judge()
 	for i, l := range n.lanes {
-		if n.mesh.Rests(i) && n.mesh.MayHedge(i) {
+		if !n.threaded && n.mesh.Rests(i) && n.mesh.MayHedge(i) {
 			l.Hedge()
 		}
 	}
 	n.run((*lane.Lane).Attend)
 	n.settle()
 	n.run((*lane.Lane).EndTurn)
-	n.mesh.EndTurn(n.views...)
+	if n.mesh.EndTurn(n.ran...); n.threaded && !n.condemned {
+		n.detachLanes()
+	}
 	for l := range n.stirred {
 		if l.Unfinished() {
 			return now
@@ -133,7 +121,9 @@ func (n *Node) nextTick() time.Duration {
 	return n.mesh.Health.NextTick(n.calls + n.runs)
 }
 
+// tick waits for every lane, so one that stalls silences the node.
 func (n *Node) tick(now time.Duration) {
+	n.Park()
 	n.planner.UpdateMembers(n.changedMembers)
 	n.changedMembers = nil
 	n.planner.SetConditions(n.catalog.Conditions())
@@ -147,7 +137,11 @@ func (n *Node) tick(now time.Duration) {
 	n.tickTime()
 	n.catalog.Tick()
 	n.locator.Tick()
-	n.run((*lane.Lane).Tick)
+	if n.threaded {
+		n.runHere((*lane.Lane).TickLater)
+	} else {
+		n.run((*lane.Lane).Tick)
+	}
 	n.TickAdmin(now)
 	n.mesh.Tick()
 	n.seekNews(now)

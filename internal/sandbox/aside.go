@@ -85,12 +85,18 @@ func (r *Runner) runAside(inv *function.Invocation, done func(function.Outcome))
 	a.batch = append(a.batch, asideCall{inv: inv, done: done, module: module, image: module.image})
 	a.behind.Add(int64(inv.Aside))
 	if a.expected += inv.Aside; a.expected >= batchTime {
-		r.EndTurn()
+		r.startBatch()
 	}
 }
 
 // EndTurn starts the calls that the turn has set aside.
 func (r *Runner) EndTurn() {
+	r.lanes.Lock()
+	defer r.lanes.Unlock()
+	r.startBatch()
+}
+
+func (r *Runner) startBatch() {
 	batch := r.aside.batch
 	if len(batch) == 0 {
 		return
@@ -126,7 +132,7 @@ func (r *Runner) cameBack(c *asideCall) {
 	}
 	if c.inv.Aside = 0; c.report.outgrown {
 		m.Restarts++
-		r.Run(c.inv, c.done)
+		r.run(c.inv, c.done)
 		return
 	}
 	r.conclude(m, c.inv, c.report, c.took)

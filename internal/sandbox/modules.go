@@ -35,6 +35,8 @@ const keptBeforeMigrations = 3
 
 // SetDeployed tells the Runner each function's versions, oldest first. It loads those in use ahead of their first call, and frees the rest.
 func (r *Runner) SetDeployed(deployments []function.Deployment) {
+	r.lanes.Lock()
+	defer r.lanes.Unlock()
 	current, before := map[string]bool{}, r.deployed
 	r.deployed = map[string]function.Deployment{}
 	clear(r.superseded)
@@ -49,7 +51,7 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 			continue
 		}
 		if current[d.Code.Module] = true; r.modules[d.Code.Module] == nil {
-			r.Load(d.Code.Module, func(error) {}) // the first call will ask again
+			r.load(d.Code.Module, func(error) {}) // the first call will ask again
 		}
 	}
 	maps.DeleteFunc(r.superseded, func(hash string, _ bool) bool { return current[hash] })
@@ -96,6 +98,12 @@ func (r *Runner) use(hash string) *module {
 
 // Load opens the module's image, which it first fetches and builds if the cache lacks it.
 func (r *Runner) Load(hash string, done func(error)) {
+	r.lanes.Lock()
+	defer r.lanes.Unlock()
+	r.load(hash, onceUnlocked(r, done))
+}
+
+func (r *Runner) load(hash string, done func(error)) {
 	if r.use(hash) != nil {
 		r.later(func() { done(nil) })
 		return

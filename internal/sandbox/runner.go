@@ -55,9 +55,10 @@ type LogLine struct {
 	Version uint64
 }
 
-// Runner implements function.Runner. Like the node, it is used only within turns. Lanes may use Loaded, Try and Run at once.
+// Runner implements function.Runner. Like the node, it is used only within turns, but those of the hub and the lanes may use it at once.
 type Runner struct {
-	lanes sync.Mutex // held by those three, but not while a guest runs
+	lanes sync.Mutex // not held while a guest runs, or a caller's callback
+	due   []func()   // such callbacks
 
 	cfg        Config
 	deployed   map[string]function.Deployment
@@ -190,6 +191,15 @@ func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took
 func (r *Runner) Run(inv *function.Invocation, done func(function.Outcome)) {
 	r.lanes.Lock()
 	defer r.lanes.Unlock()
+	r.run(inv, onceUnlocked(r, done))
+}
+
+// onceUnlocked wraps a caller's callback, for use within post.
+func onceUnlocked[T any](r *Runner, done func(T)) func(T) {
+	return func(value T) { r.due = append(r.due, func() { done(value) }) }
+}
+
+func (r *Runner) run(inv *function.Invocation, done func(function.Outcome)) {
 	if inv.Aside > 0 {
 		r.runAside(inv, done)
 		return
@@ -199,7 +209,7 @@ func (r *Runner) Run(inv *function.Invocation, done func(function.Outcome)) {
 		j.dear, j.left = true, dearTime
 	}
 	if r.use(inv.Code.Module) == nil {
-		r.Load(inv.Code.Module, func(error) { r.enqueue(j) }) // so that it holds no memory meanwhile; start deals with a failure
+		r.load(inv.Code.Module, func(error) { r.enqueue(j) }) // so that it holds no memory meanwhile; start deals with a failure
 	} else {
 		r.enqueue(j)
 	}
@@ -233,7 +243,7 @@ func (r *Runner) dispatch() {
 func (r *Runner) start(j *job) {
 	module := r.use(j.inv.Code.Module)
 	if module == nil {
-		r.Load(j.inv.Code.Module, func(err error) {
+		r.load(j.inv.Code.Module, func(err error) {
 			if err != nil {
 				r.finish(j, failed(call.Overloaded, "the function can't be loaded on this node: %v", err).Outcome)
 			} else {
@@ -282,9 +292,19 @@ func (r *Runner) finish(j *job, outcome function.Outcome) {
 func (r *Runner) later(callback func()) { r.background.Go(func() { r.post(callback) }) }
 
 func (r *Runner) post(callback func()) {
-	if r.ctx.Err() == nil {
-		r.cfg.Post(callback)
+	if r.ctx.Err() != nil {
+		return
 	}
+	r.cfg.Post(func() {
+		r.lanes.Lock()
+		callback()
+		due := r.due
+		r.due = nil
+		r.lanes.Unlock()
+		for _, done := range due {
+			done()
+		}
+	})
 }
 
 func (r *Runner) log(inv *function.Invocation, done report) {

@@ -33,6 +33,8 @@ func (r *Runner) method(inv *function.Invocation) *method {
 
 // Usage says what each deployed function has cost, in the order of their names.
 func (r *Runner) Usage() function.Usage {
+	r.lanes.Lock()
+	defer r.lanes.Unlock()
 	var all function.Usage
 	for _, m := range r.modules {
 		if m.loads == 0 && m.current {

@@ -236,7 +236,7 @@ func (l *life) seekSeed(address string) {
 			return
 		}
 		if name := askName(l.ctx, l.cfg, address, l.keys.Identity().Root, joinTimeout); name != "" {
-			l.loop.Do(func() { l.node.MeetSeed(name, address) })
+			l.Do(func(service.Node) { l.node.MeetSeed(name, address) })
 		}
 	}
 }

@@ -51,6 +51,9 @@ type life struct {
 	published    atomic.Pointer[pki.Trust]
 	trustChanged chan struct{}
 
+	waits       waits
+	laneThreads sync.WaitGroup
+
 	turnsEnded atomic.Uint64
 	stuck      atomic.Bool // see watchTurns
 	short      atomic.Bool // of CPU; see followShortage
@@ -92,13 +95,13 @@ func (p *process) newLife() (_ *life, err error) {
 		}
 	}()
 	shares := shareOut(p.cfg.Self)
-	waits := newWaits()
-	l.loop.OnTurn, l.loop.Handles = waits.turned, l.failsOnRecord
+	l.waits = newWaits()
+	l.loop.OnTurn, l.loop.Handles = l.waits.turned, l.failsOnRecord
 	l.uptime.open(p.folder.boot())
 	apiConfig := api.Config{
 		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
 		SpoolDir: p.folder.dir, LoginKeys: p.folder.loginKeys(), TimeByUptime: l.uptime.now,
-		Traces: l.traces, Metrics: waits.all, Usage: func() function.Usage { return l.runner.Usage() },
+		Traces: l.traces, Metrics: l.waits.all, Usage: func() function.Usage { return l.runner.Usage() },
 	}
 	if p.cfg.Self.Kind == member.Edge {
 		apiConfig.DialRegional = l.dialRegional
@@ -108,7 +111,7 @@ func (p *process) newLife() (_ *life, err error) {
 		l.outbound = endpoint.NewSender(l.ctx, apiConfig.Vault, openfiles.Shares().Endpoints, l.loop.Do)
 	}
 	l.api = api.New(apiConfig)
-	if err := l.openStore(shares.store, waits.synced); err != nil {
+	if err := l.openStore(shares.store, l.waits.synced); err != nil {
 		return nil, err
 	}
 	network := transport.Config{
@@ -315,6 +318,7 @@ func (l *life) end(cause error) error {
 	}
 	err := l.besideStore(func() error {
 		l.loop.Wait()
+		l.laneThreads.Wait()
 		l.uptime.close()
 		if l.runner != nil {
 			l.runner.Close()
@@ -355,8 +359,13 @@ func (l *life) Health(node string, up bool) {
 	}
 }
 
-// Do runs f within a turn.
-func (l *life) Do(f func(service.Node)) { l.loop.Do(func() { f(l.node) }) }
+// Do runs f within a turn, while the lanes are parked.
+func (l *life) Do(f func(service.Node)) {
+	l.loop.Do(func() {
+		l.node.Park()
+		f(l.node)
+	})
+}
 
 // Backlog is how long the oldest event has waited for its turn.
 func (l *life) Backlog() time.Duration { return l.loop.Backlog() }

@@ -1,25 +1,36 @@
 package server
 
 import (
+	"time"
+
 	"tagalong/internal/crew"
 	"tagalong/internal/env"
 	"tagalong/internal/function"
+	"tagalong/internal/server/loop"
 	"tagalong/internal/server/store"
 )
 
-// journal/decisions/call-cost/lanes-on-threads.md has the figures behind these.
+// journal/decisions/call-cost/lanes-as-actors.md has the figures behind these.
 const (
 	mostLanes = 4
 	// mebibytesPerLane keeps a small node's shares of memory whole.
 	mebibytesPerLane = 512
-	// leastForked calls and messages take about half a millisecond, which a worker may wait for a core on a busy machine.
-	leastForked = 96
+	// Lanes give up their threads once the node has taken less than calmShare of a core for calmFor.
+	calmShare, calmFor = 0.25, 10 * time.Second
 )
 
-// threads is a node's env.Threads: the loop's crew.
+// threads is a node's env.Threads: a goroutine for each lane.
 type threads struct {
 	*life
-	disks []*store.Lane
+	lanes       []*laneThread
+	wantedUntil time.Duration
+}
+
+type laneThread struct {
+	disk  *store.Lane
+	turns chan func()
+	done  chan struct{}
+	ended func() // of the turn that was last started
 }
 
 // newThreads gives a lane to each core but one, which sockets fill, or nil for one lane.
@@ -28,25 +39,71 @@ func (l *life) newThreads() env.Threads {
 	if lanes <= 1 {
 		return nil
 	}
-	return threads{l, l.store.Lanes(lanes)}
+	t := &threads{life: l}
+	for _, disk := range l.store.Lanes(lanes) {
+		lane := &laneThread{disk: disk, turns: make(chan func(), 1), done: make(chan struct{}, 1)}
+		t.lanes = append(t.lanes, lane)
+		l.laneThreads.Go(func() { t.serve(lane) })
+	}
+	return t
 }
 
-func (t threads) Lanes() int                 { return len(t.disks) }
-func (t threads) Disk(lane int) env.Disk     { return t.disks[lane] }
-func (t threads) Runner(int) function.Runner { return t.runner }
-func (t threads) Pays(events int) bool {
-	return racing && events > 0 || events >= leastForked && t.loop.Crew.Needed(crew.Pressed)
+func (t *threads) Lanes() int                 { return len(t.lanes) }
+func (t *threads) Disk(lane int) env.Disk     { return t.lanes[lane].disk }
+func (t *threads) Runner(int) function.Runner { return t.runner }
+
+func (t *threads) Wanted() bool {
+	now := loop.Now()
+	if racing || t.loop.Crew.Needed(crew.Busy) || now < t.wantedUntil && t.loop.Share() > calmShare {
+		t.wantedUntil = now + calmFor
+	}
+	return now < t.wantedUntil && !t.store.NeedsLanes()
 }
 
-func (t threads) Fork(step func(lane int)) {
-	for _, disk := range t.disks {
-		disk.Detach()
+func (t *threads) Start(i int, turn, ended func()) {
+	lane := t.lanes[i]
+	lane.disk.Detach()
+	lane.ended = ended
+	lane.turns <- turn
+}
+
+// serve has the lane's goroutine also take the hub's next turn, if that is idle. So its frames and answers leave with no wake-up.
+func (t *threads) serve(lane *laneThread) {
+	collect := func() {
+		select {
+		case <-lane.done:
+			lane.attach()
+		default: // Wait came first
+		}
 	}
-	t.loop.Fork(len(t.disks), func(lane int) {
-		step(lane)
-		t.disks[lane].Flush()
-	})
-	for _, disk := range t.disks {
-		disk.Attach()
+	for {
+		select {
+		case turn := <-lane.turns:
+			t.waits.lane.Observe(t.loop.Beside(func() {
+				turn()
+				lane.disk.Flush()
+			}).Seconds())
+			lane.done <- struct{}{}
+			t.loop.DoBriefly(collect)
+		case <-t.ctx.Done():
+			return
+		}
 	}
+}
+
+// Wait takes a turn itself that has yet to begin, since the lane's goroutine may be the caller.
+func (t *threads) Wait(i int) {
+	lane, began := t.lanes[i], loop.Now()
+	select {
+	case turn := <-lane.turns:
+		turn()
+	case <-lane.done:
+	}
+	t.waits.park.Observe((loop.Now() - began).Seconds())
+	lane.attach()
+}
+
+func (l *laneThread) attach() {
+	l.disk.Attach()
+	l.ended()
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tagalong/internal/member"
+	"tagalong/internal/service"
 )
 
 // Only one box may run under a name, and to take the name retires the holder's disk. So a folder lists the disks whose place it may take:
@@ -38,7 +39,7 @@ func (l *life) Claim(holder member.Member, disk uint64, granted func()) {
 		if err := l.claim(holder, disk); err != nil {
 			l.stop(err)
 		} else {
-			l.loop.Do(granted)
+			l.Do(func(service.Node) { granted() })
 		}
 	}()
 }

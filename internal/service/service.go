@@ -232,9 +232,9 @@ type Counters struct {
 	Evictions     uint64 `json:"evictions"`
 	BytesCopied   uint64 `json:"bytes_copied"`
 	Syncs         uint64 `json:"syncs"`
-	Forks         uint64 `json:"forks,omitempty"` // runs of lanes on several threads
-	Frames        uint64 `json:"frames"`          // received
-	Verdicts      uint64 `json:"verdicts"`        // peers found to be down
+	LaneTurns     uint64 `json:"lane_turns,omitempty"` // on threads of their own
+	Frames        uint64 `json:"frames"`               // received
+	Verdicts      uint64 `json:"verdicts"`             // peers found to be down
 	// The longest that a call waited here for a handoff and for a takeover.
 	MoveStall     time.Duration `json:"move_stall_ns"`
 	FailoverStall time.Duration `json:"failover_stall_ns"`

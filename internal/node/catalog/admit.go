@@ -19,7 +19,7 @@ func (k *Catalog) Admit(birth *directory.Request) bool {
 	byDefault := birth.AtDefault && d != nil && !mutant.On("shard takes the entry's word for a level")
 	if byDefault {
 		if notice := k.settings[levelNotices+d.Name]; len(notice) > 0 && !mutant.On("birth ignores a notice") {
-			k.WithdrawNotice(d.Name, notice)
+			k.change(func(k *Catalog) { k.WithdrawNotice(d.Name, notice) })
 			return false
 		}
 	}

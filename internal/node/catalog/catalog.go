@@ -76,6 +76,8 @@ type Catalog struct {
 	// OnBarred is told if the cluster has a version that this release lacks.
 	OnBarred func()
 
+	twinIn *View // nil in the original
+
 	send  Router
 	self  member.Profile
 	seeds []member.Profile

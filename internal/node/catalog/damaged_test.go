@@ -27,7 +27,7 @@ func TestADamagedEntryOfTheRootIsNotTakenAsAbsent(t *testing.T) {
 		joinMethod:   Join{Profile: member.Profile{Name: "e1"}},
 		deployMethod: struct{}{},
 	} {
-		outcome := emptyCopy().RootFunction(nil, nil)(&function.Invocation{Method: method, Argument: toJSON(argument), State: garbage{}})
+		outcome := emptyCopy().runs(&function.Invocation{Method: method, Argument: toJSON(argument), State: garbage{}})
 		if outcome.Err == nil || outcome.Err.Detail != damagedRoot().Err.Detail {
 			t.Errorf("%s gives %+v", method, outcome)
 		}

@@ -37,7 +37,7 @@ func (v *View) LeasedBound(d *function.Deployment) time.Duration {
 	l, now, bound := &v.catalog.lease, v.lane.Now(), v.Bound(d)
 	age := now - l.currentAt
 	if (!l.wasRead || age > renewBoundsAfter) && now >= l.renewAt {
-		v.lane.Outside(v.catalog.renewLease)
+		v.lane.Outside(v.original.renewLease)
 	}
 	if !l.wasRead || age > (bound+boundLease)/8*7 { // a clock may be slow by an eighth
 		return 0

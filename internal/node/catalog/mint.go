@@ -72,7 +72,7 @@ func (k *Catalog) FirstEntry(group state.Group) (first *directory.Entry, at int6
 	case !shaped, !k.Mints() && mutant.On("name is taken as chosen for want of the key"):
 		return nil, 0, nil
 	case !k.Mints():
-		k.seekMintKey()
+		k.change((*Catalog).seekMintKey)
 		return nil, 0, k.lacksMintKey()
 	case !minted.Signed(k.settings[mintKeySetting], group) && !mutant.On("any name passes for minted"):
 		return nil, 0, nil

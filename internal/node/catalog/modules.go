@@ -90,7 +90,7 @@ func (k *Catalog) Loaded(module string) (bool, error) {
 	if !l.running && k.Now() >= l.retryAt {
 		l.running = true
 		k.Runner.Load(module, func(err error) {
-			if l.failed == nil {
+			if k.Park(); l.failed == nil {
 				l.failingSince = k.Now()
 			}
 			if l.running, l.failed = false, err; err != nil {

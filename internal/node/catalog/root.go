@@ -79,17 +79,20 @@ type settingRequest struct {
 	Value []byte
 }
 
-// RootFunction gives the root group's function, for one lane. Viable may give a birth other voters, or put it off.
-func (k *Catalog) RootFunction(disk env.Reader, viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
+// RootFunction gives the root group's function. Viable may give a birth other voters, or put it off.
+func (v *View) RootFunction(viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
 	recent := new(recentNames)
 	return func(inv *function.Invocation) function.Outcome {
-		return k.runRoot(root{inv.State, recent, disk, viable}, inv)
+		return v.catalog.runRoot(root{inv.State, recent, v.lane.Disk, viable}, inv)
 	}
 }
 
 // ShardFunction is RootFunction for the shards.
-func (k *Catalog) ShardFunction(viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
-	return directory.Rules{Admit: func(birth *directory.Request) bool { return viable(birth) && k.Admit(birth) }, Names: k}.Run
+func (v *View) ShardFunction(viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
+	admit := func(birth *directory.Request) bool { return viable(birth) && v.catalog.Admit(birth) }
+	return func(inv *function.Invocation) function.Outcome {
+		return directory.Rules{Admit: admit, Names: v.catalog}.Run(inv)
+	}
 }
 
 func (k *Catalog) runRoot(r root, inv *function.Invocation) function.Outcome {

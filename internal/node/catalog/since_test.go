@@ -72,7 +72,7 @@ type voter struct {
 func emptyCopy() voter {
 	k := &Catalog{Turns: &turn.Turns{Agenda: turn.Agenda{Env: new(env.Env)}}, Links: new(frames.Links), versions: map[string]uint64{}, settings: map[string][]byte{}}
 	k.Authority = plainSeals{}
-	return voter{k, k.RootFunction(nil, nil)}
+	return voter{k, k.NewView(&k.Agenda).RootFunction(nil)}
 }
 
 func TestTheRootsNewsIsTheSameWhateverItsOwnerRemembers(t *testing.T) {

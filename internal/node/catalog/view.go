@@ -6,6 +6,8 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
@@ -44,17 +46,43 @@ type contents interface {
 	Depleted([]state.VoterID) bool
 	Horizon() minted.Horizon
 	Spent(state.Group) bool
+	Thinned([]state.VoterID) bool
+	FirstEntry(state.Group) (*directory.Entry, int64, *call.Error)
 }
 
 // A View is a lane's access to the Catalog. What would change that is done outside the lane, and so are the callbacks.
 type View struct {
 	contents
-	catalog *Catalog
-	lane    *turn.Agenda
+	catalog  *Catalog // or its twin
+	original *Catalog
+	twin     Catalog
+	lane     *turn.Agenda
 }
 
 // NewView makes a lane's view.
-func (k *Catalog) NewView(lane *turn.Agenda) *View { return &View{k, k, lane} }
+func (k *Catalog) NewView(lane *turn.Agenda) *View {
+	return &View{contents: k, catalog: k, original: k, lane: lane}
+}
+
+// Detach has the view go by a shallow copy, which looks to a twin of the mesh. All else in it changes only while lanes are parked.
+func (v *View) Detach(m *mesh.Mesh) {
+	k := &v.twin
+	*k = *v.original
+	k.Turns, k.Links, k.Health, k.Time, k.Guard, k.twinIn = m.Turns, m.Links, m.Health, m.Time, m.Guard, v
+	v.contents, v.catalog = k, k
+}
+
+// Attach ends that.
+func (v *View) Attach() { v.contents, v.catalog = v.original, v.original }
+
+// change is for the methods that a lane may call on a twin.
+func (k *Catalog) change(f func(*Catalog)) {
+	if v := k.twinIn; v != nil {
+		v.lane.Outside(func() { f(v.original) })
+	} else {
+		f(k)
+	}
+}
 
 // Refresh is that of Catalog.
 func (v *View) Refresh(done func(*call.Error)) { v.RefreshWithin(call.DefaultTimeout, done) }
@@ -67,7 +95,7 @@ func (v *View) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 			tell(err)
 		}
 	}
-	v.lane.Outside(func() { v.catalog.RefreshWithin(timeout, done) })
+	v.lane.Outside(func() { v.original.RefreshWithin(timeout, done) })
 }
 
 // Loaded reports whether a module can run, and has it loaded if not. The error is that of the last try.
@@ -75,7 +103,7 @@ func (v *View) Loaded(module string) (loaded bool, err error) {
 	if v.lane.Runner.Loaded(module) {
 		return true, nil
 	}
-	v.lane.Outside(func() { _, _ = v.catalog.Loaded(module) })
+	v.lane.Outside(func() { _, _ = v.original.Loaded(module) })
 	if l := v.catalog.loads[module]; l != nil {
 		err = l.failed
 	}

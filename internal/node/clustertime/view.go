@@ -1,6 +1,11 @@
 package clustertime
 
-import "time"
+import (
+	"time"
+
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/turn"
+)
 
 // opinions are the methods of a Keeper that change nothing.
 type opinions interface {
@@ -30,6 +35,15 @@ func (k *Keeper) NewView() *View {
 	v := &View{opinions: k, keeper: k}
 	v.watchClocks()
 	return v
+}
+
+// Read has the view go by the Keeper, or by a twin of it.
+func (v *View) Read(k *Keeper) { v.opinions, v.keeper = k, k }
+
+// UpdateTwin makes a shallow copy for a detached lane, which is given the other parts' twins.
+func (k *Keeper) UpdateTwin(to *Keeper, t *turn.Turns, links *frames.Links, peers Peers, geography Geography) {
+	*to = *k
+	to.turns, to.links, to.Peers, to.Geography = t, links, peers, geography
 }
 
 // Merge asks what a lane wants to know.

@@ -82,7 +82,7 @@ func TestASliceEndsOnlyAtAStateThatTheGroupHasPassedThrough(t *testing.T) {
 		{"an unpublished config, for a voter", voter, nil, func(r *Replica) { r.Header.Published++ }, false},
 		{"an earlier config, for a site", site, nil, func(r *Replica) { r.Header.Config.Number++ }, true},
 	} {
-		r := &Replica{table: &Table{budget: 8 << 20, View: shared.View{Agenda: &turn.Agenda{Lanes: 1}, Links: links.NewPort()}}}
+		r := &Replica{table: &Table{budget: 8 << 20, View: shared.View{Agenda: &turn.Agenda{Lanes: 1}, Links: links.NewPort(new(turn.Agenda))}}}
 		at := state.Position{Seq: checkpointWrites}
 		r.Header = state.Header{Position: at, Base: at, Bytes: 1 << 20}
 		if c.with != nil {

@@ -56,7 +56,6 @@ func (t *Table) Prefetch(group state.Group, deadline time.Duration, then func())
 		delete(p.waiters, group)
 		p.waiting -= len(waiters)
 		t.Arrive()
-		t.Stir()
 		for _, w := range waiters {
 			w.then()
 		}

@@ -30,11 +30,12 @@ func (s Sender) Mark() turn.Mark { return s.Synced }
 type Inbox struct {
 	// Admit says whether a sender's guarded messages count.
 	Admit func(Sender) bool
-	// Trace may be nil.
-	Trace func(from member.ID, msg wire.Message)
+	// DeliverAll must park the lanes, and have them handle their messages. It comes before any for the hub that isn't express.
+	DeliverAll func()
 
-	ports      []*Port // take the kinds that have no handler here
-	dispatched uint64  // frames
+	heard      func(from member.ID, msg wire.Message) // nil unless the node traces
+	ports      []*Port                                // take the kinds that have no handler here
+	dispatched uint64                                 // frames
 	handlers   [wire.Kinds]func(Sender, wire.Envelope) error
 	bucketed   [wire.Kinds]bool
 	handled    [wire.Kinds]tally
@@ -75,8 +76,8 @@ func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 			err = wire.ErrMalformed
 		}
 		if err == nil && (!kind.Guarded() || in.Admit(from)) {
-			if in.Trace != nil {
-				in.Trace(from.ID, msg)
+			if in.heard != nil {
+				in.heard(from.ID, msg)
 			}
 			f(from, msg)
 		}
@@ -98,15 +99,14 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 		if messages = rest; from.Ahead && !e.Kind.Timeless() {
 			continue
 		}
-		if len(in.ports) > 0 {
-			if in.ports[0].handlers[e.Kind] != nil {
-				for _, p := range in.portsFor(e) {
-					p.stir()
-					p.input = append(p.input, delivery{from, e, frame})
-				}
-				continue
+		if len(in.ports) > 0 && in.ports[0].handlers[e.Kind] != nil {
+			for _, p := range in.portsFor(e) {
+				p.input.Put(delivery{from, e, frame})
 			}
-			if in.ports[0].Overtaken(); slices.ContainsFunc(in.ports, func(p *Port) bool { return p.spoiled == frame }) {
+			continue
+		}
+		if len(in.ports) > 0 && !express(e.Kind) {
+			if in.DeliverAll(); slices.ContainsFunc(in.ports, func(p *Port) bool { return p.spoiled == frame }) {
 				return nil // the port has reported it
 			}
 		}
@@ -115,6 +115,11 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 		}
 	}
 	return nil
+}
+
+// express is true of the frequent messages whose handlers change nothing that a lane reads, except through its twin. They may overtake the lanes' messages.
+func express(kind wire.Kind) bool {
+	return watchful(kind) || kind == wire.Resting || kind == wire.Follow || kind == wire.Callers
 }
 
 // portsFor gives all for a message that is about no one group.

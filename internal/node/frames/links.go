@@ -53,19 +53,20 @@ type Links struct {
 
 	OnCatalog func(peer member.ID, version uint64)
 	OnGap     func(peer member.ID) // a frame has come before an earlier one, which is probably lost
-	Frames    uint64               // received
+	// Trace, unless nil, hears of each message that is handled while the node traces.
+	Trace  func(from member.ID, msg wire.Message)
+	Frames uint64 // received
 
 	turns          *turn.Turns
 	gate           Gate
 	watcher        Watcher
 	firstMark      turn.Mark
-	known          []member.ID
 	queued         []*peer
 	frame, message []byte // scratch
 	coder          wire.Coder
 	tracing        bool
 	loss           lossRate
-	peers          Peers[peer]
+	peers          *Peers[peer]
 }
 
 type peer struct {
@@ -91,13 +92,10 @@ type peer struct {
 // New makes the links of the named node. The caller connects them, and sets their callbacks, before the turn ends.
 func New(t *turn.Turns, name string) *Links {
 	l := &Links{Inbox: new(Inbox), Self: member.IDOf(name), turns: t, firstMark: t.Dirty(), tracing: t.Log.Enabled(context.Background(), LevelTrace)}
-	l.peers.New = func(id member.ID) *peer {
-		l.known = append(l.known, id)
-		return &peer{id: id}
-	}
+	l.peers = NewPeers(func(id member.ID) *peer { return &peer{id: id} })
 	l.peer(l.Self).name = name
 	if l.tracing {
-		l.Trace = func(from member.ID, msg wire.Message) { l.trace("<-", from, msg) }
+		l.heard = l.traceHeard
 	}
 	return l
 }
@@ -105,6 +103,13 @@ func New(t *turn.Turns, name string) *Links {
 // Connect names the two that see every frame.
 func (l *Links) Connect(gate Gate, watcher Watcher) {
 	l.gate, l.watcher, l.Admit = gate, watcher, gate.Admits
+}
+
+// UpdateTwin makes a shallow copy for a detached lane, whose turns it is given.
+func (l *Links) UpdateTwin(to *Links, t *turn.Turns) {
+	peers := l.peers.UpdateTwin(to.peers, t)
+	*to = *l
+	to.turns, to.peers = t, peers
 }
 
 // Close ends the run: it sends what is urgent, and then hears and says no more.
@@ -131,7 +136,7 @@ func (l *Links) Name(id member.ID) string { return l.peers.Peek(id).name }
 func (l *Links) IsRegional(id member.ID) bool { return l.turns.Authority.Regional(l.Name(id)) }
 
 // Known lists all the nodes that are known, in a fixed order. The caller must not change it.
-func (l *Links) Known() []member.ID { return l.known }
+func (l *Links) Known() []member.ID { return l.peers.ids }
 
 // SpokenAt is when a peer was last sent a prompt frame.
 func (l *Links) SpokenAt(id member.ID) time.Duration { return l.peer(id).spokenAt }

@@ -12,12 +12,10 @@ import (
 // A Port is a lane's end of the Links. Messages wait here on their way in and out, and nothing that a lane does with it changes the Links.
 type Port struct {
 	*Inbox
-	// Overtaken must have all lanes' input delivered and their output merged: a later message, which may ask for stored count, is about to be handled outside them.
-	Overtaken func()
 
 	links   *Links
-	lane    int
-	input   []delivery
+	lane    *turn.Agenda
+	input   turn.Mailbox[delivery]
 	spoiled uint64 // the last frame that had a malformed message
 	output  []posting
 	encoded []byte // the output's messages
@@ -38,28 +36,28 @@ type posting struct {
 	by         time.Duration
 }
 
-// NewPort makes the next lane's port. The caller sets Admit and Overtaken.
-func (l *Links) NewPort() *Port {
-	p := &Port{Inbox: new(Inbox), links: l, lane: len(l.ports)}
+// NewPort makes the next lane's port. The caller sets Admit.
+func (l *Links) NewPort(lane *turn.Agenda) *Port {
+	p := &Port{Inbox: new(Inbox), links: l, lane: lane}
+	if p.input.Open(lane); l.tracing {
+		p.heard = func(from member.ID, msg wire.Message) { p.links.traceHeard(from, msg) }
+	}
 	l.ports = append(l.ports, p)
 	return p
 }
 
-func (p *Port) stir() { p.links.turns.StirLane(p.lane) }
-
-// Waiting counts the messages that have come.
-func (p *Port) Waiting() int { return len(p.input) }
+// Read has the port go by the Links, or by a twin of them.
+func (p *Port) Read(l *Links) { p.links = l }
 
 // Deliver handles the messages that have come.
 func (p *Port) Deliver() {
-	p.Trace = p.links.Trace
-	for i := range p.input {
-		if d := &p.input[i]; d.frame != p.spoiled && p.links.malformed(d.from.ID, p.handle(d.from, d.Envelope)) {
+	input := p.input.Take()
+	for i := range input {
+		if d := &input[i]; d.frame != p.spoiled && p.links.malformed(d.from.ID, p.handle(d.from, d.Envelope)) {
 			p.spoiled = d.frame
 		}
 	}
-	clear(p.input)
-	p.input = p.input[:0]
+	clear(input)
 }
 
 // Send sends a message at the end of this turn. A node may send to itself.
@@ -82,7 +80,7 @@ func (p *Port) SendBulk(to member.ID, msg wire.Message) { p.add(posting{to: to, 
 func (p *Port) Ring(to member.ID) { p.rung = append(p.rung, to) }
 
 func (p *Port) add(o posting, msg wire.Message) {
-	p.stir()
+	p.lane.Stir()
 	way := "->"
 	if o.bulk {
 		way = "=>"

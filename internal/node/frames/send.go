@@ -114,7 +114,7 @@ func (l *Links) flush(p *peer) {
 	p.flushAt = 0
 	if p.id == l.Self {
 		p.outbox = nil
-		l.turns.Later(func() { l.dispatch(Sender{ID: l.Self, Run: l.turns.Run}, messages) })
+		l.turns.AtHub(func() { l.dispatch(Sender{ID: l.Self, Run: l.turns.Run}, messages) })
 		return
 	}
 	l.transmit(p, env.Prompt, messages)

@@ -16,3 +16,10 @@ func (l *Links) trace(what string, peer member.ID, msg wire.Message) {
 		l.turns.Log.Log(context.Background(), LevelTrace, what, "peer", l.Name(peer), "message", msg)
 	}
 }
+
+func (l *Links) traceHeard(from member.ID, msg wire.Message) {
+	if l.Trace != nil {
+		l.Trace(from, msg)
+	}
+	l.trace("<-", from, msg)
+}

@@ -67,7 +67,7 @@ func (p *pace) end(took time.Duration) {
 	}
 }
 
-// stretch fits the slice to the sample. However few calls a turn starts, it pays for a fork, frames and a sync, and for all that it refuses.
+// stretch fits the slice to the sample. However few calls a turn starts, it pays for frames and a sync, and for all that it refuses.
 func (p *pace) stretch(congested bool) {
 	switch {
 	case !congested:

@@ -66,7 +66,7 @@ func TestBusyGroupsLeaveRoomForOthersLargeCalls(t *testing.T) {
 }
 
 func TestABusyGroupLeavesRoomInOtherLanes(t *testing.T) {
-	var sums quota.Sums
+	sums := quota.Sums{Totals: quota.Totals{}}
 	busy, quiet := Pool{Limit: 31 << 20}, Pool{Limit: 31 << 20}
 	busy.Share("calls", sums.Share)
 	quiet.Share("calls", sums.Share)

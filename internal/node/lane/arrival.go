@@ -63,7 +63,6 @@ func (l *Lane) takePlace(group call.Group, player string) (intake.Claim, *call.E
 func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 	a, arrived := l.door.newArrival(), l.Now()-req.Waited
 	a.request, a.done = *req, done
-	l.arrived++
 	a.job = intake.Job{Work: a, Source: intake.Client, Group: req.Group, Bytes: waitingCallBytes, Arrived: arrived, Deadline: arrived + req.Timeout}
 	a.job.Player, a.job.Eviction = req.Caller.Player(), req.Eviction
 	if req.Bulk { // it goes behind players' calls, and a queue of its kind is no overload

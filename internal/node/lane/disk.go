@@ -49,7 +49,7 @@ type ownDisk struct {
 func (d *ownDisk) beforeWrite(key []byte) {
 	d.lane.Stir()
 	own, named := d.owns(key)
-	if space := keyspace.Space(key[0]); !own || !named && space != keyspace.Data && space != keyspace.Partial && d.lane.Forked() {
+	if space := keyspace.Space(key[0]); !own || !named && space != keyspace.Data && space != keyspace.Partial && d.lane.Detached() {
 		panic(fmt.Sprintf("lane %d may not write the key %q", d.lane.Lane, key))
 	}
 }

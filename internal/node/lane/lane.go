@@ -3,9 +3,9 @@
 // A call enters in arrival.go. A copy may answer it (package copies); otherwise package route takes it to the group's owner,
 // where package groups runs it and package core commits it.
 //
-// A node has one or more lanes, and each has the groups of some buckets. A lane runs in Deliver, Settle, Tick, Attend and EndTurn,
-// perhaps on a thread beside the others. It then only reads what the node shares, through views, and what it would change
-// waits in them as its output. Between runs the node may call any of its parts.
+// A node has one or more lanes, and each has the groups of some buckets. A lane only reads what the node shares, through views, and what it
+// would change waits in them as its output. A quiet node runs its lanes within its own turns, in Settle, Tick, Attend and EndTurn. A busy one
+// detaches each for one turn at a time, on another thread (detach.go). While a lane is parked, the rest of the node, its hub, may call any of its parts.
 package lane
 
 import (
@@ -86,10 +86,9 @@ type Lane struct {
 	trips      reuse.Stack[trip]
 	rooms      route.Rooms // for approaches
 	nearby     nearby
-	fork       fork
 	runsTold   uint64
-	arrived    int  // clients' calls, since it last settled
 	unfinished bool // calls or chores are left for the next turn
+	detachment
 }
 
 // New opens a lane's groups.
@@ -97,11 +96,14 @@ func New(n Node, limits Limits) *Lane {
 	if n.Lanes > 1 {
 		n.Disk = &ownDisk{ownKeys{n.Disk, n.Agenda}, n.Disk}
 	}
-	l := &Lane{View: n.View, catalog: n.Catalog, where: n.Places, fork: fork{planner: n.Planner}}
+	l := &Lane{View: n.View, catalog: n.Catalog, where: n.Places, detachment: detachment{planner: n.Planner}}
+	l.calls.Open(n.Agenda)
 	l.Router, l.Table = route.New(n.View, n.Part(limits.Routes)), core.NewTable(n.View, limits.ResidentBytes)
 	l.Invoker = &invoke.Invoker{View: n.View, Catalog: n.Catalog, Natives: n.Natives, Indexes: index.New(l.Table.Store, limits.LeastIndexed, limits.IndexBytes)}
 	l.Invoker.Indexes.ShareBudget(n.Share, n.Lanes)
-	l.Table.Prefetcher, limits.Copies.Copies = n.Prefetcher, n.Part(limits.Copies.Copies)
+	if limits.Copies.Copies = n.Part(limits.Copies.Copies); n.Prefetcher != nil {
+		l.Table.Prefetcher = postingPrefetcher{n.Prefetcher, l}
+	}
 	l.Groups = groups.New(l.Table, l.Router, l.Invoker, n.Planner, n.Locator, n.Feeds, limits.WaitingBytes)
 	l.Groups.Repairs.AskStranded = n.Places.Stranded
 	l.Copies = copies.New(l.Router, l.Table.Store, l.Invoker, n.Places, limits.Copies)
@@ -116,7 +118,8 @@ func (l *Lane) Deliver() { l.Links.Deliver() }
 
 // Settle takes all of the lane's input, and runs its deferred work until none is left.
 func (l *Lane) Settle() {
-	l.arrived = 0
+	l.RunPosted()
+	l.takeCalls()
 	l.Deliver()
 	for l.Drain() || !l.Guard.Condemned() && (l.DoChores() || l.Intake.Serve()) || l.Table.Flush() {
 	}
@@ -157,12 +160,18 @@ func (l *Lane) EndTurn() {
 	if l.Table.OverBudget() {
 		l.Table.Evict()
 	}
-	l.Table.Store.Save()
 	l.unfinished = l.Intake.EndTurn()
-	l.unfinished = l.EndSlice() || l.unfinished
-	if l.Lanes > 1 && l.Load() == 0 && l.Intake.Empty() {
+	if l.unfinished = l.EndSlice() || l.unfinished; l.Detached() {
+		return
+	}
+	if l.Table.Store.Save(); l.Lanes > 1 && !l.HasWork() {
 		l.Rest(l.Table.MayHedge())
 	}
+}
+
+// HasWork is for a lane that is parked.
+func (l *Lane) HasWork() bool {
+	return l.unfinished || l.HasMail() || l.Deferred() > 0 || !l.Intake.Empty()
 }
 
 // Unfinished reports whether the lane needs another turn at once.

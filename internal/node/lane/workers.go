@@ -2,6 +2,7 @@ package lane
 
 import (
 	"tagalong/internal/call"
+	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/node/intake"
 )
@@ -20,8 +21,15 @@ func (r chargedRunner) Run(inv *function.Invocation, done func(function.Outcome)
 	if inv.Aside == 0 {
 		r.lane.Intake.ChargeLongRun(&job)
 	}
-	r.Runner.Run(inv, func(outcome function.Outcome) {
-		r.lane.Stir()
-		done(outcome)
-	})
+	r.Runner.Run(inv, func(outcome function.Outcome) { r.lane.Post(func() { done(outcome) }) })
+}
+
+// postingPrefetcher calls back within the lane's turn.
+type postingPrefetcher struct {
+	env.Prefetcher
+	lane *Lane
+}
+
+func (p postingPrefetcher) Prefetch(read func(env.Reader), done func()) {
+	p.Prefetcher.Prefetch(read, func() { p.lane.Post(done) })
 }

@@ -57,7 +57,7 @@ func WithLanes(t *testing.T, lanes int) *Node {
 	n.Planner = placement.NewPlanner(placement.Static, m.Self, mesh.Network{Links: m.Links, Detector: m.Health})
 	m.Health.Geography, m.Time.Geography, m.Health.OnVerdict = n.Planner, n.Planner, func(member.ID, bool) {}
 	m.Guard.Incarnation, m.Guard.ShortcutWrites = 1, func(member.ID) []rollback.UnconfirmedWrite { return nil }
-	n.View.Links.Overtaken = n.run
+	m.Links.DeliverAll = n.run
 	m.Links.Learn("b", "")
 	m.Links.Learn("c", "")
 	n.Turn()
@@ -85,6 +85,7 @@ func (n *Node) Deliver(from string, messages ...wire.Message) {
 
 func (n *Node) run() {
 	for _, v := range n.Views {
+		v.RunPosted()
 		for v.Links.Deliver(); v.Drain() || v.DoChores() || n.Flush(); {
 		}
 	}

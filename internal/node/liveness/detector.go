@@ -41,7 +41,7 @@ type Detector struct {
 	time  *clustertime.Keeper
 	self  member.ID
 	health
-	peers frames.Peers[peer]
+	peers *frames.Peers[peer]
 }
 
 type peer struct {
@@ -56,7 +56,7 @@ type peer struct {
 func New(t *turn.Turns, links *frames.Links, keeper *clustertime.Keeper) *Detector {
 	d := &Detector{turns: t, links: links, time: keeper, self: links.Self}
 	d.ByCause = Tally{map[string]uint64{}, map[string]uint64{}}
-	d.peers.New = func(id member.ID) *peer { return &peer{id: id} }
+	d.peers = frames.NewPeers(func(id member.ID) *peer { return &peer{id: id} })
 	d.startHealth()
 	frames.Handle(d.links.Inbox, d.onGoodbye)
 	return d

@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/clustertime"
+	"tagalong/internal/node/frames"
+	"tagalong/internal/node/turn"
 )
 
 // opinions are the methods of a Detector that change nothing.
@@ -56,6 +59,19 @@ type answerTime struct {
 // NewView makes a lane's view.
 func (d *Detector) NewView() *View { return &View{opinions: d, detector: d} }
 
+// Read has the view go by the Detector, or by a twin of it.
+func (v *View) Read(d *Detector) { v.opinions, v.detector = d, d }
+
+// UpdateTwin makes a shallow copy for a detached lane, which is given the other parts' twins.
+func (d *Detector) UpdateTwin(to *Detector, t *turn.Turns, links *frames.Links, keeper *clustertime.Keeper, geography Geography) {
+	peers, troubled := d.peers.UpdateTwin(to.peers, t), to.troubled[:0]
+	for _, p := range d.troubled {
+		troubled = append(troubled, peers.Peek(p.id))
+	}
+	*to = *d
+	to.turns, to.links, to.time, to.Geography, to.peers, to.troubled = t, links, keeper, geography, peers, troubled
+}
+
 // Merge acts on what a lane has found.
 func (d *Detector) Merge(v *View) {
 	if v.busyFor > 0 {
@@ -94,7 +110,7 @@ func (v *View) Verdicts() uint64 { return v.detector.Verdicts }
 // Neighbours lists this node's, nearest first.
 func (v *View) Neighbours() []member.ID { return v.detector.Geography.Neighbours() }
 
-// Audience lists the nodes that are likeliest to share groups with one, nearest first. It fills a shared cache, so a lane calls it from Outside.
+// Audience lists the nodes that are likeliest to share groups with one, nearest first.
 func (v *View) Audience(of member.ID) []member.ID { return v.detector.Geography.Audience(of) }
 
 // Between is the expected round trip between two nodes.

@@ -62,20 +62,6 @@ func New(m *mesh.Mesh, regionals Map, bytes int64) *Locator {
 	return l
 }
 
-// Owner gives the node of this borough that a group was last seen at, or zero.
-func (l *Locator) Owner(group state.Group) member.ID {
-	var room [placesOfPlayer]member.ID
-	k := groupKey(string(group))
-	found := l.table.places(room[:0], k)
-	if len(found) == 0 && l.table.mayHaveDropped(k) {
-		found = l.table.places(found, playerKey(Player(group)))
-	}
-	if len(found) == 0 || l.Links.Name(found[0]) == "" {
-		return 0
-	}
-	return found[0]
-}
-
 // Player gives the ID of the player that a group is named for, if it is: its name up to any slash.
 func Player(group state.Group) string {
 	player, _, _ := strings.Cut(group.Public().Name, "/")

@@ -5,10 +5,10 @@ import (
 	"tagalong/internal/node/shared"
 )
 
-// NewView makes a lane's view. The caller sets its port's Overtaken.
+// NewView makes a lane's view.
 func (m *Mesh) NewView() shared.View {
 	agenda := m.NewAgenda()
-	v := shared.View{Agenda: agenda, Self: m.Self, Links: m.Links.NewPort(), Health: m.Health.NewView(), Time: m.Time.NewView(), Guard: m.Guard.NewView(agenda)}
+	v := shared.View{Agenda: agenda, Self: m.Self, Links: m.Links.NewPort(agenda), Health: m.Health.NewView(), Time: m.Time.NewView(), Guard: m.Guard.NewView(agenda)}
 	v.Links.Admit = v.Guard.Admits
 	return v
 }

@@ -14,8 +14,8 @@ func TestATwinPlansAsItsPlannerDoesWhileMembersChange(t *testing.T) {
 	w := newWorld(t, city.Far, 24, placement.Follow)
 	p, twin := w.planner(home), new(placement.Twin)
 	for range 5 {
-		got, want := twin.Fork(p).Birth(), p.Birth()
-		if twin.Join(p, w.now); !slices.Equal(got, want) {
+		got, want := twin.Detach(p, w).Birth(), p.Birth()
+		if twin.Attach(p, w.now); !slices.Equal(got, want) {
 			t.Fatalf("the twin chose %v, and the planner %v", got, want)
 		}
 		gone := w.member(want[1])
@@ -29,11 +29,11 @@ func TestTwinsSpendOneBudget(t *testing.T) {
 	handoffs := func(twins []placement.Twin) (count int) {
 		for p := placement.NewPlanner(placement.Follow, home, nil); !p.Spent(now) && count < 1000; {
 			for i := range twins {
-				twins[i].Fork(p).CountHandoff(now)
+				twins[i].Detach(p, nil).CountHandoff(now)
 				count++
 			}
 			for i := range twins {
-				twins[i].Join(p, now)
+				twins[i].Attach(p, now)
 			}
 		}
 		return count

@@ -1,19 +1,16 @@
 // Package quota counts what a node's lanes hold together, so that they can keep to one limit.
 package quota
 
-// A Sum is one lane's view of a total. Between a Fork and a Join it has the other lanes' parts as they were before,
-// so a limit can be passed by what those take in one run. The zero Sum is a lane's alone.
+// A Sum is one lane's view of a total. While the lane is detached it has the other lanes' parts as they were before,
+// so a limit can be passed by what those take in one turn. The zero Sum is a lane's alone.
 type Sum struct {
-	sums        *Sums
-	total       *int
-	own, unseen int
+	total       *int // nil while the lane is detached
+	own, others int
 }
 
 // Add changes this lane's part.
 func (s *Sum) Add(n int) {
-	if s.own += n; s.total == nil || s.sums.forked {
-		s.unseen += n
-	} else {
+	if s.own += n; s.total != nil {
 		*s.total += n
 	}
 }
@@ -24,39 +21,47 @@ func (s *Sum) Own() int { return s.own }
 // Total is that of all lanes.
 func (s *Sum) Total() int {
 	if s.total == nil {
-		return s.own
+		return s.own + s.others
 	}
-	return *s.total + s.unseen
+	return *s.total
 }
 
-// Sums are all of one node's.
+// Totals are one node's, by name.
+type Totals map[string]*int
+
+// Sums are all of one lane's.
 type Sums struct {
-	totals map[string]*int
-	all    []*Sum
-	forked bool
+	Totals Totals
+	all    []share
+}
+
+type share struct {
+	*Sum
+	total   *int
+	counted int // in the total, while the lane is detached
 }
 
 // Share makes a zero Sum part of the total of that name.
 func (ss *Sums) Share(name string, s *Sum) {
-	if ss.totals == nil {
-		ss.totals = map[string]*int{}
+	if ss.Totals[name] == nil {
+		ss.Totals[name] = new(int)
 	}
-	if ss.totals[name] == nil {
-		ss.totals[name] = new(int)
-	}
-	s.sums, s.total, ss.all = ss, ss.totals[name], append(ss.all, s)
+	s.total = ss.Totals[name]
+	ss.all = append(ss.all, share{Sum: s, total: s.total})
 }
 
-// Fork lets each Sum be used on a thread of its own.
-func (ss *Sums) Fork() { ss.forked = true }
+// Detach lets the sums be used on another thread.
+func (ss *Sums) Detach() {
+	for i := range ss.all {
+		s := &ss.all[i]
+		s.Sum.total, s.others, s.counted = nil, *s.total-s.own, s.own
+	}
+}
 
-// Forked reports whether a Fork has yet to be joined.
-func (ss *Sums) Forked() bool { return ss.forked }
-
-// Join ends that.
-func (ss *Sums) Join() {
-	ss.forked = false
+// Attach ends that.
+func (ss *Sums) Attach() {
 	for _, s := range ss.all {
-		*s.total, s.unseen = *s.total+s.unseen, 0
+		s.Sum.total = s.total
+		*s.total += s.own - s.counted
 	}
 }

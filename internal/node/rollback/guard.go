@@ -77,13 +77,13 @@ type Guard struct {
 
 	key, record []byte // scratch
 	coder       wire.Coder
-	peers       frames.Peers[peer]
+	peers       *frames.Peers[peer]
 }
 
 // New reads what earlier runs have stored. The caller sets the callbacks before the turn ends.
 func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard {
 	g := &Guard{turns: t, net: net, self: self, from: t.Synced()}
-	g.peers.New = func(id member.ID) *peer { return &peer{id: id} }
+	g.peers = frames.NewPeers(func(id member.ID) *peer { return &peer{id: id} })
 	inbox.Admit = g.Admits
 	frames.Handle(inbox, g.onIntroduce)
 	frames.Handle(inbox, g.onVouch)

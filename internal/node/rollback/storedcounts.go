@@ -283,7 +283,12 @@ func (g *Guard) heed(from frames.Sender) {
 	}
 }
 
+// testify first waits for the lanes, which may be counting votes under the old pass.
 func (g *Guard) testify(from frames.Sender) {
+	g.turns.Park()
+	for _, v := range g.views {
+		g.Merge(v)
+	}
 	if t := g.current(from); t != nil && t.passRun != from.Run {
 		t.pass, t.passRun = t.pass+1, from.Run
 		g.saveLater(g.peer(from.ID))

@@ -62,6 +62,16 @@ func (g *Guard) NewView(lane *turn.Agenda) *View {
 	return v
 }
 
+// Read has the view go by the Guard, or by a twin of it.
+func (v *View) Read(g *Guard) { v.knowledge, v.guard = g, g }
+
+// UpdateTwin makes a shallow copy for a detached lane, which is given the other parts' twins.
+func (g *Guard) UpdateTwin(to *Guard, t *turn.Turns, net Network) {
+	peers := g.peers.UpdateTwin(to.peers, t)
+	*to = *g
+	to.turns, to.net, to.peers = t, net, peers
+}
+
 // Merge takes on what a lane relies on.
 func (g *Guard) Merge(v *View) {
 	for _, from := range v.witnesses {
@@ -87,7 +97,7 @@ func (g *Guard) Conclude(v *View) {
 		g.heed(from)
 	}
 	if v.unheeded = v.unheeded[:0]; v.surveyed && g.SurveyDue() {
-		if !slices.ContainsFunc(g.views, (*View).SurveyDue) || mutant.On("one lane ends the survey of all") {
+		if !slices.ContainsFunc(g.views, func(each *View) bool { return each.lane.Detached() || each.SurveyDue() }) || mutant.On("one lane ends the survey of all") {
 			g.endSurvey()
 		}
 	}

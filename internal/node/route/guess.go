@@ -53,19 +53,12 @@ func (e *pendingCall) dropGuess() {
 	if !e.onDeadGuess() {
 		return
 	}
-	r, number, guessed := e.router, e.call.Number, e.route.Voters[0]
+	r := e.router
 	if known := r.Route(e.call.Group); known.Known() {
 		e.route = known
-		return
+	} else {
+		e.askAround(r.Health.Audience(e.route.Voters[0]))
 	}
-	r.Outside(func() {
-		around := r.Health.Audience(guessed)
-		r.Later(func() {
-			if e := r.pendingCalls[number]; e != nil {
-				e.askAround(around)
-			}
-		})
-	})
 }
 
 // askAround has the first few of some nodes send the group's route, if they are its voters.

@@ -13,13 +13,11 @@ func (r *Router) nextNumber() {
 	}
 }
 
-// sendAcross leaves a call to its group's lane, which has the voter and the routes. No lane runs while either calls the other.
+// sendAcross leaves a call to its group's lane, which has the voter and the routes.
 func (r *Router) sendAcross(c Call, options Options, done func(*Answer)) {
 	c.Began = cmp.Or(c.Began, r.Links.CatalogVersion())
 	other := (*r.siblings)[c.Group.Bucket().Lane(r.Lanes)]
-	r.Outside(func() {
-		other.Send(&c, options, func(a *Answer) {
-			other.Outside(func() { r.Later(func() { done(a) }) })
-		})
+	r.PostTo(other.Agenda, func() {
+		other.Send(&c, options, func(a *Answer) { other.PostTo(r.Agenda, func() { done(a) }) })
 	})
 }

@@ -15,16 +15,21 @@ type Agenda struct {
 
 	Lane, Lanes int // which of how many
 
-	turns   *Turns
-	reading *reading
-	later   []task
-	outside []task
-	chores  chores
+	turns     *Turns // hub or, while the lane is detached, twin
+	hub, twin *Turns
+	reading   *reading
+	later     []task
+	outside   []task
+	errands   []func() // see AtHub
+	posted    Mailbox[func()]
+	mailboxes []mailbox
+	sums      quota.Sums
+	chores    chores
 	wishes
 	marks
 	cover progress // as it is now. It is the hub's, even while the lane is detached
 
-	own     reading   // while Forked
+	own     reading   // while detached
 	written quota.Sum // bytes of values, in this run
 }
 
@@ -52,7 +57,7 @@ type task struct {
 
 // Merge takes on a lane's wishes, and the work that it has left for outside.
 func (t *Turns) Merge(a *Agenda) {
-	if a.wishes != (wishes{}) || len(a.outside) > 0 {
+	if a.wishes != (wishes{}) || len(a.outside)+len(a.errands) > 0 {
 		t.merge(a)
 	}
 }
@@ -61,6 +66,9 @@ func (t *Turns) merge(a *Agenda) {
 	t.wanted, t.owed, t.wantedAt = t.wanted || a.wanted, t.owed || a.owed, Sooner(t.wantedAt, a.wantedAt)
 	t.gaplessUntil = max(t.gaplessUntil, a.gaplessUntil)
 	t.mergeUrgency(&a.wishes)
+	t.errands = append(t.errands, a.errands...)
+	clear(a.errands)
+	a.errands = a.errands[:0]
 	if a.wishes = (wishes{}); len(a.outside) > 0 {
 		t.later = append(t.later, a.outside...)
 		clear(a.outside)
@@ -68,7 +76,13 @@ func (t *Turns) merge(a *Agenda) {
 	}
 }
 
-// Outside runs f in this turn, while no lane runs, so that it may change what lanes share.
+// AtHub runs f in the hub's turn, perhaps beside lanes. It may change only what they don't read, or read through a twin.
+func (a *Agenda) AtHub(f func()) {
+	a.Stir()
+	a.errands = append(a.errands, f)
+}
+
+// Outside is AtHub, but parks all lanes, so that f may change anything. It is for rare work.
 func (a *Agenda) Outside(f func()) {
 	a.Stir()
 	a.outside = append(a.outside, task{run: f})

@@ -12,7 +12,9 @@ import (
 
 // NewAgenda makes the next lane's agenda, with a way of its own to the disk, the runner and chance.
 func (t *Turns) NewAgenda() *Agenda {
-	a := &Agenda{Env: new(*t.Env), Run: t.Run, Fresh: t.Fresh, Lane: len(t.agendas) - 1, Lanes: t.Lanes, turns: t, reading: t.reading}
+	a := &Agenda{Env: new(*t.Env), Run: t.Run, Fresh: t.Fresh, Lane: len(t.agendas) - 1, Lanes: t.Lanes, turns: t, hub: t, reading: t.reading}
+	a.sums.Totals = t.sums.Totals
+	a.posted.Open(a)
 	t.agendas, a.cover = append(t.agendas, a), t.cover
 	t.catchUp(a)
 	if a.Share("bytes written", &a.written); a.Lanes > 1 {
@@ -34,7 +36,7 @@ func (a *Agenda) Part(amount int) int { return (amount + a.Lanes - 1) / a.Lanes 
 
 // Slice is a lane's part of some of a turn's time: all of it on a thread of its own.
 func (a *Agenda) Slice(whole time.Duration) time.Duration {
-	if a.Forked() {
+	if a.detached {
 		return whole
 	}
 	return whole / time.Duration(max(a.turns.BusyLanes, 1))
@@ -43,29 +45,58 @@ func (a *Agenda) Slice(whole time.Duration) time.Duration {
 // WholeDisk has every lane's keys. It is for the start of a run.
 func (a *Agenda) WholeDisk() env.Reader { return a.turns.Disk }
 
-// Forked reports whether other lanes may be running too.
-func (a *Agenda) Forked() bool { return a.turns.sums.Forked() }
-
-// Fork runs a step of each lane at once. Meanwhile each reads the clock for itself, and the shared parts' time stands still.
-func (t *Turns) Fork(step func(lane int)) {
-	t.Forks++
-	t.StirLanes()
-	t.Arrive()
-	t.Now()
-	lanes := t.agendas[1:]
-	for _, a := range lanes {
-		a.own, a.reading = *t.reading, &a.own
+// Detach comes before a lane's turn beside the hub's. The lane then reads the clock for itself, and goes by a shallow copy of t, which this gives.
+func (t *Turns) Detach(a *Agenda) *Turns {
+	t.Detachments++
+	a.detachMarks()
+	a.sums.Detach()
+	a.Rest(false)
+	for _, m := range a.mailboxes {
+		m.handOver()
 	}
-	t.sums.Fork()
-	t.Threads.Fork(step)
-	t.sums.Join()
-	for _, a := range lanes {
-		a.reading = t.reading
+	if a.twin == nil {
+		a.twin = new(Turns)
 	}
-	t.Arrive()
+	*a.twin = *t
+	a.turns, a.reading, a.twin.reading = a.twin, &a.own, &a.own
+	a.Arrive()
+	return a.twin
 }
 
-// Siblings adds one lane's part to the list of all lanes' parts of its type, in their order. No part may use another while Forked.
+// Attach comes first at its return.
+func (t *Turns) Attach(a *Agenda) {
+	a.turns, a.reading = t, t.reading
+	a.sums.Attach()
+	a.attachMarks()
+}
+
+// Park waits for the detached lanes. The hub may then use any lane, and change all that they read, until its turn ends.
+func (t *Turns) Park() {
+	if t.hub != t {
+		panic("only the hub parks lanes")
+	}
+	t.Parks++
+	for _, a := range t.agendas {
+		if a.detached {
+			t.Threads.Wait(a.Lane)
+		}
+	}
+}
+
+// Drain runs what has been left for the hub, and reports whether there was any.
+func (t *Turns) Drain() bool {
+	some := len(t.errands) > 0
+	for i := 0; i < len(t.errands); i++ {
+		t.errands[i]()
+	}
+	clear(t.errands)
+	if t.errands = t.errands[:0]; len(t.later) > 0 {
+		t.Park()
+	}
+	return t.Agenda.Drain() || some
+}
+
+// Siblings adds one lane's part to the list of all lanes' parts of its type, in their order. No part may use another while either is detached.
 func Siblings[T any](a *Agenda, part T) *[]T {
 	all, _ := a.turns.siblings[reflect.TypeFor[T]()].(*[]T)
 	if all == nil {
@@ -76,5 +107,5 @@ func Siblings[T any](a *Agenda, part T) *[]T {
 	return all
 }
 
-// Share is that of the node's quota.Sums.
-func (a *Agenda) Share(name string, s *quota.Sum) { a.turns.sums.Share(name, s) }
+// Share is that of the lane's quota.Sums.
+func (a *Agenda) Share(name string, s *quota.Sum) { a.sums.Share(name, s) }

@@ -32,23 +32,23 @@ type waiter struct {
 	run  func()
 }
 
-// Detach comes before a lane's turn beside the hub's. All that the lane has changed must be on its way to the disk.
-func (t *Turns) Detach(a *Agenda) {
+// detachMarks needs all that the lane has changed to be on its way to the disk.
+func (a *Agenda) detachMarks() {
 	if a.OnDetach != nil {
 		a.OnDetach()
 	}
 	a.detached = true
 }
 
-// Attach comes first at its return. The next sync covers the turn.
-func (t *Turns) Attach(a *Agenda) {
+// attachMarks has the next sync cover the turn.
+func (a *Agenda) attachMarks() {
 	a.cover.next, a.detached = a.Unsynced(), false
-	if t.catchUp(a); a.hurried <= a.issued {
+	if a.hub.catchUp(a); a.hurried <= a.issued {
 		a.wanted, a.wantedAt = false, 0
 	}
 }
 
-// Detached reports whether the lane is in such a turn.
+// Detached reports whether the lane is in a turn of its own.
 func (a *Agenda) Detached() bool { return a.detached }
 
 // outOfLeeway reports whether the next sync is the last that the lane may have named, and can't cover its turn yet.

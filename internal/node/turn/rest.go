@@ -21,11 +21,9 @@ func (a *Agenda) Rest(mayHedge bool) {
 // MayHedge reports whether a lane had calls waiting for other nodes when it last came to rest.
 func (t *Turns) MayHedge(lane int) bool { return t.hedging>>lane&1 != 0 }
 
-// StirLane changes nothing in a fork, where none rests.
+// StirLane is for the hub. A lane that is detached is stirred for its next turn.
 func (t *Turns) StirLane(lane int) {
-	if t.Rests(lane) {
-		t.resting &^= 1 << lane
-	}
+	t.resting &^= 1 << lane
 }
 
 // StirLanes stirs all.

@@ -19,8 +19,8 @@ const LazyDelay = 4 * Tick
 
 // Turns is one run of a node.
 type Turns struct {
-	Agenda       // of all but the lanes
-	Syncs, Forks uint64
+	Agenda                    // of all but the lanes
+	Syncs, Detachments, Parks uint64
 	// SyncTime is about the median of the last few dozen syncs.
 	SyncTime time.Duration
 	// Pace is how long a frame may lie unread at a busy node, so that it shares a turn with others.
@@ -36,7 +36,6 @@ type Turns struct {
 
 	slowDisk         slowDisk
 	agendas          []*Agenda
-	sums             quota.Sums
 	resting, hedging uint64 // a bit for each lane
 	siblings         map[reflect.Type]any
 	bytes            struct{ issued, synced int } // of those written
@@ -59,7 +58,7 @@ func New(e env.Env) *Turns {
 	if t.siblings = map[reflect.Type]any{}; e.Threads != nil {
 		t.Lanes = e.Threads.Lanes()
 	}
-	t.turns, t.agendas, t.wanted = t, []*Agenda{&t.Agenda}, true
+	t.turns, t.hub, t.agendas, t.wanted, t.sums.Totals = t, t, []*Agenda{&t.Agenda}, true, quota.Totals{}
 	e.Disk.Scan(keyspace.Run.Start(), keyspace.Run.End(), func(_, value []byte) bool {
 		t.issued, t.Fresh = max(t.issued, Mark(binary.BigEndian.Uint64(value))), false
 		return true

@@ -150,12 +150,17 @@ func (l *Loop) Wake() {
 	}
 }
 
-// Fork is that of the Crew, for a turn. A step's panic counts as the turn's.
-func (l *Loop) Fork(steps int, step func(int)) {
-	l.Crew.Fork(steps, func(i int) {
-		defer l.crashOnPanic()
-		step(i)
-	})
+// DoBriefly is Do for a caller that has work of its own after one turn.
+func (l *Loop) DoBriefly(event func()) {
+	l.mu.Lock()
+	l.enqueue(event)
+	l.runUnlessBusy(0)
+}
+
+// Beside runs work that a turn has handed to this goroutine. Its time counts towards the loop's load, and its panic as a turn's.
+func (l *Loop) Beside(work func()) (took time.Duration) {
+	defer l.crashOnPanic()
+	return l.Crew.Count(work)
 }
 
 // Busy gives a receiver word every 50 ms or so, while the loop is busy.

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"tagalong/internal/env"
 	"tagalong/internal/server/loop"
 )
 
@@ -102,7 +103,7 @@ func (n *Network) noteWidth(l *link, a attempt) {
 // Narrow lists the peers whose paths drop full-size packets, of those that this node has dialed.
 func (n *Network) Narrow() (names []string) {
 	for name, p := range n.peers {
-		if slices.ContainsFunc(p.links[:], func(l link) bool { return l.narrowDials > 1 }) {
+		if max(p.links[env.Prompt].narrowDials, p.links[env.Bulk].narrowDials) > 1 {
 			names = append(names, name)
 		}
 	}

@@ -60,7 +60,7 @@ type Config struct {
 	Log        *slog.Logger
 }
 
-// Network is an env.Network. Only Accept, Traffic and Close may be used outside a turn.
+// Network is an env.Network. Only Accept, Traffic, Close and what lanes ask may be used outside the hub's turns.
 type Network struct {
 	cfg         Config
 	ctx         context.Context
@@ -78,7 +78,7 @@ type Network struct {
 	refusals    complaints // apart, since only those say why a peer that is up can't be dialled
 	nonce       string     // marks this network's own roll calls
 
-	peersMu sync.Mutex // lets Traffic read peers, which only turns change
+	peersMu sync.RWMutex // lets others read peers, which only turns change
 	peers   map[string]*peer
 	conns   map[*conn]struct{}
 	dirty   []*link
@@ -91,7 +91,7 @@ type peer struct {
 	cutTo, cutFrom *byte
 	links          [priorities]link
 	down           bool
-	regional       bool // by the certificate that its last frame came under
+	regional       atomic.Bool // by the certificate that its last frame came under
 	downAt         time.Duration
 	failedDials    int // in a row, while it was connected
 	redialDue      bool
@@ -108,6 +108,10 @@ type link struct {
 	trailing int64  // bytes of the small frames since the last large one
 	dialing  bool
 	redialAt time.Duration
+
+	// These two show out and conn to lanes.
+	outBytes atomic.Int64
+	chosen   atomic.Pointer[conn]
 
 	narrowDials int // in a row, that only small segments got through
 }
@@ -145,7 +149,17 @@ func (n *Network) Close() { n.cancel() }
 func (n *Network) Learn(name, address string) { n.peer(name).address = address }
 
 // Regional reports whether a peer's frames come under a regional's certificate.
-func (n *Network) Regional(name string) bool { return n.peers[name] != nil && n.peers[name].regional }
+func (n *Network) Regional(name string) bool {
+	p := n.known(name)
+	return p != nil && p.regional.Load()
+}
+
+// known is peer for any goroutine, and may give nil.
+func (n *Network) known(name string) *peer {
+	n.peersMu.RLock()
+	defer n.peersMu.RUnlock()
+	return n.peers[name]
+}
 
 // Send queues a frame for the end of the turn.
 func (n *Network) Send(name string, priority env.Priority, frame []byte) {
@@ -168,7 +182,7 @@ func (n *Network) Send(name string, priority env.Priority, frame []byte) {
 	if len(l.out) == 0 {
 		n.dirty = append(n.dirty, l)
 	}
-	l.out = append(h.append(l.out), frame...)
+	l.setOut(append(h.append(l.out), frame...))
 	if l.trailing += int64(headerBytes + len(frame)); len(frame) >= keptBufferBytes {
 		l.trailing = 0
 	}
@@ -179,20 +193,30 @@ func (n *Network) Send(name string, priority env.Priority, frame []byte) {
 // hasRoom gives a link half its priority's budget at most, and a small share even when stopped peers hold all of it.
 // One frame may pass that. Large frames mustn't cost the small ones behind them their room: they carry votes, beats and refusals.
 func (n *Network) hasRoom(l *link, behind, bytes int) bool {
-	waiting := int64(len(l.out) + behind)
-	if l.conn != nil {
-		waiting += int64(l.conn.handed.Len()) + l.conn.socket.Waiting()
+	waiting := l.outBytes.Load() + int64(behind)
+	if c := l.chosen.Load(); c != nil {
+		waiting += int64(c.handed.Len()) + c.socket.Waiting()
 	}
-	fits := func(waiting, unsent int64) bool {
-		return waiting < keptBufferBytes || waiting < n.cfg.QueueBytes/2 && unsent < n.cfg.QueueBytes
+	fits := func(ahead int64) bool {
+		return waiting-ahead < keptBufferBytes || waiting-ahead < n.cfg.QueueBytes/2 && n.unsent[l.priority].Load()+int64(behind)-ahead < n.cfg.QueueBytes
 	}
-	unsent, ahead := n.unsent[l.priority].Load()+int64(behind), max(0, waiting-l.trailing)
-	return fits(waiting, unsent) || bytes < keptBufferBytes && fits(waiting-ahead, unsent-ahead)
+	return fits(0) || bytes < keptBufferBytes && fits(max(0, waiting-l.trailing))
 }
 
 // HasRoom reports whether a large Prompt frame to a peer would be queued now, behind so many bytes that it has yet to be given.
 func (n *Network) HasRoom(name string, behind int) bool {
-	return n.peers[name] == nil || n.hasRoom(&n.peers[name].links[env.Prompt], behind, env.MaxFrameBytes)
+	p := n.known(name)
+	return p == nil || n.hasRoom(&p.links[env.Prompt], behind, env.MaxFrameBytes)
+}
+
+func (l *link) setOut(frames []byte) {
+	l.out = frames
+	l.outBytes.Store(int64(len(frames)))
+}
+
+func (l *link) setConn(c *conn) {
+	l.conn = c
+	l.chosen.Store(c)
 }
 
 // EndTurn sends the turn's frames.
@@ -224,7 +248,7 @@ func (n *Network) startDial(l *link) {
 
 func (n *Network) empty(l *link) {
 	n.unsent[l.priority].Add(-int64(len(l.out)))
-	l.out = reuse(l.out)
+	l.setOut(reuse(l.out))
 }
 
 func reuse(buffer []byte) []byte {
@@ -239,7 +263,7 @@ func (n *Network) peer(name string) *peer {
 	if p == nil {
 		p = &peer{name: name, cutTo: n.switchboard.cell(n.cfg.Name, name), cutFrom: n.switchboard.cell(name, n.cfg.Name)}
 		for priority := range p.links {
-			p.links[priority] = link{peer: p, priority: env.Priority(priority)}
+			p.links[priority].peer, p.links[priority].priority = p, env.Priority(priority)
 		}
 		n.peersMu.Lock()
 		n.peers[name] = p
@@ -265,7 +289,8 @@ func (n *Network) adopt(c *conn) {
 }
 
 func (n *Network) choose(c *conn) {
-	c.link.conn, c.link.chosenAt = c, loop.Now()
+	c.link.setConn(c)
+	c.link.chosenAt = loop.Now()
 	n.dirty = append(n.dirty, c.link)
 }
 
@@ -278,7 +303,7 @@ func (n *Network) drop(c *conn) {
 func (n *Network) remove(c *conn) {
 	delete(n.conns, c)
 	if c.link.conn == c {
-		c.link.conn = nil
+		c.link.setConn(nil)
 	}
 }
 

@@ -190,7 +190,7 @@ func (d *delivery) run() {
 			n.reconsider(c)
 		}
 		from.received.Add(uint64(headerBytes + len(frame)))
-		from.regional = c.holder.Kind == member.Regional
+		from.regional.Store(c.holder.Kind == member.Regional)
 		n.cfg.Receive(from.name, frame)
 	}
 }

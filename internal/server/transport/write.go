@@ -13,7 +13,7 @@ func (n *Network) write(l *link) {
 		if c.handed.Join(l.out) {
 			n.handing = append(n.handing, c)
 		}
-		l.out = reuse(l.out)
+		l.setOut(reuse(l.out))
 		return
 	}
 	// A failed write closes the socket, and a reader that the loop polls never hears of that.

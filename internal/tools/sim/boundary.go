@@ -14,36 +14,36 @@ const watchedEvery = 7
 
 // notShared are the types and fields that a lane may change, though the shared parts lead to them.
 var notShared = map[string]bool{
-	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true, "node.Node.views": true, "node.Node.ran": true, "rollback.Guard.views": true, "quota.Sums.all": true,
+	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true, "node.Node.views": true, "node.Node.ran": true, "rollback.Guard.views": true, "quota.Sums.all": true, "catalog.View": true,
 	"env.Env": true,
 }
 
-// sharedOnlyInForks may be changed by a lane that runs alone.
-var sharedOnlyInForks = regexp.MustCompile(`^(placement\.|turn\.reading\.|quota\.|turn\.Turns\.(Agenda|resting|hedging)$|turn\.Agenda\.written$)`)
+// sharedUnlessDetached may be changed by a lane that runs alone.
+var sharedUnlessDetached = regexp.MustCompile(`^(placement\.|turn\.reading\.|quota\.|turn\.Turns\.(Agenda|resting|hedging)$|turn\.Agenda\.written$)`)
 
 // watchLane fails the run if a node's shared state changes while its lane runs. A look costs as much as hundreds of runs, so it takes only some.
 func (m *Machine) watchLane(n *node.Node) {
 	const every = 211 // a prime, so that each run of each lane is seen
 	var shared []any
 	runs := 0
-	shared = n.WatchLane(func(forked bool, run func()) {
+	shared = n.WatchLane(func(detached bool, run func()) {
 		if runs++; runs%every != 0 {
 			run()
 			return
 		}
 		m.Stats["lane runs watched"]++
-		if field := ChangedBy(run, forked, shared...); field != "" {
+		if field := ChangedBy(run, detached, shared...); field != "" {
 			m.Failf("%s: %s changed while the lane ran", m.Name, field)
 		}
 	})
 }
 
 // ChangedBy names a field that run changes among all that some values lead to, or gives "".
-func ChangedBy(run func(), forked bool, values ...any) (changed string) {
+func ChangedBy(run func(), detached bool, values ...any) (changed string) {
 	before := fingerprintOf(values)
 	run()
 	for field, sum := range fingerprintOf(values) {
-		if sum != before[field] && (forked || !sharedOnlyInForks.MatchString(field)) {
+		if sum != before[field] && (detached || !sharedUnlessDetached.MatchString(field)) {
 			changed = max(changed, field)
 		}
 	}

@@ -129,7 +129,7 @@ func (c *Client) moveTo(entry *Machine) {
 	if p := entry.Process; p != nil && c.Chance(0.5) {
 		g := Pick(c.Rand, c.Groups...)
 		token := c.Tokens[g]
-		p.Post(func() { p.Node.Approach(g.Group, token, call.Caller{}) })
+		p.postExpress(func() { p.Node.Approach(g.Group, token, call.Caller{}) })
 	}
 }
 
@@ -324,7 +324,7 @@ func (w *World) Send(entry *Machine, req call.Request, then func(call.Reply)) {
 			finish(silence)
 			return
 		}
-		p.Post(func() {
+		p.postExpress(func() {
 			p.Node.Call(req, func(reply call.Reply) {
 				if answered {
 					w.Failf("%s answered %s of %s twice", entry.Name, req.Method, req.Group)

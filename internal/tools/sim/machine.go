@@ -63,7 +63,7 @@ type Process struct {
 	working, inLine, waited bool          // on its cpu, and for it
 	dueAt                   time.Duration // of the turn that has its cpu or waits for it, or else of the last
 	framesPaid              int64
-	inTurn                  bool
+	inTurn, asked           bool
 	turnDue                 bool // a turn is on the agenda
 	wakeAt                  time.Duration
 	pauses                  int
@@ -188,8 +188,17 @@ func (m *Machine) StallDisk() (free func()) {
 
 func (p *Process) alive() bool { return p.Process == p }
 
-// Post hands the node an event in its next turn.
+// Post hands the node an event in its next turn, while its lanes are parked.
 func (p *Process) Post(event func()) {
+	p.postExpress(func() {
+		if p.Node.Park(); p.alive() {
+			event()
+		}
+	})
+}
+
+// postExpress is Post for an event that lanes may run beside.
+func (p *Process) postExpress(event func()) {
 	if p.alive() {
 		p.inbox = append(p.inbox, event)
 		p.scheduleTurn()
@@ -273,7 +282,7 @@ func (p *Process) finishSync(mark int, done func()) {
 	default:
 		p.SyncTo(mark)
 		p.noteDurable(mark)
-		p.Post(func() {
+		p.postExpress(func() {
 			p.syncing = false
 			p.Tracef(p.Name, "synced")
 			done()
@@ -289,9 +298,9 @@ func (p *Process) mustBeInTurn() {
 
 // Ask uses a running node at once, between its turns, for what only reads its knowledge.
 func Ask[T any](p *Process, question func(*node.Node) T) T {
-	was := p.inTurn
-	p.inTurn = true
-	defer func() { p.inTurn = was }()
+	inTurn, asked := p.inTurn, p.asked
+	p.inTurn, p.asked = true, true
+	defer func() { p.inTurn, p.asked = inTurn, asked }()
 	return question(p.Node)
 }
 

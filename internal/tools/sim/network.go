@@ -135,7 +135,7 @@ func (p *Process) Send(peer string, priority env.Priority, frame []byte) {
 			w.passCuts(p.Machine, to, content, func() {
 				if r := to.Process; r != nil && (reached == nil || reached == r) {
 					reached = r
-					r.Post(func() {
+					r.postExpress(func() {
 						r.known[p.Name] = true
 						r.noteVersion(p.Name, version.Cluster(frame[0]))
 						r.Node.Receive(p.Name, frame)

@@ -44,9 +44,7 @@ const (
 )
 
 // Run plays one seed. If trace isn't nil, it gets a line for all that happens.
-func Run(seed uint64, trace io.Writer) Result { return RunOn(seed, trace, false) }
-
-func RunOn(seed uint64, trace io.Writer, goroutines bool) Result {
+func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := DrawPlan(rng)
 	switch {
@@ -71,7 +69,7 @@ func RunOn(seed uint64, trace io.Writer, goroutines bool) Result {
 	}
 	p.Lanes = LanesOf(seed)
 	w := NewWorld(p, rng, trace)
-	w.OnGoroutines, w.watchesLanes = goroutines, seed%watchedEvery == 0 && !goroutines
+	w.watchesLanes = seed%watchedEvery == 0
 	w.Tracef("world", "plan: %+v", w.Plan)
 	failure := w.Try(func() {
 		if w.Found(); seed >= ClocksFrom {

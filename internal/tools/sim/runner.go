@@ -25,7 +25,7 @@ func (r *runner) Loaded(module string) bool { return r.loaded[module] }
 func (r *runner) Load(module string, done func(error)) {
 	r.mustBeInTurn()
 	r.After(Between(r.Rand, time.Millisecond, r.LoadTime), func() {
-		r.Post(func() {
+		r.postExpress(func() {
 			if r.CantLoad {
 				done(errors.New("no space left on device"))
 				return
@@ -41,12 +41,8 @@ func (r *runner) Load(module string, done func(error)) {
 }
 
 func (r *runner) Try(inv *function.Invocation) (function.Outcome, bool) {
-	return r.try(inv, r.Chance(r.SlowCalls))
-}
-
-func (r *runner) try(inv *function.Invocation, slow bool) (function.Outcome, bool) {
 	r.mustBeInTurn()
-	if slow {
+	if r.Chance(r.SlowCalls) {
 		if inv.MayStepAside && inv.Seed%2 == 0 {
 			inv.Aside = r.SlowTime
 		}
@@ -62,7 +58,7 @@ func (r *runner) Run(inv *function.Invocation, done func(function.Outcome)) {
 	r.After(Between(r.Rand, r.SlowTime/8, r.SlowTime), func() {
 		if r.alive() {
 			outcome := r.run(inv)
-			r.Post(func() { done(outcome) })
+			r.postExpress(func() { done(outcome) })
 		}
 	})
 }

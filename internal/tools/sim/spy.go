@@ -25,8 +25,6 @@ func (s spy) WithAttrs([]slog.Attr) slog.Handler     { return s }
 func (s spy) WithGroup(string) slog.Handler          { return s }
 
 func (s spy) Handle(_ context.Context, record slog.Record) error {
-	s.forkMu.Lock()
-	defer s.forkMu.Unlock()
 	var peer string
 	var message wire.Message
 	if record.Level == frames.LevelTrace {
@@ -41,8 +39,6 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 			Overhear(message)
 		}
 		s.work(messageCost)
-		s.diskMu.Lock()
-		defer s.diskMu.Unlock()
 		s.noteMessage(record.Message, peer, message)
 	}
 	if record.Message == core.DroppedAsDamaged && !s.OldDisk && !s.Spoilt {

@@ -13,7 +13,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"tagalong/internal/member"
@@ -26,10 +25,7 @@ var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // World is a cluster and all around it.
 type World struct {
-	watchesLanes bool       // see boundary.go
-	OnGoroutines bool       // forked lanes really run at once
-	forkMu       sync.Mutex // for what they then do to the world
-	diskMu       sync.Mutex // and to a disk. It is taken second
+	watchesLanes bool // see boundary.go
 
 	Plan
 	Rand        *rand.Rand

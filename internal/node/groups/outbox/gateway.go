@@ -94,13 +94,16 @@ func (o *Outbox) runErrand(shard *core.Replica, e *route.Errand, answer func(*ro
 			return
 		}
 		to := o.Catalog.Endpoints().Endpoints[e.Endpoint]
-		o.Outside(func() {
-			o.Outbound.Send(to.Sealed, wire.Encode(&e.Request), func(response []byte) {
-				if response == nil {
-					answer(tooMany(e))
-				} else {
-					answer(&route.Answer{Result: response})
-				}
+		request := wire.Encode(&e.Request)
+		o.AtHub(func() {
+			o.Outbound.Send(to.Sealed, request, func(response []byte) {
+				o.Post(func() {
+					if response == nil {
+						answer(tooMany(e))
+					} else {
+						answer(&route.Answer{Result: response})
+					}
+				})
 			})
 		})
 	})

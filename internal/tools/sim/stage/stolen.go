@@ -18,7 +18,8 @@ func Overhear(m *sim.Machine, hear func(from member.ID, msg wire.Message)) {
 	links := m.Process.Node.Links()
 	trace := links.Trace
 	links.Trace = func(from member.ID, msg wire.Message) {
-		hear(from, msg)
-		trace(from, msg)
+		if hear(from, msg); trace != nil {
+			trace(from, msg)
+		}
 	}
 }
