@@ -52,12 +52,13 @@ func (t *threads) Lanes() int                 { return len(t.lanes) }
 func (t *threads) Disk(lane int) env.Disk     { return t.lanes[lane].disk }
 func (t *threads) Runner(int) function.Runner { return t.runner }
 
+// Wanted is false while other work has the machine's cores, since hand-overs would only add to their queue.
 func (t *threads) Wanted() bool {
-	now := loop.Now()
-	if racing || t.loop.Crew.Needed(crew.Busy) || now < t.wantedUntil && t.loop.Share() > calmShare {
+	now, c := loop.Now(), &t.loop.Crew
+	if c.Needed(crew.Busy) || now < t.wantedUntil && t.loop.Share() > calmShare {
 		t.wantedUntil = now + calmFor
 	}
-	return now < t.wantedUntil && !t.store.NeedsLanes()
+	return (racing || now < t.wantedUntil && c.Needed(crew.Calm)) && !t.store.NeedsLanes()
 }
 
 func (t *threads) Start(i int, turn, ended func()) {
