@@ -53,7 +53,7 @@ func (r *rig) counters(ctx context.Context, s shape) (*counters, error) {
 	if c := r.made[s]; c != nil {
 		return c, nil
 	}
-	c := newCounters(fmt.Sprintf("s%d-", len(r.made)), s)
+	c := newCounters(fmt.Sprintf("%ss%d-", r.prefix, len(r.made)), s)
 	r.made[s] = c
 	padding := []byte(`{"key":"padding","value":"` + strings.Repeat("x", s.padding) + `"}`)
 	return c, r.each(ctx, len(c.tallies), func(send caller, i int) error {

@@ -25,6 +25,7 @@ type rig struct {
 	entries    []local.Node // the edges, or the regionals if there are none
 	admin      *client.Admin
 	made       map[shape]*counters
+	prefix     string // of their names
 	failure    string // of a call in the present case
 }
 
@@ -57,6 +58,13 @@ func startRig(ctx context.Context, s suite, o Options, cores cores) (_ *rig, err
 		return nil, errors.Join(err, r.close())
 	}
 	return r, nil
+}
+
+// at gives a rig whose calls enter at one node, and whose groups are born there.
+func (r *rig) at(entry local.Node) *rig {
+	own := *r
+	own.entries, own.made, own.prefix = []local.Node{entry}, map[shape]*counters{}, entry.Name+"-"
+	return &own
 }
 
 func (r *rig) confineNodes() (err error) {

@@ -36,6 +36,7 @@ func suites() []suite {
 			{"uniform", socket.on(many)}, {"skewed", load{via: overSocket, skewed: true}.on(many)}, {"hot", socket.on(one)},
 			{"own-sockets", load{via: overOwnSockets}.on(many)}, {"go", inGo.on((*studio).peak)}, {"go-hot", inGo.on((*studio).hot)},
 		}},
+		{name: "crowd", edges: 3, dedicated: true, cases: []benchCase{{"neighbours", amongNeighbours}}},
 		excessSuite(),
 		{name: "size", cases: []benchCase{
 			{"100B", socket.on(sized(100))}, {"8KB", socket.on(sized(8_000))}, {"1MB", socket.on(sized(1_000_000))},
