@@ -175,7 +175,7 @@ func (a *Admin) Functions(ctx context.Context) ([]Deployment, error) {
 	return list.Functions, err
 }
 
-// Rollback deploys an earlier version's code as the next version. Zero means the one before the current.
+// Rollback deploys an earlier version's code as the next version. Zero means the code before the current, but none that a rollback has left.
 func (a *Admin) Rollback(ctx context.Context, name string, version uint64) (Deployment, error) {
 	return exchange[Deployment](ctx, a.web, http.MethodPost, a.functionURL(name)+"/rollback", schema.Rollback{Version: version})
 }

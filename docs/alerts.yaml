@@ -17,7 +17,7 @@ groups:
         annotations:
           summary: Under 99% of calls are answered on time. The console shows where, and `tagalong calls` why.
       - alert: MethodCrashes
-        expr: sum by (function, method, version) (rate(tagalong_method_outcomes_total{outcome="crash"}[5m])) / sum by (function, method, version) (rate(tagalong_method_outcomes_total[5m])) > 0.01
+        expr: sum by (function, method, version, staged) (rate(tagalong_method_outcomes_total{outcome="crash"}[5m])) / sum by (function, method, version, staged) (rate(tagalong_method_outcomes_total[5m])) > 0.01
         for: 1m
         labels: {severity: page}
         annotations:

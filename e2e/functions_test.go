@@ -129,7 +129,7 @@ func timerFiresOnce(t *testing.T, c *localtest.Cluster) {
 		do   func(group string)
 	}{
 		{"move", func(group string) { c.Move(group, "e3") }},
-		{"rollback", func(string) { c.Must("rollback", "unruly") }},
+		{"rollback", func(string) { c.Must("rollback", "unruly", "2") }},
 		{"restart", func(string) { restart(c, c.Names()...) }},
 		{"kill", func(string) { c.Fault("kill", "e1") }},
 	} {

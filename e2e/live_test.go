@@ -64,7 +64,7 @@ func TestFailuresShow(t *testing.T) {
 	wantMatch(t, c.Must("status"), `! stall.buy crashes: \d+ runs of version 1, the last .* ago: the function ran out of fuel`)
 	metrics := c.Do("e1", "GET", "/metrics", "").Body
 	for _, outcome := range []string{"crash", "refusal"} {
-		wantMatch(t, metrics, `tagalong_method_outcomes_total{function="stall",method="buy",outcome="`+outcome+`",version="1"} [1-9]`)
+		wantMatch(t, metrics, `tagalong_method_outcomes_total{function="stall",method="buy",outcome="`+outcome+`",staged="false",version="1"} [1-9]`)
 	}
 	wantMatch(t, c.Do("e2", "GET", "/metrics", "").Body, `tagalong_calls_on_time_total [01]\n`) // the refusal at most
 	wantMatch(t, c.Must("logs", "stall"), `e1 stall/ann buy: buying  \[v1, player ann, `+ids["dear"])

@@ -73,6 +73,6 @@ func TestAModuleOfSeveralFunctionsTakesOneCommand(t *testing.T) {
 	}
 	levels["raid"] = "Causal" // while it has a strict group
 	writeModule(t, renamed, "4", levels)
-	wantFailure(t, c.Run("deploy", renamed), `Deployed: ["bag"]. Not tried: ["shop"]`)
-	wantEditions(map[string]string{"bag": "4", "raid": "3", "shop": "3"})
+	wantFailure(t, c.Run("deploy", renamed), `None of ["bag" "raid" "shop"] was deployed`)
+	wantEditions(map[string]string{"bag": "3", "raid": "3", "shop": "3"})
 }

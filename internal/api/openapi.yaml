@@ -395,6 +395,43 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Deployment"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/rollback-module:
+    post:
+      operationId: rollBackModule
+      tags: [admin]
+      summary: Roll back a function, and in the same write all that have their code from the same module.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - {name: version, in: query, schema: {$ref: "#/components/schemas/Count"}, description: "The version that this function is to become. If it would be another, the answer is 409."}
+      responses:
+        "200": {description: The new versions., content: {application/json: {schema: {$ref: "#/components/schemas/Functions"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/functions/{function}/share:
+    put:
+      operationId: setShare
+      tags: [admin]
+      summary: Change the share of a staged function, and of all that were staged with it. 0 withdraws them, and 1 finishes the release.
+      parameters:
+        - $ref: "#/components/parameters/function"
+        - {name: version, in: query, schema: {$ref: "#/components/schemas/Count"}, description: "The version that this function is to become. If it would be another, the answer is 409."}
+      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [share], properties: {share: {type: number, minimum: 0, maximum: 1}}}}}}
+      responses:
+        "200": {description: The new versions., content: {application/json: {schema: {$ref: "#/components/schemas/Functions"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/releases:
+    post:
+      operationId: release
+      tags: [admin]
+      summary: Deploy a module's functions in one write, all or none, for a share of their groups.
+      parameters:
+        - {name: function, in: query, schema: {type: array, items: {type: string}}, description: "Those to deploy. By default, all that the module has."}
+        - {name: export, in: query, allowEmptyValue: true, schema: {type: string}, description: "Its name in the module, if that is another. Give one for each function, or none."}
+        - {name: version, in: query, schema: {type: array, items: {type: integer, minimum: 0}}, description: "What each is to become. If one would be another, the answer is 409."}
+        - {name: share, in: query, schema: {type: number, minimum: 0, exclusiveMinimum: true, maximum: 1, default: 1}}
+      requestBody: {required: true, content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+      responses:
+        "200": {description: Their current versions., content: {application/json: {schema: {$ref: "#/components/schemas/Functions"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/functions/{function}/next-bound:
     put:
       operationId: prepareBound
@@ -1067,6 +1104,15 @@ components:
         listed: {type: boolean, description: Absent from a version that was deployed before cluster version 8.}
         unaware: {$ref: "#/components/schemas/Names", description: "In the answer to a deploy that narrows access, the nodes that may not have heard of it."}
         code: {type: object, required: [module, export], properties: {module: {type: string}, export: {type: string}}}
+        rollback: {type: boolean, description: A rollback or a restore made it.}
+        stage:
+          type: object
+          description: Other code, which a share of the groups run.
+          required: [code, share]
+          properties:
+            code: {type: object, required: [module, export], properties: {module: {type: string}, export: {type: string}}}
+            share: {type: number}
+            added: {$ref: "#/components/schemas/Names", description: The methods that only it has.}
         manifest:
           type: object
           required: [consistency, methods]
@@ -1088,7 +1134,7 @@ components:
                   access: {type: integer, enum: [0, 1, 2], description: "No player, the group's own player, any player."}
     Functions: {type: object, required: [functions], properties: {functions: {type: array, items: {$ref: "#/components/schemas/Deployment"}}}}
     NextBound: {type: object, required: [bound_ns], properties: {bound_ns: {type: integer, format: int64, minimum: 100000000, maximum: 3600000000000}}}
-    Rollback: {type: object, properties: {version: {type: integer, format: int64, description: "By default, the one before the current."}}}
+    Rollback: {type: object, properties: {version: {type: integer, format: int64, description: "By default, the code before the current, but none that a rollback has left."}}}
     Member:
       allOf:
         - $ref: "#/components/schemas/Entry"
@@ -1170,7 +1216,7 @@ components:
               restarts: {$ref: "#/components/schemas/Count"}
               refused: {$ref: "#/components/schemas/Count"}
               most_scanned: {$ref: "#/components/schemas/Count"}
-              versions: {type: array, items: {$ref: "#/components/schemas/Tally"}, description: "The version, runs, crashes and refusals of the last four to run."}
+              versions: {type: array, items: {type: object}, description: "Of the last few to run: version, staged, runs, crashes and refusals."}
     ConfigValue:
       type: object
       required: [value]
@@ -1209,6 +1255,7 @@ components:
           function: {type: string}
           method: {type: string}
           version: {$ref: "#/components/schemas/Count"}
+          staged: {type: boolean}
           crashes: {$ref: "#/components/schemas/Count"}
           ago_ns: {$ref: "#/components/schemas/Count"}
           cause: {type: string}

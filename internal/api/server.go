@@ -52,9 +52,8 @@ type Host interface {
 	Spared() []string
 	// CatchUp learns every change of credentials and settings that was made before now.
 	CatchUp(ctx context.Context) error
-	// Deploy checks a module, stores it and makes its export the next version of a function: the given one, unless that is zero.
-	// The barrier is zero unless a restore asks.
-	Deploy(ctx context.Context, name string, version, barrier uint64, module []byte, export string) (function.Deployment, *call.Error)
+	// Upload checks a module and stores it, and completes the Code and the Manifest of some functions, or of all its own if none is named.
+	Upload(ctx context.Context, module []byte, functions []function.Deployment) ([]function.Deployment, *call.Error)
 	Module(ctx context.Context, hash string) ([]byte, *call.Error)
 	// Equipment says how the node's certificate and disk are. It never blocks.
 	Equipment() service.Equipment

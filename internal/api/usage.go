@@ -43,7 +43,7 @@ func registerUsage(scrape *prometheus.Registry, usage function.Usage) {
 		wait     = ofMethod("wait_seconds", "Time that those waited for one.")
 		restarts = ofMethod("restarts", "Attempts that were given up, and started again with more time or memory.")
 		refused  = ofMethod("refused", "Calls that were refused, since too many waited.")
-		outcomes = counter("method_outcomes", "Runs by how they ended: ok, refusal (it returned an error) or crash (it threw, panicked or passed a limit).", "function", "method", "version", "outcome")
+		outcomes = counter("method_outcomes", "Runs by how they ended: ok, refusal (it returned an error) or crash (it threw, panicked or passed a limit).", "function", "method", "version", "staged", "outcome")
 	)
 	methods := 0
 	for i, f := range usage.Functions {
@@ -69,7 +69,7 @@ func registerUsage(scrape *prometheus.Registry, usage function.Usage) {
 					version = others
 				}
 				for outcome, count := range map[string]uint64{"ok": v.Runs - v.Refusals - v.Crashes, "refusal": v.Refusals, "crash": v.Crashes} {
-					outcomes.WithLabelValues(name, m.Name, version, outcome).Add(float64(count))
+					outcomes.WithLabelValues(name, m.Name, version, strconv.FormatBool(v.Staged), outcome).Add(float64(count))
 				}
 			}
 		}

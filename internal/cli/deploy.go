@@ -24,13 +24,17 @@ func deployCommand() *cobra.Command {
 		GroupID: groupDevelop,
 		Short:   "Build a function or a module of several, and ship it",
 		Long: `Build a function, and make it the next version under its folder's name. Calls go on meanwhile. Unchanged code makes no
-new version. If the module defines several functions, and none has the folder's name, each is shipped under its own, one
-after another.`,
+new version. If the module defines several functions, and none has the folder's name, each is shipped under its own:
+all go live at once, or none does.
+
+With --share only that share of players gets the new code. See "tagalong rollout".`,
 		Args: operands(1, 1),
 	}
 	asJSON, all := jsonFlag(cmd), allFlag(cmd)
 	name := cmd.Flags().String("name", "", "ship one function, under this `name` and not the folder's")
 	export := cmd.Flags().String("export", "", "ship only this `function` of a module that holds several")
+	share := percentage(1)
+	cmd.Flags().Var(&share, "share", "stage it for this share of the players, such as 1%")
 	cmd.MarkFlagsMutuallyExclusive("all", "name")
 	cmd.MarkFlagsMutuallyExclusive("all", "export")
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
@@ -44,7 +48,7 @@ after another.`,
 			return printDeployment(cmd, d, *asJSON)
 		}
 		if *name != "" || *export != "" {
-			deployed, err := cluster.Deploy(cmd.Context(), cmp.Or(*name, built.Name), built.Module, *export)
+			deployed, err := cluster.DeployShare(cmd.Context(), cmp.Or(*name, built.Name), built.Module, *export, float64(share))
 			if err != nil {
 				return err
 			}
@@ -55,7 +59,7 @@ after another.`,
 			return err
 		}
 		defer func() { _ = os.RemoveAll(cache) }()
-		err = shipper{cluster, cache, *all, report}.ship(cmd.Context(), built)
+		err = shipper{cluster, cache, *all, float64(share), report}.ship(cmd.Context(), built)
 		return errors.Join(err, checkAware(cmd, cluster, shipped...))
 	})
 	return cmd
@@ -70,6 +74,7 @@ type shipper struct {
 	cluster *operate.Cluster
 	cache   string // of compiled modules
 	all     bool
+	share   float64
 	report  func(client.Deployment) error
 }
 
@@ -78,7 +83,7 @@ func (s shipper) ship(ctx context.Context, built project.Built) error {
 	var refusal error
 	if !s.all {
 		var deployed client.Deployment
-		if deployed, refusal = s.cluster.Deploy(ctx, built.Name, built.Module, ""); refusal == nil {
+		if deployed, refusal = s.cluster.DeployShare(ctx, built.Name, built.Module, "", s.share); refusal == nil {
 			return s.report(deployed)
 		} else if client.CodeOf(refusal) != client.BadRequest {
 			return refusal
@@ -88,18 +93,12 @@ func (s shipper) ship(ctx context.Context, built project.Built) error {
 	if err != nil || refusal != nil && (len(names) < 2 || slices.Contains(names, built.Name)) {
 		return cmp.Or(refusal, err)
 	}
-	deploy, err := s.cluster.Deployer(ctx, built.Module)
-	if err != nil {
-		return err
+	deployed, err := s.cluster.Release(ctx, names, built.Module, s.share)
+	if err != nil && !errors.Is(err, operate.ErrUnknownOutcome) {
+		return fmt.Errorf("%w\nNone of %q was deployed", err, names)
 	}
-	for i, name := range names {
-		deployed, err := deploy(name)
-		if err != nil {
-			return fmt.Errorf("%q: %w\nDeployed: %q. Not tried: %q", name, err, names[:i], names[i+1:])
-		}
-		if err := s.report(deployed); err != nil {
-			return err
-		}
+	for _, d := range deployed {
+		err = cmp.Or(err, s.report(d))
 	}
-	return nil
+	return err
 }

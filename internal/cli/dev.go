@@ -42,7 +42,7 @@ fails, the last good version stays. A module of several functions is shipped as 
 		}
 		defer supervisor.Close()
 		return (&target{dir: opts.Dir}).run(func(cmd *cobra.Command, cluster *operate.Cluster, _ []string) error {
-			redeployOnSave(cmd, shipper{cluster: cluster, cache: local.CacheDir(opts.Dir), all: *all}, source)
+			redeployOnSave(cmd, shipper{cluster: cluster, cache: local.CacheDir(opts.Dir), all: *all, share: 1}, source)
 			return nil
 		})(cmd, nil)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -42,7 +43,7 @@ func printDeployment(cmd *cobra.Command, d client.Deployment, asJSON bool) error
 	if asJSON {
 		return printJSON(cmd, d)
 	}
-	printf(cmd, "%s is at version %d: %s, with %s\n", d.Name, d.Version, d.Manifest.Level, methodNames(d))
+	printf(cmd, "%s is at version %d: %s, with %s%s\n", d.Name, d.Version, d.Manifest.Level, methodNames(d), stageOf(d))
 	return nil
 }
 
@@ -51,11 +52,19 @@ func rollbackCommand() *cobra.Command {
 		Use:     "rollback FUNCTION [VERSION]",
 		GroupID: groupDevelop,
 		Short:   "Deploy an earlier version's code again",
-		Long:    "Deploy an earlier version's code as the next version: by default that of the version before the current one. State is kept.",
-		Args:    operands(1, 2),
+		Long: `Deploy an earlier version's code as the next version. State is kept. By default it is the code before the current,
+and a second rollback goes further back. Code that was rolled back comes back only by its number.`,
+		Args: operands(1, 2),
 	}
 	asJSON := jsonFlag(cmd)
+	all := cmd.Flags().Bool("all", false, "also roll back the other functions of its module, in the same write")
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) (err error) {
+		if *all && len(args) == 2 {
+			return usageError(cmd, errors.New("--all takes no version: each function has its own"))
+		} else if *all {
+			deployed, err := cluster.RollbackModule(cmd.Context(), args[0])
+			return cmp.Or(err, printRelease(cmd, deployed, *asJSON))
+		}
 		var version uint64
 		if len(args) == 2 {
 			if version, err = strconv.ParseUint(args[1], 10, 64); err != nil || version == 0 {
@@ -66,10 +75,17 @@ func rollbackCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		warnIfUnaware(cmd, deployed)
-		return printDeployment(cmd, deployed, *asJSON)
+		return printRelease(cmd, []client.Deployment{deployed}, *asJSON)
 	})
 	return cmd
+}
+
+func printRelease(cmd *cobra.Command, deployed []client.Deployment, asJSON bool) (err error) {
+	for _, d := range deployed {
+		warnIfUnaware(cmd, d)
+		err = cmp.Or(err, printDeployment(cmd, d, asJSON))
+	}
+	return err
 }
 
 func logsCommand() *cobra.Command {
@@ -106,7 +122,7 @@ func formatLogLine(line client.LogLine) string {
 	var lines []byte
 	run := ""
 	if line.Version != 0 {
-		run = "  [" + strings.TrimSuffix(fmt.Sprintf("v%d, %s, %s", line.Version, printable(line.Caller), printable(line.RequestID)), ", ") + "]"
+		run = "  [" + strings.TrimSuffix(fmt.Sprintf("v%d%s, %s, %s", line.Version, map[bool]string{true: " staged"}[line.Staged], printable(line.Caller), printable(line.RequestID)), ", ") + "]"
 	}
 	for text := range strings.SplitSeq(strings.TrimSuffix(line.Text, "\n"), "\n") {
 		lines = fmt.Appendf(lines, "%s %s %s %s: %s%s\n", line.Time.Local().Format("15:04:05.000"), printable(line.Node),

@@ -118,7 +118,7 @@ func listFunctions(cmd *cobra.Command, cluster *operate.Cluster, asJSON bool) er
 	}
 	rows := [][]any{{"FUNCTION", "VERSION", "LEVEL", "METHODS"}}
 	for _, d := range operate.Latest(all) {
-		rows = append(rows, []any{d.Name, d.Version, d.Manifest.Level, methodNames(d)})
+		rows = append(rows, []any{d.Name, d.Version, d.Manifest.Level, methodNames(d) + stageOf(d)})
 	}
 	return printTable(cmd, rows)
 }

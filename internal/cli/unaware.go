@@ -35,7 +35,7 @@ func missedMost(ctx context.Context, cluster *operate.Cluster, d client.Deployme
 	return member.Most(members, func(m *member.Member) bool { return slices.Contains(d.Unaware, m.Name) })
 }
 
-// warnIfUnaware is all that a rollback may do: a script that took it for failed, and ran it again, would undo it.
+// warnIfUnaware is all that a rollback may do: a script that took it for failed, and ran it again, would go back twice.
 func warnIfUnaware(cmd *cobra.Command, d client.Deployment) {
 	if len(d.Unaware) > 0 {
 		cmd.PrintErrf("Warning: %s. A node that is cut off may keep the earlier rules until it is back. Deploy the same code again to check\n", unawareOf(d))

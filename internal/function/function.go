@@ -67,6 +67,9 @@ type Deployment struct {
 	Version  uint64   `json:"version"`
 	Code     Code     `json:"code"`
 	Manifest Manifest `json:"manifest"`
+	Stage    *Stage   `json:"stage,omitempty"`
+	// Rollback says that a rollback or a restore has made it. It is false unless it is Listed.
+	Rollback bool `json:"rollback,omitempty"`
 	// Recent is false of a version that the first or the second release deployed.
 	Recent bool `json:"recent,omitempty"`
 	// Listed says that it was deployed once the cluster had lists of migrations, at version.Fourth.
@@ -123,6 +126,7 @@ type Invocation struct {
 	// The method can't see these.
 	Timeout time.Duration // of its caller, or zero if none waits
 	Version uint64        // of the function, whose Code this is
+	Staged  bool          // it is the code of that version's Stage
 	ID      RequestID
 
 	// MayStepAside lets Try leave a call to Run although it fits a turn, to spare a busy node's loop.

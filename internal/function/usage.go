@@ -2,6 +2,7 @@ package function
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -33,6 +34,7 @@ type MethodUsage struct {
 // Outcomes counts how the runs of one version of a method have ended.
 type Outcomes struct {
 	Version  uint64 `json:"version"`
+	Staged   bool   `json:"staged,omitempty"`
 	Runs     uint64 `json:"runs"`
 	Crashes  uint64 `json:"crashes"`  // among those: it threw, panicked or passed a limit
 	Refusals uint64 `json:"refusals"` // likewise: it returned an error
@@ -46,16 +48,25 @@ type Crashing struct {
 	Function string        `json:"function"`
 	Method   string        `json:"method"`
 	Version  uint64        `json:"version"`
+	Staged   bool          `json:"staged,omitempty"`
 	Crashes  uint64        `json:"crashes"`
 	Ago      time.Duration `json:"ago_ns"` // since the last
 	Cause    string        `json:"cause"`  // of that one
+}
+
+// Code names a Crashing's for an operator.
+func (c Crashing) Code() string {
+	if c.Staged {
+		return fmt.Sprint("the staged code of version ", c.Version)
+	}
+	return fmt.Sprint("version ", c.Version)
 }
 
 // JoinCrashing adds one node's methods to those of others.
 func JoinCrashing(all []Crashing, more ...Crashing) []Crashing {
 	for _, c := range more {
 		i, known := slices.BinarySearchFunc(all, c, func(a, b Crashing) int {
-			return cmp.Or(cmp.Compare(a.Function, b.Function), cmp.Compare(a.Method, b.Method), cmp.Compare(a.Version, b.Version))
+			return cmp.Or(cmp.Compare(a.Function, b.Function), cmp.Compare(a.Method, b.Method), cmp.Compare(a.Code(), b.Code()))
 		})
 		if !known {
 			all = slices.Insert(all, i, c)

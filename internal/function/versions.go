@@ -18,5 +18,8 @@ func Append(versions []Deployment, next Deployment) []Deployment {
 		next.lastHook = next.Version
 	}
 	next.hooks = hooksOf(versions, &next)
+	if n := len(versions); n > 0 && versions[n-1].Code == next.Code && (versions[n-1].Stage != nil || next.Stage != nil) {
+		next.hooks = versions[n-1].hooks // its code has stayed, and not come back
+	}
 	return append(versions, next)
 }

@@ -47,11 +47,15 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 		} else if kept[d.Name] < keptBeforeMigrations && deployments[i+1].AddsMigration(&d) {
 			kept[d.Name]++
 		} else {
-			r.superseded[d.Code.Module] = true
+			for _, hash := range d.Modules() {
+				r.superseded[hash] = true
+			}
 			continue
 		}
-		if current[d.Code.Module] = true; r.modules[d.Code.Module] == nil {
-			r.load(d.Code.Module, func(error) {}) // the first call will ask again
+		for _, hash := range d.Modules() {
+			if current[hash] = true; r.modules[hash] == nil {
+				r.load(hash, func(error) {}) // the first call will ask again
+			}
 		}
 	}
 	maps.DeleteFunc(r.superseded, func(hash string, _ bool) bool { return current[hash] })
@@ -112,7 +116,7 @@ func (r *Runner) load(hash string, done func(error)) {
 	if m == nil {
 		m = new(module)
 		for _, d := range r.deployed {
-			m.current = m.current || d.Code.Module == hash
+			m.current = m.current || slices.Contains(d.Modules(), hash)
 		}
 		r.modules[hash] = m
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	versionsCounted = 4
+	versionsCounted = 6 // a staged one takes two
 	maxCauseBytes   = 200
 )
 
@@ -23,8 +23,8 @@ type versionOutcomes struct {
 	cause     string
 }
 
-func (o *outcomes) note(version uint64, err *call.Error) {
-	v := o.of(version)
+func (o *outcomes) note(inv *function.Invocation, err *call.Error) {
+	v := o.of(inv.Version, inv.Staged)
 	switch v.Runs++; {
 	case err.Refused():
 		v.Refusals++
@@ -34,16 +34,16 @@ func (o *outcomes) note(version uint64, err *call.Error) {
 	}
 }
 
-func (o *outcomes) of(version uint64) *versionOutcomes {
+func (o *outcomes) of(version uint64, staged bool) *versionOutcomes {
 	for i := len(*o) - 1; i >= 0; i-- {
-		if v := &(*o)[i]; v.Version == version {
+		if v := &(*o)[i]; v.Version == version && v.Staged == staged {
 			return v
 		}
 	}
 	if len(*o) == versionsCounted {
 		*o = slices.Delete(*o, 0, 1)
 	}
-	*o = append(*o, versionOutcomes{Outcomes: function.Outcomes{Version: version}})
+	*o = append(*o, versionOutcomes{Outcomes: function.Outcomes{Version: version, Staged: staged}})
 	return &(*o)[len(*o)-1]
 }
 
@@ -58,7 +58,7 @@ func (o outcomes) counts() (counts []function.Outcomes) {
 func (o outcomes) crashing(d *function.Deployment, method string) (found []function.Crashing) {
 	for _, v := range o {
 		if ago := monotonic() - v.crashedAt; v.Crashes > 0 && v.Version == d.Version && ago < function.CrashShowsFor {
-			found = append(found, function.Crashing{Function: d.Name, Method: method, Version: v.Version, Crashes: v.Crashes, Ago: ago, Cause: v.cause})
+			found = append(found, function.Crashing{Function: d.Name, Method: method, Version: v.Version, Staged: v.Staged, Crashes: v.Crashes, Ago: ago, Cause: v.cause})
 		}
 	}
 	return found

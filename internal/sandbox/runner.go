@@ -53,6 +53,7 @@ type LogLine struct {
 	Caller  call.Caller
 	ID      function.RequestID
 	Version uint64
+	Staged  bool
 }
 
 // Runner implements function.Runner. Like the node, it is used only within turns, but those of the hub and the lanes may use it at once.
@@ -180,7 +181,7 @@ func (r *Runner) tryUnlocked(im *image, inv *function.Invocation, fuel int64) re
 // conclude learns from a run that has an outcome.
 func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took time.Duration) {
 	m.Runs++
-	m.outcomes.note(inv.Version, done.Err)
+	m.outcomes.note(inv, done.Err)
 	m.noteTime(took)
 	m.Fuel, m.MostScanned = m.Fuel+uint64(done.fuel), max(m.MostScanned, uint64(done.scanned))
 	r.forecast.note(m, inv.Group.Name, weigh(done, took))
@@ -318,7 +319,7 @@ func (r *Runner) log(inv *function.Invocation, done report) {
 			if lines++; lines > maxLines {
 				break
 			}
-			r.cfg.Log(LogLine{inv.Now, inv.Group, inv.Method, strings.ToValidUTF8(strings.TrimRight(line, "\r\n"), "\uFFFD"), inv.Caller, inv.ID, inv.Version})
+			r.cfg.Log(LogLine{inv.Now, inv.Group, inv.Method, strings.ToValidUTF8(strings.TrimRight(line, "\r\n"), "\uFFFD"), inv.Caller, inv.ID, inv.Version, inv.Staged})
 		}
 	}
 }

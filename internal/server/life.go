@@ -128,7 +128,7 @@ func (p *process) newLife() (_ *life, err error) {
 	l.runner, err = sandbox.New(sandbox.Config{
 		Post: l.loop.Do, Crew: &l.loop.Crew, CacheDir: p.cfg.CacheDir, MemoryBytes: shares.sandbox, ModuleBytes: shares.modules, RunCompiler: p.cfg.governor.runCompiler,
 		Log: func(line sandbox.LogLine) {
-			l.api.Log(api.LogLine{Group: line.Group, Method: line.Method, Text: line.Text, Caller: line.Caller.String(), RequestID: node.RequestIDText(line.ID), Version: line.Version})
+			l.api.Log(api.LogLine{Group: line.Group, Method: line.Method, Text: line.Text, Caller: line.Caller.String(), RequestID: node.RequestIDText(line.ID), Version: line.Version, Staged: line.Staged})
 		},
 		Fetch: func(ctx context.Context, hash string) ([]byte, error) {
 			module, failure := l.Module(ctx, hash)

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,26 +25,30 @@ import (
 // A module is kept in the cluster as a gzip stream cut into blobs. The sandbox caches what it builds from it.
 func blobName(hash string, part int) string { return fmt.Sprintf("module/%s/%d", hash, part) }
 
-// Deploy checks a module, stores it and makes its export the next version of a function: the given one, unless that is zero.
-func (l *life) Deploy(ctx context.Context, name string, version, barrier uint64, module []byte, export string) (function.Deployment, *call.Error) {
+// Upload implements api.Host.
+func (l *life) Upload(ctx context.Context, module []byte, functions []function.Deployment) ([]function.Deployment, *call.Error) {
 	checked, err := l.runner.Validate(ctx, module)
 	if err != nil {
-		return function.Deployment{}, asRefusal(err)
+		return nil, asRefusal(err)
 	}
-	code, manifest, err := checked.Function(cmp.Or(export, name))
-	if err == nil && export != "" && code.Export != export {
-		err = call.Errorf(call.BadRequest, "the module has no function %.200q, only %q", export, code.Export)
+	if len(functions) == 0 {
+		for _, name := range slices.Sorted(maps.Keys(checked.Functions)) {
+			functions = append(functions, function.Deployment{Name: name})
+		}
 	}
-	if err != nil {
-		return function.Deployment{}, asRefusal(err)
+	for i := range functions {
+		d := &functions[i]
+		export := d.Code.Export
+		if d.Code, d.Manifest, err = checked.Function(cmp.Or(export, d.Name)); err != nil {
+			return nil, asRefusal(err)
+		} else if export != "" && d.Code.Export != export {
+			return nil, call.Errorf(call.BadRequest, "the module has no function %.200q, only %q", export, d.Code.Export)
+		}
 	}
 	if failure := l.checkImports(ctx, checked); failure != nil {
-		return function.Deployment{}, failure
+		return nil, failure
 	}
-	if failure := l.putModule(ctx, checked.Hash, module); failure != nil {
-		return function.Deployment{}, failure
-	}
-	return l.publish(ctx, function.Deployment{Name: name, Version: version, Code: code, Manifest: manifest, Barrier: barrier, Secret: function.NewSecret()})
+	return functions, l.putModule(ctx, checked.Hash, module)
 }
 
 // checkImports refuses a module that a node of the earlier release couldn't load.
@@ -64,15 +69,9 @@ func asRefusal(err error) *call.Error {
 	return call.Errorf(call.Overloaded, "the node could not check the module: %v", err)
 }
 
-func (l *life) publish(ctx context.Context, next function.Deployment) (function.Deployment, *call.Error) {
-	return api.Ask(ctx, l.api, func(n service.Node, done func(function.Deployment, *call.Error)) {
-		n.DeployVersion(next, done)
-	})
-}
-
 func (l *life) putModule(ctx context.Context, hash string, module []byte) *call.Error {
 	deployed, failure := l.functions(ctx)
-	if failure != nil || slices.ContainsFunc(deployed, func(d function.Deployment) bool { return d.Code.Module == hash }) {
+	if failure != nil || slices.ContainsFunc(deployed, func(d function.Deployment) bool { return slices.Contains(d.Modules(), hash) }) {
 		return failure
 	}
 	var packed bytes.Buffer
@@ -143,7 +142,8 @@ func (l *life) deploySamples() bool {
 			deployed, failure := l.functions(l.ctx)
 			versions := slices.DeleteFunc(slices.Clone(deployed), func(d function.Deployment) bool { return d.Name != name })
 			if failure == nil && !slices.ContainsFunc(versions, func(d function.Deployment) bool { return !samples.Outdated(d.Code.Module) }) {
-				_, failure = l.Deploy(l.ctx, name, uint64(len(versions))+1, 0, samples.Module(), name) // not over a deploy that this node has missed
+				next := function.Deployment{Name: name, Version: uint64(len(versions)) + 1} // not over a deploy that this node has missed
+				_, failure = l.api.Deploy(l.ctx, samples.Module(), 1, next)
 			}
 			if failure == nil {
 				break

@@ -52,6 +52,8 @@ type Node interface {
 	Deploy(name string, code function.Code, manifest function.Manifest, done func(function.Deployment, *call.Error))
 	// DeployVersion is Deploy, but a Conflict unless the next version is the one given, or that is zero.
 	DeployVersion(next function.Deployment, done func(function.Deployment, *call.Error))
+	// Release is DeployVersion for one function or more. All go live in one write, or none does.
+	Release(next []function.Deployment, done func([]function.Deployment, *call.Error))
 	// PrepareBound answers once no node goes by more than a bound for a function, or says with RetryAfter how long that will take.
 	PrepareBound(function string, bound time.Duration, done func(*call.Error))
 	// SetStanding drains, removes or reinstates a node, unless it has changed from what Members now says of it.

@@ -203,11 +203,13 @@ func (n *Node) Credentials() map[string]int64 {
 	return all
 }
 
-func (n *Node) Deploy(_ context.Context, name string, _, _ uint64, module []byte, export string) (d function.Deployment, _ *call.Error) {
-	n.Do(func(node service.Node) {
-		node.Deploy(name, function.Code{Module: fmt.Sprintf("%x", module), Export: export}, n.functions[0].Manifest, func(made function.Deployment, _ *call.Error) { d = made })
+func (n *Node) Upload(_ context.Context, module []byte, functions []function.Deployment) ([]function.Deployment, *call.Error) {
+	n.Turn(func() {
+		for i := range functions {
+			functions[i].Code.Module, functions[i].Manifest = fmt.Sprintf("%x", module), n.functions[0].Manifest
+		}
 	})
-	return d, nil
+	return functions, nil
 }
 
 func (n *Node) Module(_ context.Context, hash string) ([]byte, *call.Error) { return []byte(hash), nil }
@@ -325,9 +327,13 @@ func (n inner) PutBlob(string, []byte, func(*call.Error)) { panic("the API keeps
 func (n inner) GetBlob(string, func([]byte, *call.Error)) { panic("the API keeps no blobs") }
 
 func (n inner) Deploy(name string, code function.Code, manifest function.Manifest, done func(function.Deployment, *call.Error)) {
-	d := function.Deployment{Name: name, Version: 1, Code: code, Manifest: manifest}
+	n.DeployVersion(function.Deployment{Name: name, Code: code, Manifest: manifest}, done)
+}
+
+func (n inner) DeployVersion(d function.Deployment, done func(function.Deployment, *call.Error)) {
+	d.Version = 1
 	for _, other := range n.functions {
-		if other.Name == name {
+		if other.Name == d.Name {
 			d.Version++
 		}
 	}
@@ -338,8 +344,11 @@ func (n inner) Deploy(name string, code function.Code, manifest function.Manifes
 
 func (inner) PrepareBound(_ string, _ time.Duration, done func(*call.Error)) { done(nil) }
 
-func (n inner) DeployVersion(next function.Deployment, done func(function.Deployment, *call.Error)) {
-	n.Deploy(next.Name, next.Code, next.Manifest, done)
+func (n inner) Release(next []function.Deployment, done func([]function.Deployment, *call.Error)) {
+	for i := range next {
+		n.DeployVersion(next[i], func(d function.Deployment, _ *call.Error) { next[i] = d })
+	}
+	done(next, nil)
 }
 
 func (n inner) SetStanding(node string, standing member.Standing, done func(*call.Error)) {

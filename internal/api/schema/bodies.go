@@ -53,9 +53,14 @@ type Functions struct {
 	Functions []function.Deployment `json:"functions"`
 }
 
-// Rollback names the version to bring back. Zero is the one before the current.
+// Rollback names the version to bring back. Zero is the code before the current, but none that a rollback has left.
 type Rollback struct {
 	Version uint64 `json:"version"`
+}
+
+// Share says how many of the groups run a staged release, from 0, which withdraws it, to 1, which finishes it.
+type Share struct {
+	Share *float64 `json:"share"`
 }
 
 // NextBound is the staleness bound that a deploy is about to bring.
@@ -172,6 +177,7 @@ type LogLine struct {
 	Caller    string `json:"caller,omitempty"`
 	RequestID string `json:"request_id,omitempty"`
 	Version   uint64 `json:"version,omitempty"`
+	Staged    bool   `json:"staged,omitempty"`
 	// Silent makes this no function's line, but a note of the nodes that gave no answer. Their lines are missing.
 	Silent []string `json:"silent,omitempty"`
 }

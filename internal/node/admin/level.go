@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 
 	"tagalong/internal/call"
@@ -11,25 +12,38 @@ import (
 	"tagalong/internal/node/mutant"
 )
 
-// changeLevel deploys a version at a new level, unless a group would be left at another: the code would count on a promise that it doesn't keep.
+// changeLevels makes a release in which some functions have a new level, unless a group would be left at another: the code would count on a promise that it doesn't keep.
 // Every node that can let a group be born must have seen its notice before it looks, and a birth after that calls it off.
-func (s *Service) changeLevel(next function.Deployment, change *call.Error, done func(function.Deployment, *call.Error)) {
-	s.catalog.GiveNotice(next.Name, func(notice []byte, err *call.Error) {
-		finish := func(deployed function.Deployment, err *call.Error) {
-			s.catalog.WithdrawNotice(next.Name, notice)
-			done(deployed, err)
-		}
-		if err != nil {
-			finish(function.Deployment{}, call.Errorf(call.NoQuorum, "%s, and the root is out of reach: %s", change.Detail, err.Detail))
-			return
-		}
-		s.checkLevel(next.Name, next.Manifest.Level, func(err *call.Error) {
-			if err != nil {
-				finish(function.Deployment{}, call.Errorf(err.Code, "%s, but %s", change.Detail, err.Detail))
-			} else {
-				s.catalog.Deploy(next, notice, finish)
+func (s *Service) changeLevels(release, changing []function.Deployment, done func([]function.Deployment, *call.Error)) {
+	notices := map[string][]byte{}
+	finish := func(deployed []function.Deployment, err *call.Error) {
+		for _, d := range changing {
+			if notice := notices[d.Name]; notice != nil {
+				s.catalog.WithdrawNotice(d.Name, notice)
 			}
+		}
+		done(deployed, err)
+	}
+	inTurn(changing, func(next *function.Deployment, done func(*call.Error)) {
+		change := fmt.Sprintf("%q is %s, and this version is %s", next.Name, s.catalog.Current(next.Name).Manifest.Level, next.Manifest.Level)
+		s.catalog.GiveNotice(next.Name, func(notice []byte, err *call.Error) {
+			if notices[next.Name] = notice; err != nil {
+				done(call.Errorf(call.NoQuorum, "%s, and the root is out of reach: %s", change, err.Detail))
+				return
+			}
+			s.checkLevel(next.Name, next.Manifest.Level, func(err *call.Error) {
+				if err != nil {
+					err = call.Errorf(err.Code, "%s, but %s", change, err.Detail)
+				}
+				done(err)
+			})
 		})
+	}, func(err *call.Error) {
+		if err != nil {
+			finish(nil, err)
+		} else {
+			s.catalog.Release(release, notices, finish)
+		}
 	})
 }
 

@@ -2,10 +2,8 @@ package catalog
 
 import (
 	"cmp"
-	"encoding/json"
 
 	"tagalong/internal/call"
-	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
@@ -38,41 +36,6 @@ func (k *Catalog) write(method string, argument any, done func(result []byte, er
 				return
 			}
 			done(a.Result, nil)
-		})
-	})
-}
-
-// Deploy has the nodes load the code first and only then makes it current, so that no call waits for a compiler.
-// A change of the function's level is a Conflict unless its notice still stands.
-func (k *Catalog) Deploy(next function.Deployment, notice []byte, done func(function.Deployment, *call.Error)) {
-	current := k.Current(next.Name)
-	if current == nil || !lowersBound(k.highestBound(current), &next) || current.Manifest.Level != next.Manifest.Level && notice == nil {
-		k.deploy(deployRequest{Deployment: next, Notice: notice}, done)
-		return
-	}
-	next.Version = cmp.Or(next.Version, current.Version+1) // the announcement holds for no other
-	k.lowerBound(current, declaredBound(&next), func(boundNotice []byte, err *call.Error) {
-		if err != nil {
-			done(function.Deployment{}, err)
-		} else {
-			k.deploy(deployRequest{Deployment: next, Notice: notice, BoundNotice: boundNotice}, done)
-		}
-	})
-}
-
-func (k *Catalog) deploy(req deployRequest, done func(function.Deployment, *call.Error)) {
-	k.spread(req.Code.Module, func() {
-		req.Restoring, req.Date, req.Key = req.Barrier, k.Time.Now().UnixMilli(), req.Secret
-		k.edit(deployMethod, req, func(result []byte, err *call.Error) {
-			var deployed function.Deployment
-			if err == nil && json.Unmarshal(result, &deployed) != nil {
-				err = &call.Error{Code: call.Timeout, Detail: "the root's answer was unreadable", MaybeApplied: true}
-			}
-			if err != nil || req.Restoring != 0 {
-				done(deployed, err)
-			} else {
-				k.findUnaware(deployed, func(d function.Deployment) { done(d, nil) })
-			}
 		})
 	})
 }

@@ -51,15 +51,22 @@ func (v *View) KnowsAccess() bool { return v.lane.Now()-v.catalog.lease.accessAt
 // Shown is the latest version of the catalog that a peer has named, which this copy may lack.
 func (v *View) Shown() uint64 { return v.catalog.newestShown() }
 
-// findUnaware completes a deploy's answer. If it has narrowed access, that names the nodes which may still go by the wider rules.
-func (k *Catalog) findUnaware(deployed function.Deployment, done func(function.Deployment)) {
-	versions := k.Versions(deployed.Name)
-	if deployed.Version < 2 || uint64(len(versions)) < deployed.Version || !deployed.Manifest.Narrows(versions[deployed.Version-2].Whole().Manifest) {
-		done(deployed)
+// findUnaware completes a release's answer. For each function whose access it has narrowed, that names the nodes which may still go by the wider rules.
+func (k *Catalog) findUnaware(deployed []function.Deployment, done func()) {
+	var narrowed []*function.Deployment
+	for i, d := range deployed {
+		if versions := k.Versions(d.Name); d.Version >= 2 && uint64(len(versions)) >= d.Version && d.Manifest.Narrows(versions[d.Version-2].Whole().Manifest) {
+			narrowed = append(narrowed, &deployed[i])
+		}
+	}
+	if len(narrowed) == 0 {
+		done()
 		return
 	}
 	k.rollCall(leastWait, func(silent []string, _ time.Duration) {
-		deployed.Unaware = silent
-		done(deployed)
+		for _, d := range narrowed {
+			d.Unaware = silent
+		}
+		done()
 	})
 }

@@ -102,6 +102,17 @@ func (k *Catalog) Loaded(module string) (bool, error) {
 	return false, l.failed
 }
 
+// currentModules visits each function with the modules that its groups run.
+func (k *Catalog) currentModules(visit func(function, module string) bool) {
+	for _, name := range k.names {
+		for _, module := range k.Current(name).Modules() {
+			if !visit(name, module) {
+				return
+			}
+		}
+	}
+}
+
 // settled reports whether there is no point in waiting for a module.
 func (k *Catalog) settled(module string) bool {
 	loaded, err := k.Loaded(module)
@@ -149,9 +160,8 @@ func (k *Catalog) tickLoader() {
 	if !k.loadedAll {
 		k.loadedBy = cmp.Or(k.loadedBy, k.Now()+maxStartDelay)
 		awaited := false
-		for _, name := range k.names {
+		for _, module := range k.currentModules {
 			// The runner hurries what it is asked about, so each module is asked about once.
-			module := k.Current(name).Code.Module
 			if l := k.loads[module]; l == nil && !k.settled(module) || l != nil && l.running {
 				awaited = true
 			}

@@ -83,7 +83,7 @@ type settingRequest struct {
 func (v *View) RootFunction(viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
 	recent := new(recentNames)
 	return func(inv *function.Invocation) function.Outcome {
-		return v.catalog.runRoot(root{inv.State, recent, v.lane.Disk, viable}, inv)
+		return v.catalog.runRoot(root{State: inv.State, recent: recent, disk: v.lane.Disk, viable: viable}, inv)
 	}
 }
 
@@ -103,6 +103,8 @@ func (k *Catalog) runRoot(r root, inv *function.Invocation) function.Outcome {
 		return with(inv, r.join)
 	case deployMethod:
 		return with(inv, r.deploy)
+	case releaseMethod:
+		return with(inv, r.release)
 	case standingMethod:
 		return with(inv, r.setStanding)
 	case addBirthplaceMethod:
@@ -148,6 +150,7 @@ type root struct {
 	recent *recentNames
 	disk   env.Reader // the lane's
 	viable func(*directory.Request) bool
+	added  uint64 // entries that this run has put, which its State doesn't show
 }
 
 func (r root) head() uint64 {
@@ -156,7 +159,7 @@ func (r root) head() uint64 {
 }
 
 func (r root) put(name string, value []byte) function.Outcome {
-	e := entry{Name: name, Version: r.head() + 1, Value: value}
+	e := entry{Name: name, Version: r.head() + r.added + 1, Value: value}
 	*r.recent.of(e.Version) = name
 	return function.Outcome{Result: value, Effects: []function.Effect{
 		{Op: function.Put, Key: entryKeys + name, Value: wire.Encode(&e)},
@@ -298,7 +301,7 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	// An earlier release may have stored the same code without the declarations that it didn't know.
 	// So a backup may have the same code twice in a row, and its restore must give each version its number.
 	renews := req.Restoring != 0 && next.Version == current.Version+1
-	if stored != nil && !renews && current.Code == next.Code && bytes.Equal(toJSON(current.Manifest), toJSON(next.Manifest)) {
+	if stored != nil && !renews && current.Code == next.Code && bytes.Equal(toJSON(current.Manifest), toJSON(next.Manifest)) && bytes.Equal(toJSON(current.Stage), toJSON(next.Stage)) {
 		return function.Outcome{Result: toJSON(current)}
 	}
 	if next.Version != 0 && next.Version != current.Version+1 {
@@ -322,6 +325,7 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		return refuse(call.NoQuorum, "this version lowers the bound of %q, and not every node has had notice of that: deploy it again", next.Name)
 	}
 	next.Version, next.Recent, next.Listed = current.Version+1, true, r.version() >= version.Fourth
+	next.Rollback = next.Listed && (next.Rollback || req.Restoring != 0)
 	made := storedDeployment{Deployment: next, Date: req.Date, Key: req.Key}
 	if req.Restoring != 0 {
 		made.Held = heldBound{req.Restoring, bound}

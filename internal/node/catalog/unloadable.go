@@ -17,8 +17,8 @@ func (k *Catalog) Unloadable(module string) bool {
 
 // LoadFailures lists the functions whose current version the node can't load.
 func (k *Catalog) LoadFailures() (failures []service.LoadFailure) {
-	for _, name := range k.names {
-		if module := k.Current(name).Code.Module; k.Unloadable(module) {
+	for name, module := range k.currentModules {
+		if k.Unloadable(module) {
 			failures = append(failures, service.LoadFailure{Function: name, Cause: k.loads[module].failed.Error()})
 		}
 	}
@@ -31,8 +31,7 @@ func (k *Catalog) reload() {
 		return
 	}
 	k.reloadAt = k.Now() + reloadAfter
-	for _, name := range k.names {
-		module := k.Current(name).Code.Module
+	for _, module := range k.currentModules {
 		if l := k.loads[module]; k.Unloadable(module) && k.Now() >= l.retryAt+min(l.retryAt-l.failingSince, longestReloadAfter) {
 			_, _ = k.Loaded(module)
 		}

@@ -89,7 +89,7 @@ func Check(d *function.Deployment, group call.Group, name string, caller call.Ca
 		return function.Method{}, call.Errorf(call.NotFound, "there is no function %q", group.Function)
 	}
 	method, ok := d.Method(name)
-	if !ok || function.IsMigration(name) {
+	if !ok || function.IsMigration(name) || d.Withholds(group, name) && !mutant.On("a staged method is called on the stable code") {
 		return method, call.Errorf(call.NotFound, "function %q has no method %q", d.Name, name)
 	}
 	if !method.Access.Allows(caller, group.Name) {
@@ -134,10 +134,10 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 	if job.Deployed = d.Version; c.Op == route.Migrate {
 		d = job.bindStep(versions, header, c.FunctionVersion)
 	}
-	if refusal := iv.load(d); refusal != nil {
+	if refusal := iv.bind(job, d, c.Op); refusal != nil {
 		return nil, refusal
 	}
-	if job.Code, job.Secret, job.Version = d.Code, d.Secret, d.Version; header.Level == call.Bounded {
+	if header.Level == call.Bounded {
 		job.Bound = iv.Catalog.LeasedBound(d)
 	}
 	if c.Op == route.Migrate {
@@ -167,9 +167,13 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 	return job, nil
 }
 
-// load gives the answer to a call whose code can't run yet.
-func (iv *Invoker) load(d *function.Deployment) *route.Answer {
-	loaded, err := iv.Catalog.Loaded(d.Code.Module)
+// bind gives a job a version's code, or gives the answer to a call whose code can't run yet.
+func (iv *Invoker) bind(job *Job, d *function.Deployment, op route.Op) *route.Answer {
+	code, staged := d.CodeFor(job.Group)
+	if op == route.Migrate && !mutant.On("staged code migrates") { // which couldn't be withdrawn
+		code, staged = d.Code, false
+	}
+	loaded, err := iv.Catalog.Loaded(code.Module)
 	if err != nil {
 		a := route.NotNow(call.Timeout, "function %q can't be loaded", d.Name)
 		a.Err.Trace = err.Error()
@@ -178,6 +182,7 @@ func (iv *Invoker) load(d *function.Deployment) *route.Answer {
 	if !loaded {
 		return route.NotNow(call.Timeout, "function %q is still being loaded", d.Name)
 	}
+	job.Code, job.Staged, job.Secret, job.Version = code, staged, d.Secret, d.Version
 	return nil
 }
 

@@ -132,10 +132,10 @@ func (iv *Invoker) Revert(c *route.Call, job *Job, header *state.Header) *route.
 	if err != nil || method.Write != job.Write {
 		return route.NotNow(call.NoQuorum, "this call needs version %d of %q, and only the owner of %q can migrate it", job.Deployed, job.Group.Function, job.Group)
 	}
-	if refusal := iv.load(d); refusal != nil {
+	if refusal := iv.bind(job, d, c.Op); refusal != nil {
 		return refusal
 	}
-	job.Code, job.Secret, job.Version, job.Outdated, job.Doubtful = d.Code, d.Secret, d.Version, false, false
+	job.Outdated, job.Doubtful = false, false
 	job.narrowed = iv.Catalog.Current(d.Name).Manifest.Methods[job.Method].Access < method.Access
 	job.seedHashing(c, header)
 	return nil

@@ -12,7 +12,7 @@ func (iv *Invoker) CannotLoad(group state.Group, header *state.Header, keys stat
 		return false
 	}
 	hook := iv.NextHook(group, header, keys)
-	return iv.Catalog.Unloadable(d.Code.Module) || hook != 0 && iv.Catalog.Unloadable(iv.versionsOf(group)[hook-1].Code.Module)
+	return iv.Catalog.Unloadable(d.ModuleFor(group.Public())) || hook != 0 && iv.Catalog.Unloadable(iv.versionsOf(group)[hook-1].Code.Module)
 }
 
 // PrepareLoadable is Prepare for a site that is cut off. If it has failed to load the latest code, it goes on as if it had missed that deploy,
@@ -20,7 +20,7 @@ func (iv *Invoker) CannotLoad(group state.Group, header *state.Header, keys stat
 func (iv *Invoker) PrepareLoadable(c *route.Call, header *state.Header) (*Job, *route.Answer) {
 	all := iv.versionsOf(c.Group)
 	versions := all
-	for len(versions) > 0 && iv.Catalog.Unloadable(versions[len(versions)-1].Code.Module) {
+	for len(versions) > 0 && iv.Catalog.Unloadable(versions[len(versions)-1].ModuleFor(c.Group.Public())) {
 		versions = versions[:len(versions)-1]
 	}
 	if len(versions) == len(all) {

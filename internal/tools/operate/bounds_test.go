@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -79,14 +80,13 @@ func TestARestoreThatHasWaitedUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestAModuleThatHasWaitedUndoesNoLaterDeployOfItsNextFunction(t *testing.T) {
-	c := waitingNode(t, func(_ *http.Request, waits int) string {
+	c := waitingNode(t, func(r *http.Request, waits int) string {
+		if versions := r.URL.Query()["version"]; r.Method != http.MethodGet && !slices.Equal(versions, []string{"1", "1"}) {
+			t.Errorf("after its wait it asks for the versions %s", versions)
+		}
 		return `{"functions":[` + strings.Repeat(`{"name":"shop"}`, waits) + `]}`
 	})
-	deploy, err := c.Deployer(t.Context(), nil)
-	if _, failed := deploy("board"); err != nil || failed != nil {
-		t.Fatal(err, failed)
-	}
-	if _, err := deploy("shop"); !errors.Is(err, errOvertaken) {
-		t.Errorf("the second deploy gives %v", err)
+	if _, err := c.Release(t.Context(), []string{"board", "shop"}, nil, 1); err != nil {
+		t.Error(err)
 	}
 }

@@ -3,7 +3,6 @@
 package operate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -166,66 +165,6 @@ func pause(ctx context.Context) bool {
 // Functions lists every version of every function, by name and version.
 func (c *Cluster) Functions(ctx context.Context) ([]client.Deployment, error) {
 	return Get(ctx, c, func(a *client.Admin) ([]client.Deployment, error) { return a.Functions(ctx) })
-}
-
-// Deploy makes a module's export a function's current version. Deploying the current code changes nothing.
-func (c *Cluster) Deploy(ctx context.Context, name string, module []byte, export string) (client.Deployment, error) {
-	return c.deploy(ctx, name, module, export, new(atomic.Int64), 0)
-}
-
-// Deployer gives a Deploy for several exports of a module, under their own names. Once one has waited, none replaces a version that is later than this call.
-func (c *Cluster) Deployer(ctx context.Context, module []byte) (func(name string) (client.Deployment, error), error) {
-	var waits atomic.Int64
-	all, err := c.Functions(ctx)
-	return func(name string) (client.Deployment, error) {
-		var only uint64
-		if waits.Load() > 0 {
-			only = uint64(len(versionsOf(all, name))) + 1
-		}
-		return c.deploy(ctx, name, module, name, &waits, only)
-	}, err
-}
-
-// deploy may make only the given version, unless that is zero.
-func (c *Cluster) deploy(ctx context.Context, name string, module []byte, export string, waits *atomic.Int64, only uint64) (deployed client.Deployment, err error) {
-	err = c.asNextVersion(ctx, name, func(next uint64) error {
-		if only != 0 && next != only {
-			return fmt.Errorf("version %d was deployed during the wait, so %w", next-1, errOvertaken)
-		}
-		return c.Change(ctx, c.outwaitBound(ctx, waits, func(a *client.Admin) (err error) {
-			deployed, err = a.DeployVersion(ctx, name, next, module, export)
-			return err
-		}))
-	})
-	return deployed, err
-}
-
-// Rollback deploys an earlier version's code again. Zero means the one before the current.
-func (c *Cluster) Rollback(ctx context.Context, name string, version uint64) (deployed client.Deployment, err error) {
-	var last error
-	err = c.asNextVersion(ctx, name, func(next uint64) error {
-		if last == nil || version != 0 { // after a rival's deploy, the one before would be another
-			last = c.ChangeOnce(ctx, c.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
-				deployed, err = a.RollbackAs(ctx, name, version, next)
-				return err
-			}))
-		}
-		return last
-	})
-	return deployed, err
-}
-
-// asNextVersion tells each attempt at a deploy the version that it is to become, so that one which was given up can't undo a later deploy.
-func (c *Cluster) asNextVersion(ctx context.Context, name string, attempt func(next uint64) error) (err error) {
-	for tried := uint64(0); tried == 0 || client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, errOvertaken); {
-		all, unread := c.Functions(ctx)
-		next := uint64(len(versionsOf(all, name))) + 1
-		if unread != nil || next == tried { // or the conflict was with a rival's deploy
-			return cmp.Or(err, unread)
-		}
-		tried, err = next, attempt(next)
-	}
-	return err
 }
 
 // Latest keeps each function's current version.

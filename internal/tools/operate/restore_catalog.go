@@ -133,7 +133,7 @@ func missingVersions(have, want []client.Deployment, byVersion bool) (missing []
 		}
 	case !agree && (function.MayHaveMigrated(want[len(want)-1:], 0) || byVersion || dropsHook):
 		return nil, fmt.Errorf("%s migrates its state by version, and this cluster has other versions of it than the backup: restore into a cluster without it", latest.Name)
-	case have[len(have)-1].Code != latest.Code: // a rollback, as a rule
+	case have[len(have)-1].Code != latest.Code || have[len(have)-1].Stage != nil: // a rollback, as a rule
 		missing = []deployStep{{Deployment: latest}}
 	}
 	return missing, nil

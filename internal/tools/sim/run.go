@@ -149,6 +149,7 @@ func Run(seed uint64, trace io.Writer) Result {
 			w.playLadder()
 		default:
 			w.PlayConfig()
+			w.PlayStages()
 		}
 	})
 	return Result{Seed: seed, Failure: failure, Simulated: w.Now - w.skipped, Stats: w.Stats, Digest: w.digest}

@@ -36,7 +36,7 @@ Nothing here is replicated or stored, and the node's state machine only passes o
 | | |
 | --- | --- |
 | moves, takeovers | A count stays at the node that ran the method, and a call at its entry. The commands ask all nodes, and name the silent |
-| deploys | Counts are by version, for the last four of a method. `status` names only a version in use, so a fix or a rollback ends the finding at once |
+| deploys | Counts are by version, for the last few of a method. `status` names only a version in use, so a fix or a rollback ends the finding at once |
 | backups, restores, feeds | Untouched. A restore's refusals are `failed` calls |
 | mixed versions | A node of the release before gives no answer to the new question, and is named as silent. It has no counts, and its limits read as refusals |
 | 20 million groups | Nothing is kept by group. One query brings at most 32,768 calls from all nodes, unless it is for one player |

@@ -22,7 +22,7 @@
  * @typedef {{function: string, group: string}} GroupName
  * @typedef {{group: GroupName, at: string, from: string, to: string, reason: string}} Move
  * @typedef {{at: number, calls: number, on_time: number}} Second
- * @typedef {{function: string, method: string, version: number, crashes: number, cause: string}} Crashing
+ * @typedef {{function: string, method: string, version: number, staged?: boolean, crashes: number, cause: string}} Crashing
  * @typedef {{time: string, node: string, budget_ms: number, nodes: Node[], seconds: Second[], moves: Move[], crashing?: Crashing[], closure?: object}} Overview
  * @typedef {GroupName & {time: string, entry: string, method: string, caller: string, outcome: string, ms: number, cause?: string, path?: string[]}} LoggedCall
  *

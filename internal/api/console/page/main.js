@@ -55,7 +55,8 @@ function showFaults({ nodes, crashing = [], closure }) {
   const closed = closure ? [h("p", "warn", "The game is closed to players.")] : [];
   const crashes = crashing.map((c) => {
     const list = () => showCalls({ function: c.function, outcome: "crashed" });
-    return h("p", "bad", button(`${c.function}.${c.method} crashes`, list), ` in version ${c.version}: ${c.cause}`);
+    const code = `${c.staged ? "the staged code of " : ""}version ${c.version}`;
+    return h("p", "bad", button(`${c.function}.${c.method} crashes`, list), ` in ${code}: ${c.cause}`);
   });
   const faults = nodes.flatMap((node) => {
     const fault = faultOf(node);

@@ -24,7 +24,7 @@ func (mv *Mover) Welcome(name state.Group) (willing, ready bool) {
 	}
 	if ready = name.System(); !ready {
 		if d := mv.Catalog.Current(name.Public().Function); d != nil {
-			ready, _ = mv.Catalog.Loaded(d.Code.Module)
+			ready, _ = mv.Catalog.Loaded(d.ModuleFor(name.Public()))
 		}
 	}
 	return !mv.Links.Pressed() || name.System(), ready && !mv.Guard.Leaving()

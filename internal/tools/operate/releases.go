@@ -1,0 +1,148 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"tagalong/client"
+	"tagalong/internal/function"
+	"tagalong/internal/member"
+)
+
+// Deploy makes a module's export a function's current version. Deploying the current code changes nothing.
+func (c *Cluster) Deploy(ctx context.Context, name string, module []byte, export string) (client.Deployment, error) {
+	return c.DeployShare(ctx, name, module, export, 1)
+}
+
+// DeployShare is Deploy for a share of the function's groups.
+func (c *Cluster) DeployShare(ctx context.Context, name string, module []byte, export string, share float64) (deployed client.Deployment, err error) {
+	err = c.asNextVersions(ctx, []string{name}, func(next map[string]uint64) error {
+		return c.Change(ctx, c.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
+			if share == 1 {
+				deployed, err = a.DeployVersion(ctx, name, next[name], module, export)
+			} else {
+				deployed, err = a.Stage(ctx, name, next[name], module, export, share)
+			}
+			return err
+		}))
+	})
+	return deployed, err
+}
+
+// Release is DeployShare for several exports of a module, under their own names. All go live at once, or none does.
+func (c *Cluster) Release(ctx context.Context, names []string, module []byte, share float64) (deployed []client.Deployment, err error) {
+	err = c.asNextVersions(ctx, names, func(next map[string]uint64) error {
+		return c.Change(ctx, c.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
+			deployed, err = a.Release(ctx, module, next, share)
+			return err
+		}))
+	})
+	return deployed, err
+}
+
+// Rollback deploys an earlier version's code again. Zero means the code before the current, but none that a rollback has left.
+func (c *Cluster) Rollback(ctx context.Context, name string, version uint64) (deployed client.Deployment, err error) {
+	var last error
+	err = c.asNextVersions(ctx, []string{name}, func(next map[string]uint64) error {
+		if last == nil || version != 0 { // after a rival's deploy, the one before would be another
+			last = c.ChangeOnce(ctx, c.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
+				deployed, err = a.RollbackAs(ctx, name, version, next[name])
+				return err
+			}))
+		}
+		return last
+	})
+	return deployed, err
+}
+
+// RollbackModule is Rollback for all the functions that share a module with one.
+func (c *Cluster) RollbackModule(ctx context.Context, name string) (deployed []client.Deployment, _ error) {
+	all, err := c.Functions(ctx)
+	if err == nil {
+		err = c.ChangeOnce(ctx, c.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
+			deployed, err = a.RollbackModule(ctx, name, uint64(len(versionsOf(all, name)))+1)
+			return err
+		}))
+	}
+	return deployed, err
+}
+
+// asNextVersions tells each attempt at a deploy the versions that it is to make, so that one which was given up can't undo a later deploy.
+func (c *Cluster) asNextVersions(ctx context.Context, names []string, attempt func(next map[string]uint64) error) (err error) {
+	for tried := map[string]uint64(nil); tried == nil || client.CodeOf(err) == client.Conflict && !errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, errOvertaken); {
+		all, unread := c.Functions(ctx)
+		next := map[string]uint64{}
+		for _, name := range names {
+			next[name] = uint64(len(versionsOf(all, name))) + 1
+		}
+		if unread != nil || maps.Equal(next, tried) { // or the conflict was with a rival's deploy
+			return cmp.Or(err, unread)
+		}
+		tried, err = next, attempt(next)
+	}
+	return err
+}
+
+// A Rollout is how the functions that have a stage are faring, since each last changed its share.
+type Rollout struct {
+	Functions []client.Deployment `json:"functions"`
+	Methods   []StagedMethod      `json:"methods"` // those that have run
+	Silent    []string            `json:"silent,omitempty"`
+}
+
+// A StagedMethod has the runs of a method's two codes, at the nodes that answered.
+type StagedMethod struct {
+	Function string            `json:"function"`
+	Method   string            `json:"method"`
+	Stable   function.Outcomes `json:"stable"`
+	Staged   function.Outcomes `json:"staged"`
+}
+
+// Staged lists the functions that have a stage.
+func (c *Cluster) Staged(ctx context.Context) ([]client.Deployment, error) {
+	all, err := c.Functions(ctx)
+	return slices.DeleteFunc(Latest(all), func(d client.Deployment) bool { return d.Stage == nil }), err
+}
+
+// Rollout asks every node.
+func (c *Cluster) Rollout(ctx context.Context) (r Rollout, err error) {
+	r.Methods = []StagedMethod{}
+	if r.Functions, err = c.Staged(ctx); err != nil || len(r.Functions) == 0 {
+		return r, err
+	}
+	status, err := Get(ctx, c, func(a *client.Admin) (client.ClusterStatus, error) {
+		return a.Status(ctx, client.StatusQuery{Functions: true})
+	})
+	type code struct {
+		function, method string
+		version          uint64
+		staged           bool
+	}
+	sums := map[code]function.Outcomes{}
+	for _, n := range status.Nodes {
+		if n.Status == nil && n.Standing != member.Removed {
+			r.Silent = append(r.Silent, n.Name)
+		}
+		for _, f := range n.Usage.Functions {
+			for _, m := range f.Methods {
+				for _, v := range m.Versions {
+					key := code{f.Name, m.Name, v.Version, v.Staged}
+					v.Runs, v.Crashes, v.Refusals = v.Runs+sums[key].Runs, v.Crashes+sums[key].Crashes, v.Refusals+sums[key].Refusals
+					sums[key] = v
+				}
+			}
+		}
+	}
+	for _, d := range r.Functions {
+		for _, name := range slices.Sorted(maps.Keys(d.Manifest.Methods)) {
+			if m := (StagedMethod{d.Name, name, sums[code{d.Name, name, d.Version, false}], sums[code{d.Name, name, d.Version, true}]}); m.Stable.Runs+m.Staged.Runs > 0 {
+				r.Methods = append(r.Methods, m)
+			}
+		}
+	}
+	return r, err
+}
