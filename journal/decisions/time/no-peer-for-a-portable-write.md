@@ -20,7 +20,8 @@ Since [stamps](../bounded-and-causal/writes-in-a-cut.md), a portable put's lifet
 | Ask before the run | every run | It saves a run and no time |
 | Trust a peer's frame from just before the call | every run | Unsafe: the freeze may lie between the two |
 
-No call of the district's games but a trade's offer is left for the second and third. So we chose the first, which changes no message or stored field.
+We chose the first, which changes no message or stored field. In the district's games it leaves only the calls that set a timer: a trade's, and a deposit that is put off.
+A write that still waits took 10.5 ms at an unpaced edge, where a forwarded one, whose entry bears it out, takes 10.0. So the third would gain 2 ms for calls that are hardly the slowest, at the price of a second way to write in the core.
 
 ## What the node's time can still decide
 
