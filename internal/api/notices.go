@@ -81,13 +81,40 @@ func (s *Server) endOutage(node string) {
 		o.decide(false)
 		lasted = time.Since(o.since)
 	}
-	go s.notifyAllOver(min(lasted, longestReturn), s.teller(node, true))
+	go func() {
+		rest := s.sockets.list()
+		if node == s.cfg.Self.Name {
+			rest = s.callBack(rest)
+		}
+		notifyOver(min(lasted, longestReturn), rest, s.teller(node, true), never)
+	}()
+}
+
+// callBack tells of this node's return, at once, the sockets whose other entry is out. It gives the rest.
+func (s *Server) callBack(sockets []*socket) (rest []*socket) {
+	var stranded []*socket
+	for _, k := range sockets {
+		k.mu.Lock()
+		if slices.ContainsFunc(k.observed, s.isSilent) {
+			stranded = append(stranded, k)
+		} else {
+			rest = append(rest, k)
+		}
+		k.mu.Unlock()
+	}
+	notify(stranded, func(k *socket) {
+		k.tell(s.cfg.Self.Name)
+		for _, node := range k.observed {
+			k.tellIfSilent(node)
+		}
+	})
+	return rest
 }
 
 // KeepAway tells clients to avoid this node while it is cut off, or learns what it missed in a pause. Their standbys have told them already.
 func (s *Server) KeepAway() {
 	s.silent.Store(s.cfg.Self.Name, &outage{since: time.Now()})
-	go s.notifyAllOver(longestReturn, s.teller(s.cfg.Self.Name, false))
+	go func() { notifyOver(longestReturn, s.sockets.list(), s.teller(s.cfg.Self.Name, false), never) }()
 }
 
 func (s *Server) teller(node string, up bool) func(*socket) {
@@ -125,9 +152,7 @@ func notify(queue []*socket, tell func(*socket)) {
 	all.Wait()
 }
 
-func (s *Server) notifyAllOver(period time.Duration, tell func(*socket)) {
-	notifyOver(period, s.sockets.list(), tell, func() bool { return false })
-}
+func never() bool { return false }
 
 // notifyOver spreads news that no call waits for, so that a cell's clients and their groups don't all move at once.
 func notifyOver(period time.Duration, queue []*socket, tell func(*socket), urgent func() bool) {

@@ -107,3 +107,16 @@ func BenchmarkNotice(b *testing.B) {
 		b.StartTimer()
 	}
 }
+
+func TestANodeThatIsBackSaysSoFirstToThoseWhoseOtherEntryIsOut(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	stranded := crowd(t, n, 1)[0]
+	stranded.send(record.Record{Type: record.Observe, Node: "b"})
+	stranded.settle()
+	n.API.Health("b", false)
+	stranded.next(record.Health)
+	n.API.Health("a", true)
+	if own, other := stranded.next(record.Health), stranded.next(record.Health); own.Node != "a" || !own.Up || other.Node != "b" || other.Up {
+		t.Errorf("it hears %+v and %+v", own, other)
+	}
+}

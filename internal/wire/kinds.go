@@ -75,6 +75,7 @@ const (
 	Poll      Kind = 49
 	Polled    Kind = 50
 	Note      Kind = 51 // from mesh
+	LagCheck  Kind = 62
 
 	// liveness
 	Callers Kind = 52
@@ -87,7 +88,7 @@ const (
 // Guarded reports whether a message of this kind speaks for a disk, and so could do harm if it came from an old copy of one.
 func (k Kind) Guarded() bool {
 	switch k {
-	case Update, Ack, Prepare, Promise, Nudge, Handoff, Enlist, Enlisted, Release, Released, LastSteps, Poll, Polled, Note:
+	case Update, Ack, Prepare, Promise, Nudge, Handoff, Enlist, Enlisted, Release, Released, LastSteps, Poll, Polled, Note, LagCheck:
 		return true
 	default:
 		return false

@@ -36,7 +36,7 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 		r.promise(voter.Promised)
 		v = r.accept(from, u)
 	}
-	if r.unsaved {
+	if r.unsaved && (from.ID == u.Ballot.Owner || !mutant.On("a voter is no witness at second hand")) {
 		t.Guard.Witness(from)
 	}
 	if sure && v == holds {

@@ -40,16 +40,24 @@ func (r *Replica) supplied(a *report) bool {
 		return true
 	}
 	p := r.bidTo(a.Voter)
-	if slots, from, size := r.trace(a.Base.Seq, maxBidBytes); from == a.Base && size <= maxBidBytes {
-		r.addSteps(p.First, slots)
-	} else if !r.addSnapshot(p.First, maxBidBytes, a.Base) {
+	if !r.addPast(p.First, a.Base) {
 		return false
 	}
 	t.Links.Send(a.Voter.Node, p)
 	return true
 }
 
-// addSteps puts some of the history before the bid's own step.
+// addPast makes an update fit a voter that holds an earlier base, unless it would then be too large.
+func (r *Replica) addPast(u *update, held state.Position) bool {
+	slots, from, size := r.trace(held.Seq, maxBidBytes)
+	if from != held || size > maxBidBytes {
+		return r.addSnapshot(u, maxBidBytes, held)
+	}
+	r.addSteps(u, slots)
+	return true
+}
+
+// addSteps puts some of the history before an update's own steps.
 func (r *Replica) addSteps(u *update, slots []slot) {
 	var past []step
 	for _, at := range slots {
@@ -59,7 +67,7 @@ func (r *Replica) addSteps(u *update, slots []slot) {
 	u.Steps = append(past, u.Steps...)
 }
 
-// addSnapshot puts the whole state in the place of the bid's step, unless it is too large.
+// addSnapshot puts the whole state in the place of an update's steps, unless it is too large.
 func (r *Replica) addSnapshot(u *update, limit int64, held state.Position) bool {
 	if r.Header.SnapshotBytes() > limit {
 		return false
@@ -68,7 +76,9 @@ func (r *Replica) addSnapshot(u *update, limit int64, held state.Position) bool 
 	if tr.read(r.Keys(), state.EndOfKeys, tr.piece); !tr.piece.Last {
 		return false
 	}
-	tr.piece.Changes = append(tr.piece.Changes, r.campaign.bid.changes...)
+	for _, s := range u.Steps {
+		tr.piece.Changes = slices.AppendSeq(tr.piece.Changes, s.Changes.All())
+	}
 	r.table.countCopied((&link{voter: u.Voter, base: held}).snapshotCause(), true, &tr)
 	u.Steps, u.Piece = nil, tr.piece
 	return true

@@ -94,6 +94,7 @@ func (r *Replica) prepare(voter state.VoterID, ballot state.Ballot) *prepare {
 
 func (t *Table) onPrepare(from frames.Sender, p *prepare) {
 	// A voter answers even a candidate that isn't in its config, which may be the older of the two.
+	t.TakePutOff(p.Group)
 	r := t.voter(p.Group, p.Voter)
 	if r == nil {
 		t.Links.Send(from.ID, &promise{report: report{address: p.address, Verdict: unknown}})

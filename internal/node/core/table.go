@@ -99,6 +99,7 @@ type Table struct {
 	enlisted           map[state.Group]bool // see vouchedFor
 	due                dueVoters
 	hedges             hedges
+	secondHand         secondHand
 	surveys            surveys
 	checks             checks
 	clearing           clearing
@@ -144,6 +145,8 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 	frames.Handle(view.Links.Inbox, heard(t, t.onPoll))
 	frames.Handle(view.Links.Inbox, heard(t, t.onPolled))
 	t.updateChores.of = map[state.Group][]func(){}
+	t.secondHand.table = t
+	frames.Handle(view.Links.Inbox, heard(t, t.secondHand.onLagCheck))
 	t.openChecks()
 	t.openFloors()
 	t.openShortcutWrites()
@@ -294,6 +297,7 @@ func (t *Table) Tick() {
 		r.active = r.tick()
 		return r.active
 	})
+	t.secondHand.tick()
 	t.tickReleases()
 	t.tickPrefetches()
 	t.tickChecks()

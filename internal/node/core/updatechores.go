@@ -24,15 +24,15 @@ type updateChores struct {
 // putsOff reports whether it has kept an update for later. If not, the group's earlier ones have been taken.
 func (t *Table) putsOff(from frames.Sender, u *update) bool {
 	a := &t.updateChores
-	if a.bytes == 0 && t.Health.Steady(t.Self) {
+	if a.bytes == 0 && !t.Health.Settling() {
 		return false
 	}
 	group, size := u.Group, sizeOf(u.Steps)
 	if u.Piece != nil {
 		size += state.Size(u.Piece.Changes)
 	}
-	if canWait := u.Lazy && !u.Bare || size >= heavyUpdateBytes; !canWait || a.bytes >= t.Part(maxPutOffBytes) || t.Health.Steady(t.Self) {
-		t.takePutOff(group)
+	if canWait := u.Lazy && !u.Bare || size >= heavyUpdateBytes; !canWait || a.bytes >= t.Part(maxPutOffBytes) || !t.Health.Settling() {
+		t.TakePutOff(group)
 		return false
 	}
 	if a.of[group] == nil {
@@ -51,11 +51,15 @@ func (t *Table) putsOff(from frames.Sender, u *update) bool {
 }
 
 func (t *Table) takeOldestPutOff() (more bool) {
-	t.takePutOff(turn.Shift(&t.updateChores.queue))
+	t.TakePutOff(turn.Shift(&t.updateChores.queue))
 	return len(t.updateChores.queue) > 0
 }
 
-func (t *Table) takePutOff(group state.Group) {
+// TakePutOff takes the updates of a group that is needed now.
+func (t *Table) TakePutOff(group state.Group) {
+	if t.updateChores.bytes == 0 {
+		return
+	}
 	updates := t.updateChores.of[group]
 	delete(t.updateChores.of, group)
 	for _, take := range updates {

@@ -179,7 +179,7 @@ func (l *Lane) Unfinished() bool { return l.unfinished }
 
 // OnVerdict hears that a peer has been found up or down.
 func (l *Lane) OnVerdict(peer member.ID, up bool) {
-	if up {
+	if l.Table.OnVerdict(peer, up); up {
 		l.Groups.OnUp(peer)
 		return
 	}

@@ -21,6 +21,7 @@ type Geography interface {
 	Abroad(member.ID) bool
 	Watchers(of member.ID) []member.ID
 	Watched() []member.ID
+	Standby(of member.ID) member.ID
 	Audience(of member.ID) []member.ID
 }
 

@@ -330,9 +330,14 @@ func (d *Detector) onPong(from frames.Sender, reply *pong) {
 			p.caution = min(2*p.caution+turn.Tick/2, maxCaution)
 		}
 		// A short outage leaves little to learn, and that is what makes a false verdict cheap.
+		// Nor does a node that was away itself know how long the peer has been back.
+		if p.changedAt < d.backAt && now-d.backAt < doubtLasts {
+			out = 0
+		}
 		p.down, p.settling, p.changedAt, p.settledAt = false, true, now, now+min(out, settling)
 		d.turns.Log.Info("peer is back", "peer", d.links.Name(p.id))
 		d.OnVerdict(p.id, true)
+		d.judge(p, now)
 	}
 }
 
@@ -377,9 +382,7 @@ func (d *Detector) Tick() {
 	}
 	d.caution -= d.caution / 256
 	d.ticks++
-	if !d.isolated && now-d.backAt >= settling {
-		d.announce(!d.stranded(now))
-	}
+	d.settle(now)
 	if d.tickRest(now); !d.Resting() {
 		d.beat(now)
 	}
@@ -420,6 +423,9 @@ func (d *Detector) findDown(p *peer, now time.Duration) {
 		d.tell(&suspect{p.id, true})
 	}
 	d.turns.Host.Health(d.links.Name(p.id), false)
+	if !d.announced {
+		d.settle(now)
+	}
 	d.OnVerdict(p.id, false)
 }
 
@@ -445,7 +451,7 @@ func (d *Detector) judge(p *peer, now time.Duration) {
 			d.ping(p)
 		}
 	}
-	if p.settling && now >= p.settledAt {
+	if p.settling && (now >= p.settledAt || d.standsAlone(p.id)) {
 		p.settling = false
 		d.turns.Host.Health(d.links.Name(p.id), true)
 	}

@@ -1,6 +1,11 @@
 package liveness
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+)
 
 // LongAbsence is the shortest in which a node may have been removed, and its groups recovered without it.
 const LongAbsence = 2 * time.Second
@@ -36,4 +41,23 @@ func (d *Detector) noteContact() {
 		d.AwaitNews()
 	}
 	d.news.heard = true
+}
+
+// Settling reports whether this node is out, or is being sent what it has missed.
+func (d *Detector) Settling() bool { return !d.announced || d.turns.Now()-d.backAt < settling }
+
+// settle has clients use this node again, once it has had the time to learn what it missed or can't be spared.
+func (d *Detector) settle(now time.Duration) {
+	if !d.isolated && (now-d.backAt >= settling || d.standsAlone(d.self)) {
+		d.announce(!d.stranded(now))
+	}
+}
+
+// standsAlone reports whether an edge's standby is out, or an edge whose standby it is. Clients that avoid it then go to another domain,
+// which few of their groups are near (journal/decisions/outages/second-hand.md).
+func (d *Detector) standsAlone(id member.ID) bool {
+	return slices.ContainsFunc(d.troubled, func(p *peer) bool {
+		fresh := p.changedAt >= d.backAt || d.turns.Now()-d.backAt >= doubtLasts // or it may have come back while this node was away
+		return p.down && fresh && (d.Geography.Standby(id) == p.id || d.Geography.Standby(p.id) == id)
+	})
 }

@@ -14,6 +14,7 @@ type opinions interface {
 	Up(member.ID) bool
 	HeardLately(member.ID) bool
 	Steady(member.ID) bool
+	Settling() bool
 	Doubtful(member.ID) bool
 	InDoubt() bool
 	Out() []member.ID

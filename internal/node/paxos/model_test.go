@@ -109,6 +109,16 @@ func (m *model) write(s *voter) {
 	})
 }
 
+// passOn sends a voter's state to another at second hand, whoever leads by then.
+func (m *model) passOn(s, to *voter) {
+	position, writes := s.Position, s.writes
+	m.send(func() {
+		if to.Accept(position.Ballot) && to.Position.Less(position) {
+			to.Position, to.writes = position, writes
+		}
+	})
+}
+
 // count gives the Seq that has committed.
 func (m *model) count(s *voter) uint64 {
 	seq := m.config.Agreed(func(id state.VoterID) uint64 {
@@ -149,6 +159,8 @@ func run(seed uint64) *model {
 			m.write(s)
 		case action == 4 && s.leads() && other != s:
 			m.handOff(s, other)
+		case action == 5 && other != s:
+			m.passOn(s, other)
 		case len(m.inFlight) > 0:
 			m.deliverOne()
 		}

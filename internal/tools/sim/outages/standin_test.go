@@ -202,3 +202,38 @@ func BenchmarkStandby(b *testing.B) {
 		}
 	}
 }
+
+// untilCalledBack times how soon an edge that has been paused asks its clients back.
+func untilCalledBack(l *stage.Loaded, edge *sim.Machine, asItReturns func()) (took time.Duration) {
+	resume := edge.Pause()
+	l.Pass(3 * time.Second)
+	asItReturns()
+	began := l.Now
+	edge.OnHealth = func(peer string, up bool) {
+		if peer == edge.Name && up && took == 0 {
+			took = l.Now - began
+		}
+	}
+	resume()
+	l.Pass(3 * time.Second)
+	return took
+}
+
+func TestAnEdgeThatIsBackIsNotAvoidedWhileItsStandbyIsOut(t *testing.T) {
+	t.Parallel()
+	l := stage.NewLoaded("far-6-dense-2ms", 1)
+	l.Must(t, func() {
+		edge, standby := l.Edges[0], l.Standby(l.Edges[0])
+		defer l.Offer(l.Edges, 200, func(*sim.Machine, time.Duration) {})()
+		l.Pass(time.Second)
+		var resume func()
+		if took := untilCalledBack(l, edge, func() { resume = standby.Pause() }); took == 0 || took > 150*ms {
+			l.Failf("with its standby out, it is avoided for %v", took)
+		}
+		// Its verdict on the standby is out of date by the time that it wakes.
+		l.After(time.Second, resume)
+		if took := untilCalledBack(l, edge, func() {}); took < time.Second {
+			l.Failf("with its standby back, it is avoided for only %v", took)
+		}
+	})
+}

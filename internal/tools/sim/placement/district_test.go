@@ -54,6 +54,19 @@ func putOut(d *stage.District, cells int, busy, standbyBusy float64) {
 	}
 }
 
+// putOutInARow has one edge out at every moment, as a replay does. Each goes out as the last comes back.
+func putOutInARow(d *stage.District) {
+	const lasts = 2500 * time.Millisecond
+	for i, at := range d.Hosts.Perm(len(d.Cells))[:8] {
+		c := d.Cells[at]
+		d.After(time.Duration(i)*lasts, func() {
+			back := stage.CutOff(d.Town, c.Edge)
+			c.OutSince = d.Now
+			d.After(lasts, func() { back(); c.OutSince = 0 })
+		})
+	}
+}
+
 // BenchmarkDistrict adds up six seeds of 20 s. All its times are simulated.
 func BenchmarkDistrict(b *testing.B) {
 	calm := func(*stage.District) {}
@@ -69,6 +82,7 @@ func BenchmarkDistrict(b *testing.B) {
 		{"hot", calm, heat},
 		{"hot-outages", slowProcessors, func(d *stage.District) { putOut(d, 4, 7, 7) }},
 		{"outages", calm, outages},
+		{"in-a-row", calm, putOutInARow},
 		{"noisy-outages", noisyHosts, outages},
 	} {
 		for _, name := range []string{"far-18", "far-18-dense", "far-18-dense-2ms"} {

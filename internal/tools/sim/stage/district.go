@@ -198,6 +198,16 @@ func (d *District) CallFrom(c *Cell, kind string, p *Player, method string) {
 			if reply.Path&call.Failover != 0 && strings.HasPrefix(kinds[len(kinds)-1], "out-strict") {
 				kinds[2] += "-first"
 			}
+			if kinds[1] != "out" && slices.ContainsFunc(d.Cells, func(out *Cell) bool { return out.OutSince > max(began-100*ms, 0) }) {
+				switch kinds[1] = "beside-blind"; {
+				case c.OutSince != 0:
+					kinds = []string{"all", "out", "out-blind"}
+				case reply.Path&(call.Failover|call.Retried) != 0:
+					kinds[1] = "beside-owner-out"
+				case entry != c.Edge:
+					kinds[1] = "beside-back"
+				}
+			}
 			for _, kind := range kinds {
 				s := cmp.Or(score[kind], &Share{})
 				if score[kind], s.Calls, s.Time = s, s.Calls+1, s.Time+d.Now-began; reply.Err != nil || d.Now-began > 30*ms {
