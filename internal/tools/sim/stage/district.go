@@ -100,7 +100,7 @@ func (d *District) notice(from, about *sim.Machine, up bool) {
 		if about == c.Edge && from == c.Standby {
 			c.accused = !up
 		} else if about == c.Edge && from == c.Edge {
-			c.CutOff = !up
+			c.CutOff, c.accused = !up, c.accused && !up
 		}
 		for _, serial := range slices.Sorted(maps.Keys(c.Waiting)) {
 			if c.Out() && !was {
