@@ -83,7 +83,7 @@ The tests are `TestBidsBringTheirPastToAVoterThatLags` and `TestAStandbyThatIsBe
 
 ## Not built
 
-- **Catching a standby up with no owner.** Only an election can, so all the groups that it missed would change hands twice, called or not.
+- **Catching a standby up with no owner.** Only an election could, we thought, so all the groups that it missed would change hands twice. A follower [can](second-hand.md).
 - **Handing such a group on to the standby** once it has caught up. Later calls would take 23 ms in place of 27. A handoff forgets whom to give the group back to, and a bid for a busy group can lose again and again.
 - **A read that needs no write**, if a quorum's promises show one stamp. It would save a trip, but its reply names an epoch, and an opening write that never commits leaves that epoch to another owner.
 - **A voter that syncs the bid as it comes**, and accepts it later. After a crash, no quorum could tell such a write from one whose bid was lost.
