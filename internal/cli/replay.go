@@ -351,7 +351,7 @@ func (f *playFlags) prepare(cmd *cobra.Command) (err error) {
 }
 
 func (f *playFlags) play(ctx context.Context, cluster *local.Cluster) (*report.Report, error) {
-	split, err := replay.NewSplit(cluster, f.Config)
+	split, err := replay.NewSplit(ctx, cluster, f.Config)
 	if err != nil {
 		return nil, err
 	} else if split != nil {

@@ -37,7 +37,7 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 		r.filesRefused.Add(1)
 		return nil, errNoFile
 	}
-	tcp, err := new(net.Dialer).DialContext(ctx, network, address)
+	tcp, err := dialerFor(address, r.dials.Add(1)).DialContext(ctx, network, address)
 	if err != nil {
 		release()
 		return nil, err

@@ -71,9 +71,9 @@ type run struct {
 	hasCredential bool
 	wrongOnce     sync.Once // one wrong answer of a studio's function fails the run
 
-	nodeAt              map[string]int // by the address that clients dial
-	dialer              *dialer        // of the game server's sockets
-	files, filesRefused atomic.Int64   // of all dialers
+	nodeAt                     map[string]int // by the address that clients dial
+	dialer                     *dialer        // of the game server's sockets
+	files, filesRefused, dials atomic.Int64   // of all dialers
 
 	metronome *metronome
 	start     time.Time
@@ -182,11 +182,7 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	}
 	r.id = cmp.Or(cfg.Name, r.id)
 	r.addLane()
-	access := client.Config{Token: cluster.Token, HTTP: cfg.HTTP, TLS: r.tls}
-	for _, node := range cluster.Nodes {
-		r.admins = append(r.admins, client.NewAdmin(node.URL, access))
-	}
-	r.auditors = client.NewPool(access)
+	r.auditors = client.NewPool(r.openAdmins())
 	if err := r.findCells(); err != nil {
 		return nil, err
 	}
@@ -215,6 +211,20 @@ func newRun(ctx context.Context, cluster *local.Cluster, cfg Config) (*run, erro
 	}
 	r.ledger = newLedger(r, r.game)
 	return r, nil
+}
+
+func (r *run) openAdmins() (access client.Config) {
+	access = client.Config{Token: r.cluster.Token, HTTP: r.HTTP, TLS: r.cluster.TLS()}
+	for _, node := range r.cluster.Nodes {
+		r.admins = append(r.admins, client.NewAdmin(node.URL, access))
+	}
+	return access
+}
+
+func (r *run) closeAdmins() {
+	for _, admin := range r.admins {
+		admin.Close()
+	}
 }
 
 func (r *run) connect() (err error) {
@@ -254,9 +264,7 @@ func (r *run) close() error {
 	}
 	r.auditors.Close()
 	r.removeCredential()
-	for _, admin := range r.admins {
-		admin.Close()
-	}
+	r.closeAdmins()
 	return r.recorder.close()
 }
 
@@ -340,7 +348,7 @@ func (r *run) playTimed() error {
 		launch(r.followMinutes)
 		launch(func() (err error) { faults, err = r.injectFaults(); return err })
 	}
-	cpu, counted := processCPU(), r.ledger.keep()
+	cpu, dials, counted := processCPU(), r.dials.Load(), r.ledger.keep()
 	launch(r.forceMoves)
 	launch(r.giveUpIfBad)
 	launch(r.saveDrafts)
@@ -360,6 +368,7 @@ func (r *run) playTimed() error {
 	}
 	r.ledger.tally.GeneratorCPU = processCPU() - cpu
 	r.noteFaults(faults)
+	r.ledger.update(func(t *report.Tally) { t.Events["connections opened"] = r.dials.Load() - dials })
 	if refused := r.filesRefused.Load(); refused > 0 {
 		r.ledger.update(func(t *report.Tally) { t.Events[report.NoFileToSpare] = refused })
 	}

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/url"
@@ -9,13 +10,14 @@ import (
 	"strconv"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"tagalong/internal/tools/local"
 	"tagalong/internal/tools/replay/game"
 )
 
-// AllSockets, as Config.OwnSockets, is every player, or as many as the limit on open files allows a Split or a part.
+// AllSockets, as Config.OwnSockets, is every player, or as many as the limit on open files allows the generator and the nodes.
 const AllSockets = -1
 
 // The process's open files are shared out, so that phones can't take those of the game's server, nor either of them the run's own.
@@ -24,6 +26,8 @@ const (
 	serversFiles  = 256 // and all that the phones leave
 	runsFiles     = 256 // for its history, and to order faults
 	filesPerNode  = 4   // more for each of those two
+
+	nodesFilesForPhones = 0.66 // a node gives clients about 72% of its own
 )
 
 func fileLimit() int64 {
@@ -50,6 +54,31 @@ func (r *run) phonesDialer() *dialer {
 // roomForSockets says how many phones of one process can have their own.
 func roomForSockets(nodes int) int {
 	return int(max(filesForSockets(nodes)-keptForServer(nodes), 0) / filesPerPhone)
+}
+
+// roomAtNodes says how many players can have their own sockets before the busiest node has no file for one, and refuses it.
+func roomAtNodes(ctx context.Context, cluster *local.Cluster, cfg Config, movement game.Movement, commuters float64) (int, error) {
+	r := &run{Config: cfg, ctx: ctx, cluster: cluster, city: cluster.City, net: newNetwork(cluster.City)}
+	r.openAdmins()
+	defer r.closeAdmins()
+	world, err := r.newWorld(movement, commuters)
+	if err = cmp.Or(err, r.learnEntries()); err != nil {
+		return 0, err
+	}
+	sockets, room := make([]int, len(cluster.Nodes)), cfg.Players
+	for player := range world.Players {
+		for _, entry := range r.net.entries[world.Locate(player, cfg.Duration).Cell] {
+			sockets[r.net.index[entry.Name]]++
+		}
+	}
+	for i, node := range cluster.Nodes {
+		if process, err := procfs.NewProc(node.PID); err == nil && sockets[i] > 0 { // or it is not ours to know
+			if limits, err := process.Limits(); err == nil {
+				room = min(room, int(float64(limits.OpenFiles)*nodesFilesForPhones*float64(cfg.Players)/float64(sockets[i])))
+			}
+		}
+	}
+	return room, nil
 }
 
 func addresses(cluster *local.Cluster) map[string]int {

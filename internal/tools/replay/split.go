@@ -31,17 +31,24 @@ type Split struct {
 }
 
 // NewSplit gives nil if one process will do, or if the run is a part already.
-func NewSplit(cluster *local.Cluster, cfg Config) (*Split, error) {
+func NewSplit(ctx context.Context, cluster *local.Cluster, cfg Config) (*Split, error) {
 	s, err := findScenario(cfg.Scenario)
 	if err != nil || cfg.Part.Of > 1 || s.cast != nil || s.name == overloadScenario {
 		return nil, err
 	}
-	if _, err := cfg.complete(s, cluster.City); err != nil {
+	commuters, err := cfg.complete(s, cluster.City)
+	if err != nil {
 		return nil, err
 	}
 	room, sockets := roomForSockets(len(cluster.Nodes)), min(cfg.OwnSockets, cfg.Players)
 	if sockets == AllSockets {
-		sockets = min(cfg.Players, mostParts*room)
+		if sockets = min(cfg.Players, mostParts*room); sockets > room {
+			atNodes, err := roomAtNodes(ctx, cluster, cfg, s.movement, commuters)
+			if err != nil {
+				return nil, err
+			}
+			sockets = max(min(sockets, atNodes), room+1)
+		}
 	}
 	if sockets <= room {
 		return nil, nil
