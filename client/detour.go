@@ -41,8 +41,8 @@ func (c *Client) blame(a *attempt) {
 
 // openDetour sees that a further entry is attached for a group that avoids its usual ones.
 func (c *Client) openDetour(g *group) {
-	if l := g.detour.failed[0]; l != nil && g.detour.avoids(l, c.elapsed()) {
-		if r := c.routeTo(l); r != nil {
+	for _, l := range g.detour.failed[:2] {
+		if r := c.routeTo(l); r != nil && g.detour.avoids(l, c.elapsed()) {
 			c.suspect(r)
 		}
 	}

@@ -11,6 +11,8 @@ const (
 	soonestHedge, latestHedge = 50 * time.Millisecond, time.Second
 	// A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others.
 	overdueAfter = time.Second
+	// A new connection can't answer in time, so the last entry that is not out gets this long before one is opened.
+	lastEntryGets = 300 * time.Millisecond
 	// A large argument is given the time that a modest link takes, since a hedge would only share that link.
 	smallArgument, usualByte = 4 << 10, time.Second / (64 << 10)
 )
@@ -27,10 +29,9 @@ func (op *operation) hedge() {
 		return
 	}
 	waited := time.Since(op.open[len(op.open)-1].sent) - time.Duration(max(len(op.request.Argument)-smallArgument, 0))*usualByte
-	overdue := waited >= overdueAfter
-	if overdue && c.pool.plain && !op.redialled && op.affordsHedge() {
+	if waited >= overdueAfter && c.pool.plain && !op.redialled && op.affordsHedge() {
 		op.redial()
-	} else if next := op.hedgeAt(overdue, waited >= 0); next != nil {
+	} else if next := op.hedgeAt(waited); next != nil {
 		if !op.hedged {
 			op.hedged = true
 			c.budget.spend()
@@ -41,8 +42,8 @@ func (op *operation) hedge() {
 	}
 }
 
-func (op *operation) hedgeAt(overdue, carried bool) *route {
-	c := op.client
+func (op *operation) hedgeAt(waited time.Duration) *route {
+	c, overdue := op.client, waited >= overdueAfter
 	var mute []*route
 	for _, a := range op.open {
 		if r := c.routeTo(a.link); r != nil {
@@ -50,13 +51,15 @@ func (op *operation) hedgeAt(overdue, carried bool) *route {
 		}
 	}
 	heard := slices.ContainsFunc(mute, func(r *route) bool { return c.elapsed()-r.heard < c.timeout() })
-	if !carried || heard && !overdue || !op.hedged && !op.affordsHedge() || op.entriesAsked() >= maxEntriesAsked {
+	if waited < 0 || heard && !overdue || !op.hedged && !op.affordsHedge() || op.entriesAsked() >= maxEntriesAsked {
 		return nil
 	}
 	if len(mute) > 1 { // their whole domain may be out, and then neither can say so
 		for _, r := range mute {
 			c.suspect(r)
 		}
+	} else if len(mute) == 1 && waited >= lastEntryGets {
+		c.suspectIfLast(mute[0].link)
 	}
 	next, its := c.pick(op.group, op.failedAt, op.waitsOn)
 	if its <= connecting || its == silent && c.allAccused(mute) || overdue && its < unreached {

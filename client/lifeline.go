@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tagalong/internal/api/record"
@@ -79,7 +80,9 @@ func (l *link) sound() {
 		return
 	}
 	switch {
-	case c == nil || line.probing:
+	case line.probing: // which sets the timer when it ends
+		return
+	case c == nil:
 	case line.asked.IsZero():
 		if left := l.silenceBorne() - min(time.Since(l.heard), time.Since(line.since)); left <= 0 {
 			l.ask()
@@ -145,7 +148,10 @@ func (l *link) ask() {
 
 // probe drops a connection that is still silent after the entry has answered on another, and tests the Pool's others.
 func (l *link) probe(c *connection, asked time.Time) {
-	if l.answersAfresh() {
+	next := soundEvery
+	if l.knownToBeOut() {
+		next = time.Second
+	} else if l.warnWatchers(); l.answersAfresh() {
 		time.Sleep(soundEvery / 2) // an entry that has just resumed answers both at once
 		l.mu.Lock()
 		dead := l.lifeline.asked.Equal(asked)
@@ -165,7 +171,37 @@ func (l *link) probe(c *connection, asked time.Time) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lifeline.probing = false
+	if l.lifeline.probing = false; l.alive.Err() == nil {
+		l.lifeline.timer.Reset(next)
+	}
+}
+
+// knownToBeOut reports whether an entry that answers has explained this one's silence. A cell's probes would all be waiting when it resumes.
+func (l *link) knownToBeOut() bool {
+	node := l.node()
+	return slices.ContainsFunc(l.pool.allLinks(), func(other *link) bool {
+		other.mu.Lock()
+		defer other.mu.Unlock()
+		n := other.news
+		return !n.silent[node].IsZero() && n.silent[n.node].IsZero() && (other.lifeline.asked.IsZero() || !other.pongIsLate())
+	})
+}
+
+// warnWatchers tells those that have no call to hedge of the entry's silence.
+func (l *link) warnWatchers() {
+	watchers := map[*Client]bool{}
+	l.mu.Lock()
+	for _, a := range l.pending {
+		if a.watching {
+			watchers[a.op.client] = true
+		}
+	}
+	l.mu.Unlock()
+	for c := range watchers {
+		c.mu.Lock()
+		c.suspectIfLast(l)
+		c.unlock()
+	}
 }
 
 // answersAfresh pauses after a failure, so that it is not repeated at once.
@@ -176,6 +212,9 @@ func (l *link) answersAfresh() bool {
 	if l.checkHealth(ctx, l.pool.web.http) != nil {
 		time.Sleep(soundAfter)
 		return false
+	}
+	if !l.pool.plain {
+		l.pool.web.http.CloseIdleConnections() // or it would hold one of the entry's places
 	}
 	return true
 }

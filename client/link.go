@@ -48,6 +48,7 @@ type link struct {
 	pinged   time.Time
 	lifeline lifeline
 	guarded  bool // a sentinel stands
+	spare    bool // it was last attached as an entry after the standby
 }
 
 // news is what a link knows at one moment. It never changes, so a Client knows only the last that has reached it.
@@ -204,7 +205,7 @@ func (l *link) tend(now time.Time) bool {
 	defer l.mu.Unlock()
 	if len(l.clients) > 0 || len(l.pending) > 0 {
 		l.needed = now
-	} else if now.Sub(l.needed) > idleSocket {
+	} else if idle := now.Sub(l.needed); idle > idleSpare || idle > idleSocket && (!l.spare || l.news.connection == nil) {
 		l.stop()
 		return false
 	}

@@ -11,6 +11,7 @@ import (
 const (
 	remindEvery = time.Minute // a Client tells its entry which groups it uses
 	idleSocket  = 15 * time.Second
+	idleSpare   = 5 * time.Minute // an entry after the standby, which the next outage may need again
 )
 
 // A Pool holds one socket to each entry in use, for any number of Clients with the same credentials.
@@ -53,7 +54,7 @@ func (p *Pool) allLinks() []*link {
 }
 
 // attach gives the link to an entry, and has it tell the Client its news.
-func (p *Pool) attach(c *Client, entry *address) *link {
+func (p *Pool) attach(c *Client, entry *address, spare bool) *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.links[entry.url]
@@ -63,7 +64,7 @@ func (p *Pool) attach(c *Client, entry *address) *link {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.clients[c] = struct{}{}
+	l.clients[c], l.spare = struct{}{}, spare
 	return l
 }
 

@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// suspectFor is how long an entry is avoided after it stayed silent on a call, or could not serve it.
-const suspectFor = 5 * time.Second
+const (
+	// suspectFor is how long an entry is avoided after it stayed silent on a call, or could not serve it.
+	suspectFor = 5 * time.Second
+	// An entry that has been out so long is replaced at the next reminder, which spreads a cell over a minute.
+	longOutage = 40 * time.Second
+)
 
 // A route is what one Client knows of one entry.
 type route struct {
@@ -20,7 +24,8 @@ type route struct {
 	leaving bool  // no longer listed, and kept only while needed
 	// On the Pool's monotonic clock:
 	heard, suspectUntil time.Duration
-	served              time.Time // when it last served a group that is not causal
+	outSince            time.Duration // zero unless it is out
+	served              time.Time     // when it last served a group that is not causal
 }
 
 // A condition says how fit an entry is for calls, best first.
@@ -209,26 +214,38 @@ func (c *Client) steer() {
 	c.searchIfLost()
 }
 
-// attachEnough holds a link to each entry, in order, until two are not known to be out; three, if either is suspect or both are diverting.
+// attachEnough holds links to the entry and the standby, and to each later entry while none before it will do.
+// One that is out is not replaced until that has lasted, or a whole cell would open connections as its calls move.
+// But a new Client needs a second node for the time.
 func (c *Client) attachEnough() {
-	usable, trusted, willing, attached := 0, 0, false, false
-	for _, r := range c.routes {
-		if (trusted >= 2 && willing || usable >= 3) && !c.needs(r) {
+	now, held, usable, willDo, attached := c.elapsed(), 0, 0, false, false
+	for i, r := range c.routes {
+		if (held >= 2 && willDo || usable >= 3) && !c.needs(r) {
 			c.detach(r)
 			continue
 		}
 		if r.link == nil {
-			r.link, attached = c.pool.attach(c, &r.address), true
+			r.link, r.outSince, attached = c.pool.attach(c, &r.address, i >= 2), 0, true
 		}
 		if state := c.condition(r); state <= connecting {
-			willing = willing || state != diverting
-			if usable++; c.elapsed() >= r.suspectUntil {
-				trusted++
-			}
+			usable, r.outSince = usable+1, 0
+			willDo = willDo || state != diverting && now >= r.suspectUntil
+		} else if r.outSince == 0 {
+			r.outSince = now
+		}
+		if r.outSince == 0 || now-r.outSince < longOutage && c.pool.web.clock.witnessed.Load() {
+			held++
 		}
 	}
 	if attached {
 		c.observe()
+	}
+}
+
+// suspectIfLast brings in another entry if a silent one is the last that is not known to be out, since none could say that it is.
+func (c *Client) suspectIfLast(l *link) {
+	if r := c.routeTo(l); r != nil && !slices.ContainsFunc(c.routes, func(other *route) bool { return other != r && c.condition(other) <= connecting }) {
+		c.suspect(r)
 	}
 }
 

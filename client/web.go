@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -31,8 +32,17 @@ type web struct {
 }
 
 func newWeb(cfg Config) *web {
+	// net/http goes on dialling after its request has ended, which at a paused node's full queue is for minutes.
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectWithin)
+		defer cancel()
+		if cfg.DialContext != nil {
+			return cfg.DialContext(ctx, network, address)
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: cfg.DialContext, TLSClientConfig: cfg.TLS, DisableCompression: true,
+		Proxy: http.ProxyFromEnvironment, DialContext: dial, TLSClientConfig: cfg.TLS, DisableCompression: true,
 		MaxIdleConnsPerHost: maxPosts, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: connectWithin,
 	}
 	// To follow a redirect would hand the token to another host, and could turn a write into a GET that succeeds.

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -36,6 +37,8 @@ type entry struct {
 	script     func(*attempt)
 	attempts   []*attempt
 	pings      int
+	accepted   int // connections
+	paused     chan struct{}
 	skew       time.Duration // of its time
 	approaches []record.Record
 	sockets    []*websocket.Conn
@@ -58,7 +61,13 @@ func newStage(t *testing.T, a adapter) *stage {
 
 func (s *stage) newEntry(name string) *entry {
 	e := &entry{stage: s, name: name, script: ignore}
-	e.server = httptest.NewServer(e)
+	e.server = httptest.NewUnstartedServer(e)
+	e.server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			s.locked(func() { e.accepted++ })
+		}
+	}
+	e.server.Start()
 	e.url = e.server.URL
 	s.Cleanup(e.stop)
 	return e
@@ -95,6 +104,7 @@ func (s *stage) locked(f func()) {
 }
 
 func (e *entry) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	e.awaitResumption()
 	if r.URL.Path != record.Path && e.stage.expired.Load() && r.Header.Get("Authorization") == "Bearer token" {
 		applied := "no"
 		if r.Method == http.MethodPost { // as if the token had ended while it ran
@@ -117,7 +127,7 @@ func (e *entry) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	socket.SetReadLimit(record.MaxMessageBytes)
 	for {
 		_, message, err := socket.Read(e.stage.Context())
-		if err != nil {
+		if e.awaitResumption(); err != nil {
 			return
 		}
 		for len(message) > 0 {

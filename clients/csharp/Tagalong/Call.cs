@@ -17,6 +17,8 @@ namespace Tagalong
         private const double GraceMs = 250;
         /// <summary>A call that is held back takes this long to fail, so that a caller who tries again at once doesn't spin.</summary>
         private const double HeldBackMs = 5;
+        /// <summary>A new connection can't answer in time, so the last entry that is not out gets this long before one is opened.</summary>
+        private const double LastEntryGetsMs = 300;
         private const int MaxOpen = 3;
         /// <summary>A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others.</summary>
         private const double OverdueAfterMs = 1000;
@@ -137,6 +139,7 @@ namespace Tagalong
                 if (next?.Connection is { } connection && IsWorthTrying(next, now)) Attempt(next, connection);
                 // An entry and its standby may fail together, and neither report the other. Suspecting them brings in a spare.
                 else if (next == null && open.Count > 1 && NeedsHedge(now)) Routes.Suspect(open.Keys.ToList());
+                else if (open.Count == 1 && WaitedMs(now) >= LastEntryGetsMs && NeedsHedge(now)) Routes.SuspectIfLast(open.Keys.First());
             }
             StepAt(Math.Min(end, now < RetryAt ? RetryAt : now + Routes.PatienceMs));
         }

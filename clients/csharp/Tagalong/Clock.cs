@@ -18,10 +18,11 @@ namespace Tagalong
         private (double Time, double At) lead = (double.NegativeInfinity, 0);
         /// <summary>The first node to tell the time.</summary>
         private string? teller;
-        /// <summary>Another has told it too.</summary>
-        private bool witnessed;
 
         public Clock(Loop loop) => this.loop = loop;
+
+        /// <summary>Two nodes have told the time.</summary>
+        public bool Witnessed { get; private set; }
 
         /// <summary>From the device's date, because its uptime may stand still while it sleeps.</summary>
         public double OffsetMs { get; private set; }
@@ -37,7 +38,7 @@ namespace Tagalong
             var date = loop.Date;
             if (date - askedOn > AnswerWithinMs) return;
             teller ??= node;
-            witnessed |= node != teller;
+            Witnessed |= node != teller;
             (OffsetMs, bootedAt) = (clusterTime - date, date - loop.Now);
             var sinceMs = loop.Now - lead.At;
             if (clusterTime > lead.Time + sinceMs - StepMs || sinceMs > LeadLastsMs) lead = (clusterTime, loop.Now);
@@ -50,7 +51,7 @@ namespace Tagalong
         public double SentAt(Func<bool> hasStandby)
         {
             var latest = Math.Max(Now, lead.Time + loop.Now - lead.At);
-            return witnessed || (!hasStandby() && Math.Abs(loop.Date - latest) <= StepMs) ? Math.Max(latest, NoTime) : NoTime;
+            return Witnessed || (!hasStandby() && Math.Abs(loop.Date - latest) <= StepMs) ? Math.Max(latest, NoTime) : NoTime;
         }
     }
 }

@@ -29,13 +29,18 @@ namespace Tagalong
         private void Sound()
         {
             var connections = context.Routes.Connections.ToList();
-            var late = connections.Where(connection => connection.Late).ToList();
+            // A cell's probes would all be waiting when an entry that is out resumes.
+            var late = context.Routes.Links.Where(link => link.Connection?.Late == true && !context.Routes.KnownToBeOut(link)).ToList();
             foreach (var connection in connections)
             {
                 var silentMs = context.Loop.Now - Math.Max(connection.HeardAt, since ?? 0);
                 if (late.Count > 0 || (connection.OwesAnswers && silentMs >= Math.Max(SoundAfterMs, connection.RestMs))) connection.Sound();
             }
-            foreach (var connection in late) connection.Probe();
+            foreach (var link in late)
+            {
+                link.Connection?.Probe();
+                context.Routes.SuspectIfLast(link);
+            }
             if (context.Operations.Count > 0 || connections.Any(connection => connection.OwesAnswers)) context.Loop.After(SoundEveryMs, Sound);
             else since = null;
         }

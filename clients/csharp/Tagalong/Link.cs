@@ -38,6 +38,12 @@ namespace Tagalong
         /// <summary>Calls that wait for an answer here. They keep the link open after the player has left its cell.</summary>
         public int Attempts { get; set; }
 
+        /// <summary>When the client found it to be out, if it is.</summary>
+        public double? OutSince { get; set; }
+
+        /// <summary>Until then a spare keeps its connection, though it is no longer attached.</summary>
+        public double KeptUntil { get; set; }
+
         /// <summary>Another entry called it silent when the client last steered.</summary>
         public bool Accused { get; set; }
 
@@ -47,8 +53,15 @@ namespace Tagalong
         public void Attach()
         {
             if (Attached) return;
-            Attached = true;
-            context.Loop.Post(Dial);
+            (Attached, OutSince) = (true, null);
+            if (connection == null) context.Loop.Post(Dial);
+        }
+
+        /// <summary>Detaches it, but keeps the connection of a spare that is still near.</summary>
+        public void Rest(bool near)
+        {
+            if (near && Connection != null && context.Loop.Now < KeptUntil) Attached = false;
+            else Detach();
         }
 
         public void Detach()
@@ -89,6 +102,11 @@ namespace Tagalong
             void Changed()
             {
                 if (made == null || made != connection) return;
+                if (!Attached)
+                {
+                    Detach();
+                    return;
+                }
                 if (made.Ended is { } cause)
                 {
                     if (made.Dead || (made.Node != "" && context.Loop.Now - began > SteadyAfterMs)) failures = 0;

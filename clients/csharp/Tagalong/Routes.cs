@@ -12,6 +12,10 @@ namespace Tagalong
     internal sealed class Routes
     {
         private const double SuspectForMs = 5000;
+        /// <summary>An entry that has been out this long, or up to twice as long, is replaced.</summary>
+        private const double LongOutageMs = 40_000;
+        /// <summary>An entry after the standby keeps its connection, since the next outage may need it again.</summary>
+        private const double IdleSpareMs = 300_000;
         private const double SoonestHedgeMs = 50;
         private const double LatestHedgeMs = 1000;
 
@@ -72,6 +76,7 @@ namespace Tagalong
             var (known, before) = (Links.ToList(), listed.FirstOrDefault());
             listed = entries.GroupBy(entry => entry.Url).Select(same => known.Find(link => link.Url == same.Key) ?? new Link(context, same.Last())).ToList();
             leaving = known.Except(listed).Where(link => link.Attached).ToList();
+            foreach (var link in known.Except(Links)) link.Detach();
             if (before != null && listed.Count > 0 && listed[0] != before) context.Pasts.Values.ToList().ForEach(past => past.MoveTo(listed[0]));
             Steer();
         }
@@ -92,6 +97,15 @@ namespace Tagalong
             foreach (var link in links) (news, link.SuspectUntil) = (news || link.SuspectUntil <= now, now + SuspectForMs);
             if (news) Steer();
         }
+
+        /// <summary>Brings in a spare if a silent entry is the last that is not known to be out, since none could say that it is.</summary>
+        public void SuspectIfLast(Link link)
+        {
+            if (Links.All(other => other == link || ConditionOf(other) > Condition.Connecting)) Suspect(new[] { link });
+        }
+
+        /// <summary>Whether an entry that answers has explained this one's silence.</summary>
+        public bool KnownToBeOut(Link link) => Links.Any(witness => witness.Connection?.Late != true && Accuses(witness, link));
 
         public Condition ConditionOf(Link link)
         {
@@ -131,10 +145,10 @@ namespace Tagalong
             Unheeded = false;
             wanted = AttachEnough();
             Home = (Home?.Attached == true ? wanted.Append(Home) : wanted).OrderBy(ConditionOf).FirstOrDefault();
-            foreach (var link in Links.Where(link => link.Attached).ToList())
+            foreach (var link in Links.ToList())
             {
                 link.Accused = ConditionOf(link) == Condition.Silent;
-                if (link != Home && link.Attempts == 0 && !wanted.Contains(link) && !IsSite(link)) link.Detach();
+                if (!link.Attached || (link != Home && link.Attempts == 0 && !wanted.Contains(link) && !IsSite(link))) link.Rest(listed.Contains(link));
                 else foreach (var other in wanted) link.Connection?.Observe(other.Name);
             }
             leaving = leaving.FindAll(link => link.Attached);
@@ -150,19 +164,27 @@ namespace Tagalong
         private bool IsSite(Link link) =>
             context.Pasts.Values.Any(past => past.TiedTo == link && (past.Users > 0 || Now - past.UsedAt < Approaches.RecentUseMs));
 
-        /// <summary>Holds each entry in order, until two are not known to be out; three, if either is suspect or both are diverting.</summary>
+        /// <summary>
+        /// Holds the entry and the standby, and each later entry while none before it will do. One that is out is not replaced until
+        /// that has lasted, or a whole cell would open connections as its calls move. But a new client needs a second node for the time.
+        /// </summary>
         private List<Link> AttachEnough()
         {
-            var (enough, usable, trusted, willing) = (new List<Link>(), 0, 0, false);
+            var (enough, held, usable, willDo) = (new List<Link>(), 0, 0, false);
             foreach (var link in listed)
             {
                 link.Attach();
                 enough.Add(link);
+                link.KeptUntil = enough.Count > 2 ? Now + IdleSpareMs : 0;
                 var condition = ConditionOf(link);
-                if (condition > Condition.Connecting) continue;
-                if (Now >= link.SuspectUntil) trusted++;
-                willing |= condition != Condition.Diverting;
-                if (++usable == 3 || (trusted == 2 && willing)) break;
+                link.OutSince = condition > Condition.Connecting ? link.OutSince ?? Now : null;
+                if (link.OutSince == null)
+                {
+                    (held, usable) = (held + 1, usable + 1);
+                    willDo |= condition != Condition.Diverting && Now >= link.SuspectUntil;
+                }
+                else if (Now - link.OutSince < LongOutageMs * (1 + link.Lot / 100.0) && context.Clock.Witnessed) held++;
+                if (usable == 3 || (held >= 2 && willDo)) break;
             }
             return enough;
         }
@@ -175,7 +197,7 @@ namespace Tagalong
         /// </summary>
         private static bool Accuses(Link witness, Link other)
         {
-            if (witness.Connection is not { CutOff: false } word || !word.Silent.TryGetValue(other.Name, out var since)) return false;
+            if (!witness.Attached || witness.Connection is not { CutOff: false } word || !word.Silent.TryGetValue(other.Name, out var since)) return false;
             var (mutual, backAt) = (other.Connection?.Silent.ContainsKey(witness.Name) == true, other.Connection?.BackAt ?? -1);
             if (mutual && other.ServedAt > Math.Max(since, witness.ServedAt)) return false;
             return since > backAt || (mutual && witness.ServedAt > backAt);

@@ -28,6 +28,8 @@ const longestAttemptMs = 60_000;
 const graceMs = 250;
 /** A call that is held back takes this long to fail, so that a caller who tries again at once doesn't spin. */
 const heldBackMs = 5;
+/** A new connection can't answer in time, so the last entry that is not out gets this long before one is opened. */
+const lastEntryGetsMs = 300;
 const maxOpen = 3;
 /** A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others. */
 const overdueAfterMs = 1000;
@@ -179,6 +181,8 @@ export class Call<T> extends Operation implements Holder {
       if (next?.connection && this.#isWorthTrying(next, now)) void this.#attempt(next, next.connection);
       // An entry and its standby may fail together, and neither report the other. Suspecting them brings in a spare.
       else if (!next && this.#open.size > 1 && this.#needsHedge(now)) routes.suspect(...this.#open.keys());
+      else if (this.#open.size === 1 && this.#waitedMs(now) >= lastEntryGetsMs && this.#needsHedge(now))
+        for (const link of this.#open.keys()) routes.suspectIfLast(link);
     }
     this.stepAt(Math.min(end, now < this.retryAt ? this.retryAt : now + routes.patienceMs));
   }

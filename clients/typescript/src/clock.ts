@@ -17,7 +17,7 @@ export class Clock {
   /** The first node to tell the time. */
   #teller = "";
   /** Another has told it too. */
-  #witnessed = false;
+  witnessed = false;
 
   /** The device has slept since an entry last told the time, or its date has been set. Only an entry can say which. */
   get doubted(): boolean {
@@ -26,7 +26,7 @@ export class Clock {
 
   set(node: string, clusterTime: number): void {
     this.#teller ||= node;
-    this.#witnessed ||= node !== this.#teller;
+    this.witnessed ||= node !== this.#teller;
     [this.offsetMs, this.#bootedAt] = [clusterTime - Date.now(), bootedAt()];
     const [at, lead] = [performance.now(), this.#lead];
     const sinceMs = at - lead.at;
@@ -39,7 +39,7 @@ export class Clock {
    */
   sentAt(hasStandby: () => boolean): number {
     const latest = Math.max(this.now(), Math.floor(this.#lead.time + performance.now() - this.#lead.at));
-    const vouched = this.#witnessed || (!hasStandby() && Math.abs(Date.now() - latest) <= stepMs);
+    const vouched = this.witnessed || (!hasStandby() && Math.abs(Date.now() - latest) <= stepMs);
     return vouched ? Math.max(latest, noTime) : noTime;
   }
 

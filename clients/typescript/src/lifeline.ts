@@ -30,14 +30,19 @@ export class Lifeline {
 
   #sound(context: Context): void {
     const now = performance.now();
-    const connections = context.routes.links.flatMap((link) => link.connection ?? []);
-    const late = connections.filter((connection) => connection.late);
+    const { routes } = context;
+    const connections = routes.links.flatMap((link) => link.connection ?? []);
+    // A cell's probes would all be waiting when an entry that is out resumes.
+    const late = routes.links.filter((link) => link.connection?.late && !routes.knownToBeOut(link));
     for (const connection of connections) {
       const silentMs = now - Math.max(connection.heardAt, this.#since);
       const quiet = connection.owesAnswers && silentMs >= Math.max(soundAfterMs, connection.restMs);
       if (quiet || late.length > 0) connection.sound();
     }
-    for (const connection of late) connection.probe();
+    for (const link of late) {
+      link.connection?.probe();
+      routes.suspectIfLast(link);
+    }
     if (context.operations.size > 0 || connections.some((connection) => connection.owesAnswers))
       this.#soundLater(context);
     else this.stop();

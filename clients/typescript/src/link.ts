@@ -23,6 +23,10 @@ export class Link {
   /** Calls that wait for an answer here. They keep the link open after the player has left its cell. */
   attempts = 0;
   attached = false;
+  /** When the client found it to be out, if it is. */
+  outSince: number | undefined;
+  /** Until then a spare keeps its connection, though it is no longer attached. */
+  keptUntil = 0;
   /** Another entry called it silent when the client last steered. */
   accused = false;
   /** The entry diverts the clients with the lowest lots first. */
@@ -53,8 +57,14 @@ export class Link {
 
   attach(): void {
     if (this.attached) return;
-    this.attached = true;
-    void this.#dial();
+    [this.attached, this.outSince] = [true, undefined];
+    if (!this.#connection) void this.#dial();
+  }
+
+  /** Detaches it, but keeps the connection of a spare that is still near. */
+  rest(near: boolean): void {
+    if (near && this.connection && performance.now() < this.keptUntil) this.attached = false;
+    else this.detach();
   }
 
   detach(): void {
@@ -91,7 +101,8 @@ export class Link {
   }
 
   #notice(connection: Connection, began: number): void {
-    if (connection.ended) {
+    if (!this.attached) this.detach();
+    else if (connection.ended) {
       if (connection.dead || (connection.node && performance.now() - began > steadyAfterMs)) this.#failures = 0;
       this.#fail(connection.ended);
     } else {

@@ -19,6 +19,10 @@ export interface Leanings {
 }
 
 const suspectForMs = 5000;
+/** An entry that has been out this long, or up to twice as long, is replaced. */
+const longOutageMs = 40_000;
+/** An entry after the standby keeps its connection, since the next outage may need it again. */
+const idleSpareMs = 300_000;
 const soonestHedgeMs = 50;
 const latestHedgeMs = 1000;
 
@@ -110,6 +114,7 @@ export class Routes {
       (entry) => known.find((link) => link.url === entry.url) ?? new Link(entry, this.shared, (by) => this.#hear(by)),
     );
     this.#leaving = known.filter((link) => link.attached && !byUrl.has(link.url));
+    for (const link of known) if (!link.attached && !byUrl.has(link.url)) link.detach();
     if (before && this.#listed[0] && this.#listed[0] !== before) this.moved(this.#listed[0]);
     this.steer();
   }
@@ -125,6 +130,16 @@ export class Routes {
     const fresh = links.some((link) => link.suspectUntil <= now);
     for (const link of links) link.suspectUntil = now + suspectForMs;
     if (fresh) this.steer();
+  }
+
+  /** Brings in a spare if a silent entry is the last that is not known to be out, since none could say that it is. */
+  suspectIfLast(link: Link): void {
+    if (this.links.every((other) => other === link || this.condition(other) > Condition.connecting)) this.suspect(link);
+  }
+
+  /** Whether an entry that answers has explained this one's silence. */
+  knownToBeOut(link: Link): boolean {
+    return this.links.some((witness) => !witness.connection?.late && accuses(witness, link));
   }
 
   condition(link: Link): number {
@@ -170,11 +185,10 @@ export class Routes {
     this.#wanted = wanted;
     const candidates = this.home?.attached ? [...wanted, this.home] : wanted;
     this.home = least(candidates, (link) => this.condition(link));
-    const attached = this.links.filter((link) => link.attached);
-    for (const link of attached) {
+    for (const link of this.links) {
       link.accused = this.condition(link) === Condition.silent;
       const needed = link === this.home || link.attempts > 0 || wanted.includes(link) || this.sites().includes(link);
-      if (!needed) link.detach();
+      if (!needed || !link.attached) link.rest(this.#listed.includes(link));
       else for (const other of wanted) link.connection?.observe(other.name);
     }
     this.#leaving = this.#leaving.filter((link) => link.attached);
@@ -182,17 +196,23 @@ export class Routes {
     this.changed();
   }
 
-  /** Holds each entry in order, until two are not known to be out; three, if either is suspect or both are diverting. */
+  /**
+   * Holds the entry and the standby, and each later entry while none before it will do. One that is out is not replaced until
+   * that has lasted, or a whole cell would open connections as its calls move. But a new client needs a second node for the time.
+   */
   #attachEnough(): Link[] {
-    const wanted = [];
-    let [usable, trusted, willing] = [0, 0, false];
+    const [wanted, now] = [[] as Link[], performance.now()];
+    let [held, usable, willDo] = [0, 0, false];
     for (const link of this.#listed) {
       link.attach();
-      wanted.push(link);
-      if (this.condition(link) > Condition.connecting) continue;
-      if (performance.now() >= link.suspectUntil) trusted++;
-      willing ||= this.condition(link) !== Condition.diverting;
-      if (++usable === 3 || (trusted === 2 && willing)) break;
+      link.keptUntil = wanted.push(link) > 2 ? now + idleSpareMs : 0;
+      const condition = this.condition(link);
+      link.outSince = condition > Condition.connecting ? (link.outSince ?? now) : undefined;
+      if (link.outSince === undefined) {
+        [held, usable] = [held + 1, usable + 1];
+        willDo ||= condition !== Condition.diverting && now >= link.suspectUntil;
+      } else if (now - link.outSince < longOutageMs * (1 + link.lot / 100) && this.shared.clock.witnessed) held++;
+      if (usable === 3 || (held >= 2 && willDo)) break;
     }
     return wanted;
   }
@@ -206,7 +226,7 @@ export class Routes {
  */
 function accuses(witness: Link, other: Link): boolean {
   const since = witness.connection?.silent.get(other.name);
-  if (since === undefined || witness.connection?.silent.has(witness.name)) return false;
+  if (since === undefined || !witness.attached || witness.connection?.silent.has(witness.name)) return false;
   const [mutual, backAt] = [other.connection?.silent.has(witness.name) ?? false, other.connection?.backAt ?? -1];
   if (mutual && other.servedAt > Math.max(since, witness.servedAt)) return false;
   return since > backAt || (mutual && witness.servedAt > backAt);

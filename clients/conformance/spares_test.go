@@ -1,0 +1,118 @@
+package conformance
+
+import "time"
+
+// attachToThree gives a client that holds a and b, and has heard the time from both.
+func attachToThree(s *stage) *phone {
+	s.Helper()
+	s.a.plays(serve)
+	s.b.plays(serve)
+	p := s.attach(s.a, s.b, s.c)
+	await(s, "two entries have told the time", func() bool {
+		p.call(g, "get", "warm")
+		return len(s.a.got(func(a *attempt) bool { return time.Since(a.Sent).Abs() < time.Hour })) > 0
+	})
+	return p
+}
+
+func (e *entry) connections() (count int) {
+	e.stage.locked(func() { count = e.accepted })
+	return count
+}
+
+func (p *phone) awaitAnswerFrom(e *entry) {
+	p.t.Helper()
+	await(p.t, e.name+" answers", func() bool { return p.call(g, "get", "").entry == e.name })
+}
+
+// A busy machine may leave a call unanswered for long enough to need the third entry. So this counts connections over many outages.
+const outages = 12
+
+func oneOutageOpensNothing(s *stage) {
+	s.c.plays(serve)
+	for range outages {
+		s.a.forget()
+		s.b.forget()
+		p, before := attachToThree(s), s.c.connections()
+		s.b.report(s.a, false)
+		p.awaitAnswerFrom(s.b)
+		s.b.report(s.a, true)
+		p.awaitAnswerFrom(s.a)
+		time.Sleep(200 * time.Millisecond) // for a dial to arrive
+		if p.do("close"); s.c.connections() == before {
+			return
+		}
+	}
+	s.Error("it connects to the third entry whenever the first is out")
+}
+
+func thirdIsKept(s *stage) {
+	s.c.plays(serve)
+	p := attachToThree(s)
+	for range 3 {
+		for _, up := range []bool{false, true} {
+			s.a.report(s.a, up)
+			s.b.report(s.b, up)
+			p.awaitAnswerFrom(map[bool]*entry{false: s.c, true: s.a}[up])
+		}
+	}
+	equal(s, "the connections to the third entry", s.c.connections(), 1)
+}
+
+func standbyFallsSilentToo(s *stage, watching bool) {
+	s.c.plays(serve)
+	p := attachToThree(s)
+	s.b.report(s.a, false)
+	p.awaitAnswerFrom(s.b)
+	if !watching {
+		s.a.plays(ignore)
+		s.b.plays(ignore)
+		equal(s, "the entry", p.call(g, "put", "1").entry, "c")
+		return
+	}
+	watch := p.watch(g, "look", "")
+	watch.shows("b")
+	s.a.pause()
+	s.b.pause()
+	s.c.report(s.b, false)
+	watch.shows("c")
+}
+
+func reportedEntryIsNotProbed(s *stage) {
+	for range outages {
+		s.a.forget()
+		s.b.forget()
+		p := attachToThree(s)
+		resume, before := s.a.pause(), s.a.connections()
+		put := p.start(g, "put", "1")
+		s.b.report(s.a, false)
+		equal(s, "the entry", put.reply().entry, "b")
+		time.Sleep(1500 * time.Millisecond)
+		probed := s.a.connections() > before
+		resume()
+		if p.do("close"); !probed {
+			return
+		}
+	}
+	s.Error("it opens connections to an entry that is reported to be out")
+}
+
+// forget drops what the entry has got and told.
+func (e *entry) forget() { e.stage.locked(func() { e.attempts, e.notices = nil, nil }) }
+
+// pause has the entry take connections and read nothing, as a stopped process does.
+func (e *entry) pause() (resume func()) {
+	paused := make(chan struct{})
+	e.stage.locked(func() { e.paused = paused })
+	return func() { close(paused) }
+}
+
+func (e *entry) awaitResumption() {
+	var paused chan struct{}
+	if e.stage.locked(func() { paused = e.paused }); paused != nil {
+		select {
+		case <-paused:
+		case <-e.stage.Context().Done():
+		}
+	}
+}
