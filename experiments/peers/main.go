@@ -16,19 +16,19 @@ import (
 
 const keys, callers = 20_000, 1024
 
-// A store takes calls from numbered callers, each of which keeps to one node.
+// A store takes calls from numbered callers, each of which keeps to one node. Both give the key's version, which each write raises.
 type store interface {
-	write(ctx context.Context, caller int, key string) error
-	read(ctx context.Context, caller int, key string) error
+	write(ctx context.Context, caller int, key string) (version uint64, _ error)
+	read(ctx context.Context, caller int, key string) (version uint64, _ error)
 }
 
 func main() {
-	system := flag.String("system", "", "tagalong, etcd or nats")
+	system := flag.String("system", "", "socket or http for Tagalong, etcd or nats")
 	urls := flag.String("urls", "", "of its three nodes, with commas")
 	token := flag.String("token", "", "Tagalong's")
 	length := flag.Duration("duration", 4*time.Second, "of each load")
 	flag.Parse()
-	open := map[string]func(urls []string, token string) (store, error){"tagalong": openTagalong, "etcd": openEtcd, "nats": openNATS}[*system]
+	open := map[string]func(urls []string, token string) (store, error){"socket": openSocket, "http": openHTTP, "etcd": openEtcd, "nats": openNATS}[*system]
 	if open == nil {
 		log.Fatalf("unknown system %q", *system)
 	}
@@ -40,16 +40,24 @@ func main() {
 		log.Fatal(err)
 	}
 
-	var created atomic.Int64
+	c := &checked{store: s, counts: *system == "socket" || *system == "http", mayLag: *system == "nats"}
+	eachKey(c.write)
+	fmt.Println(*system, "skewed: ", load(c, *length, func(r *rand.Rand) func() uint64 { return rand.NewZipf(r, 1.1, 1, keys-1).Uint64 }))
+	fmt.Println(*system, "uniform:", load(c, *length, func(r *rand.Rand) func() uint64 { return func() uint64 { return r.Uint64N(keys) } }))
+	time.Sleep(time.Second)
+	c.mayLag = false
+	eachKey(c.read)
+}
+
+func eachKey(method func(caller int, key uint64) error) {
+	var next atomic.Uint64
 	each(64, func(caller int) {
-		for key := created.Add(1) - 1; key < keys; key = created.Add(1) - 1 {
-			if err := call(s.write, caller, uint64(key)); err != nil {
+		for key := next.Add(1) - 1; key < keys; key = next.Add(1) - 1 {
+			if err := method(caller, key); err != nil {
 				log.Fatal(err)
 			}
 		}
 	})
-	fmt.Println(*system, "skewed: ", load(s, *length, func(r *rand.Rand) func() uint64 { return rand.NewZipf(r, 1.1, 1, keys-1).Uint64 }))
-	fmt.Println(*system, "uniform:", load(s, *length, func(r *rand.Rand) func() uint64 { return func() uint64 { return r.Uint64N(keys) } }))
 }
 
 func each(count int, work func(caller int)) {
@@ -60,14 +68,8 @@ func each(count int, work func(caller int)) {
 	all.Wait()
 }
 
-func call(method func(context.Context, int, string) error, caller int, key uint64) error {
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	return method(ctx, caller, fmt.Sprint("k", key))
-}
-
 // load counts only the calls that succeed.
-func load(s store, length time.Duration, chooser func(*rand.Rand) func() uint64) string {
+func load(s *checked, length time.Duration, chooser func(*rand.Rand) func() uint64) string {
 	var failed atomic.Int64
 	times, began := make([][]time.Duration, callers), time.Now()
 	each(callers, func(caller int) {
@@ -77,7 +79,7 @@ func load(s store, length time.Duration, chooser func(*rand.Rand) func() uint64)
 			if r.IntN(2) == 0 {
 				method = s.write
 			}
-			if call(method, caller, choose()) != nil {
+			if method(caller, choose()) != nil {
 				failed.Add(1)
 			} else {
 				times[caller] = append(times[caller], time.Since(sent))
@@ -89,5 +91,5 @@ func load(s store, length time.Duration, chooser func(*rand.Rand) func() uint64)
 		log.Fatal("every call failed")
 	}
 	slices.Sort(all)
-	return fmt.Sprintf("%.0f calls/s, p99 %v, %d failed", float64(len(all))/took.Seconds(), all[len(all)*99/100].Round(time.Millisecond), failed.Load())
+	return fmt.Sprintf("%.0f calls/s, p99 %v, %d failed, %d stale", float64(len(all))/took.Seconds(), all[len(all)*99/100].Round(time.Millisecond), failed.Load(), s.stale.Swap(0))
 }

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Starts three nodes of one system on cores 0-3, loads them from cores 8-11, and prints the rates.
-# Usage: run.sh tagalong|etcd|nats [FLAGS], with jq and tagalong, etcd or nats-server on the PATH.
+# Starts three nodes of one system on cores 0-3, loads them from cores 8-15, and prints the rates.
+# Usage: run.sh socket|http|etcd|nats [FLAGS], with jq and tagalong, etcd or nats-server on the PATH. The first two are Tagalong.
+# $NODES and $LOAD name other cores.
 set -eu
 cd "$(dirname "$0")"
 system=$1
@@ -10,12 +11,12 @@ trap 'kill "${pids[@]}"; wait; rm -rf "$data"' EXIT
 go build -o "$data/load" .
 
 start() {
-	taskset -c 0-3 "$@" >"$data/${#pids[@]}.log" 2>&1 &
+	taskset -c "${NODES:-0-3}" "$@" >"$data/${#pids[@]}.log" 2>&1 &
 	pids+=($!)
 }
 
 case $system in
-tagalong)
+socket | http)
 	start tagalong up --city three.toml --dir "$data/city"
 	until [ -f "$data/city/cluster.json" ]; do kill -0 "${pids[0]}"; sleep 0.2; done
 	where=(-urls "$(jq -r '[.nodes[].url] | join(",")' "$data/city/cluster.json")" -token "$(jq -r .token "$data/city/cluster.json")")
@@ -43,4 +44,4 @@ nats)
 	;;
 esac
 
-taskset -c 8-11 "$data/load" -system "$system" "${where[@]}" "$@"
+taskset -c "${LOAD:-8-15}" "$data/load" -system "$system" "${where[@]}" "$@"
