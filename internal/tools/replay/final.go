@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/tools/replay/report"
@@ -74,16 +76,20 @@ func (r *run) readFinally() error {
 func (r *run) flushPhones() {
 	flushing, cancel := context.WithTimeout(r.ctx, convergence)
 	defer cancel()
+	var flushes errgroup.Group // or one phone could use up the time of the others
+	flushes.SetLimit(widestWindow)
 	for _, p := range r.phones {
-		app := p.app.Load()
-		if app == nil || app.player.Unsaved() == 0 {
-			continue
+		if app := p.app.Load(); app != nil && app.player.Unsaved() > 0 {
+			flushes.Go(func() error {
+				if err := app.player.Flush(flushing); app.player.Unsaved() > 0 {
+					return err
+				}
+				return nil // the check judges whether a loss had a cause
+			})
 		}
-		// The check judges whether a loss had a cause.
-		if err := app.player.Flush(flushing); err != nil && app.player.Unsaved() > 0 {
-			r.ledger.problem("writes that a cut-off site took were still not saved %v after the faults had ended", convergence)
-			return
-		}
+	}
+	if err := flushes.Wait(); err != nil {
+		r.ledger.problem("writes that a cut-off site took were still not saved %v after the faults had ended: %v", convergence, err)
 	}
 }
 

@@ -45,6 +45,7 @@ type lobby struct {
 type raider struct {
 	lobby *lobby
 	seen  atomic.Int64 // the total that its watch last gave
+	phone atomic.Pointer[client.Client]
 }
 
 // newPark fills each lobby with those who arrive in one cell, one after another.
@@ -99,10 +100,28 @@ func (k *park) hit(p *player) *step {
 	return s
 }
 
+func (b *lobby) look() client.Request {
+	return client.Request{Function: b.group.Function, Group: b.group.Name, Method: "look", Argument: []byte(`{}`)}
+}
+
+// explain tells a frozen watch from a timer that never ran, and from a phone with no connection.
+func (k *park) explain(me *raider) string {
+	seen, phone := fmt.Sprintf("one saw %d of %d in %s", me.seen.Load(), len(me.lobby.totals), me.lobby.group), me.phone.Load()
+	if phone == nil {
+		return seen + ", and never arrived"
+	}
+	reply, err := phone.Call(k.watching, me.lobby.look())
+	if err != nil {
+		return fmt.Sprintf("%s, and its own read fails with %v", seen, err)
+	}
+	return fmt.Sprintf("%s, and its own read gives %s", seen, reply.Result)
+}
+
 // watch requires the totals never to fall, nor to pass the hits that were sent.
 func (k *park) watch(me *raider, phone *client.Client) {
 	group, first := me.lobby.group, true
-	for reply, err := range phone.Watch(k.watching, client.Request{Function: group.Function, Group: group.Name, Method: "look", Argument: []byte(`{}`)}) {
+	me.phone.Store(phone)
+	for reply, err := range phone.Watch(k.watching, me.lobby.look()) {
 		var got raidState
 		came := time.Now()
 		right := json.Unmarshal(reply.Result, &got) == nil && got.Total >= me.seen.Load() && got.Total <= me.lobby.sent.Load()
@@ -125,10 +144,11 @@ func (k *park) watch(me *raider, phone *client.Client) {
 
 // conclude requires every watcher to have seen all hits that were answered.
 func (k *park) conclude() {
+	var one *raider
 	behind := func() (count int) {
 		for _, me := range k.raiders {
 			if me.seen.Load() < int64(len(me.lobby.totals)) {
-				count++
+				count, one = count+1, me
 			}
 		}
 		return count
@@ -138,7 +158,7 @@ func (k *park) conclude() {
 	}
 	left := behind()
 	if left > 0 {
-		k.run.ledger.problem("%d watchers never saw the last hit of their raid", left)
+		k.run.ledger.problem("%d watchers never saw the last hit of their raid: %s", left, k.explain(one))
 	}
 	k.stopWatching()
 	k.run.ledger.update(func(t *report.Tally) { t.Events[raidsWatched] = int64(len(k.raiders) - left) })
