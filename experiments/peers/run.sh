@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Starts three nodes of one system on cores 0-3, loads them from cores 8-15, and prints the rates.
-# Usage: run.sh socket|http|etcd|nats [FLAGS], with jq and tagalong, etcd or nats-server on the PATH. The first two are Tagalong.
+# Usage: run.sh socket|http|etcd|nats [FLAGS], with jq and tagalong, etcd or nats-server (see build.sh) on the PATH. The first two are Tagalong.
 # $NODES and $LOAD name other cores.
 set -eu
 cd "$(dirname "$0")"
@@ -24,23 +24,23 @@ socket | http)
 etcd)
 	for i in 1 2 3; do
 		start etcd --name n$i --data-dir "$data/n$i" --log-level error \
-			--listen-client-urls http://$lo:1237$i --advertise-client-urls http://$lo:1237$i \
-			--listen-peer-urls http://$lo:1238$i --initial-advertise-peer-urls http://$lo:1238$i \
-			--initial-cluster n1=http://$lo:12381,n2=http://$lo:12382,n3=http://$lo:12383
+			--listen-client-urls http://$lo:2237$i --advertise-client-urls http://$lo:2237$i \
+			--listen-peer-urls http://$lo:2238$i --initial-advertise-peer-urls http://$lo:2238$i \
+			--initial-cluster n1=http://$lo:22381,n2=http://$lo:22382,n3=http://$lo:22383
 	done
-	where=(-urls "http://$lo:12371,http://$lo:12372,http://$lo:12373")
+	where=(-urls "http://$lo:22371,http://$lo:22372,http://$lo:22373")
 	;;
 nats)
 	for i in 1 2 3; do
 		cat >"$data/n$i.conf" <<-END
 			server_name: n$i
-			listen: $lo:1422$i
+			listen: $lo:2222$i
 			jetstream { store_dir: "$data/n$i", sync_interval: always }
-			cluster { name: c, listen: $lo:1622$i, routes: ["nats://$lo:16221", "nats://$lo:16222", "nats://$lo:16223"] }
+			cluster { name: c, listen: $lo:2232$i, routes: ["nats://$lo:22321", "nats://$lo:22322", "nats://$lo:22323"] }
 		END
 		start nats-server -c "$data/n$i.conf"
 	done
-	where=(-urls "nats://$lo:14221,nats://$lo:14222,nats://$lo:14223")
+	where=(-urls "nats://$lo:22221,nats://$lo:22222,nats://$lo:22223")
 	;;
 esac
 
