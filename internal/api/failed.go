@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strconv"
 
@@ -35,13 +36,42 @@ func (s *Server) listFailing(x *exchange) *call.Error {
 		}
 		page.Groups = append(page.Groups, own...)
 	}
-	slices.SortFunc(page.Groups, func(a, b service.FailingGroup) int { return cmp.Compare(a.String(), b.String()) })
+	if len(page.Silent) > 0 {
+		if err := s.addOrphans(x.Context(), q.Failing.From, &page); err != nil {
+			return err
+		}
+	}
+	slices.SortStableFunc(page.Groups, func(a, b service.FailingGroup) int { return cmp.Compare(a.String(), b.String()) })
 	// An owner that has been replaced may not know it yet.
 	page.Groups = slices.CompactFunc(page.Groups, func(a, b service.FailingGroup) bool { return a.Group == b.Group })
 	if len(page.Groups) > failingPerPage {
 		page.Groups, page.Next = page.Groups[:failingPerPage], page.Groups[failingPerPage].String()
 	}
 	return x.send(page, nil)
+}
+
+// addOrphans has the other replicas speak for owners that are silent. A failure is stored by most of its group's voters,
+// so the page is then whole unless most of some group's are silent. If it is whole, it names no node.
+func (s *Server) addOrphans(ctx context.Context, from string, page *schema.FailingGroups) *call.Error {
+	type search struct {
+		groups []service.FailingGroup
+		silent []string
+	}
+	found, err := Ask(ctx, s, func(n service.Node, done func(search, *call.Error)) {
+		n.FailingReplicas(from, failingPerPage+1, func(groups []service.FailingGroup, silent []string) { done(search{groups, silent}, nil) })
+	})
+	if err != nil {
+		return err
+	}
+	page.Groups = append(page.Groups, found.groups...)
+	if page.Silent = slices.DeleteFunc(page.Silent, func(node string) bool { return !slices.Contains(found.silent, node) }); len(page.Silent) == 0 {
+		return nil
+	}
+	hidden, err := s.countShortfall(ctx, service.Absence{Nodes: page.Silent, Out: found.silent})
+	if err == nil && hidden.Groups == 0 && len(hidden.Uncounted) == 0 {
+		page.Silent = page.Silent[:0]
+	}
+	return err
 }
 
 func (s *Server) review(action service.Action) func(*exchange) *call.Error {

@@ -593,6 +593,36 @@ paths:
                         version: {type: integer, description: That replica's. Any later write is missing.}
                         damaged: {type: boolean}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/shortfall:
+    post:
+      operationId: countShortfall
+      tags: [admin]
+      summary: Count the groups that would have no majority without some nodes.
+      description: It changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                nodes: {$ref: "#/components/schemas/Names", description: "Those to be lost. Only their groups count, and the root and the directory. With none, all groups do."}
+                out: {$ref: "#/components/schemas/Names", description: "The others that can't vote."}
+                unvouched: {type: object, additionalProperties: {$ref: "#/components/schemas/Names"}, description: "For a node, its status's `unexcused`."}
+      responses:
+        "200":
+          description: The count.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties:
+                  groups: {type: integer, description: At least so many.}
+                  some: {$ref: "#/components/schemas/Names"}
+                  needed: {$ref: "#/components/schemas/Names", description: "Those of `out` that vote in them."}
+                  uncounted: {$ref: "#/components/schemas/Names", description: "Nodes that should have counted, and didn't. There may then be more groups."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/members/{node}/standing:
     put:
       operationId: setStanding
@@ -1354,6 +1384,8 @@ components:
                 held: {type: string, description: "Why the node, whose store is empty, may not take the place of its last disk. Absent unless it waits."}
                 unconfirmed: {type: array, items: {type: string}, description: "A few groups whose state is from the first release, and which no other replica could confirm."}
                 drain_awaits: {type: string}
+                surveying: {type: boolean, description: Its peers have yet to confirm its replicas after a start.}
+                mending: {type: boolean, description: "It has damaged replicas, which are being copied again."}
                 stranded: {$ref: "#/components/schemas/Count"}
                 some_stranded: {type: array, items: {type: string}}
                 disk_hung: {type: boolean}

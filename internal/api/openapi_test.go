@@ -164,6 +164,8 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 
 	recovered, err := admin.Recover(ctx, client.Recovery{Groups: []call.Group{{Function: "f", Name: "g"}}, DryRun: true})
 	check(len(recovered.Groups) == 1, err)
+	shortfall, err := admin.Shortfall(ctx, client.Absence{Nodes: []string{"a"}, Out: []string{"b"}})
+	check(len(shortfall.Needed) == 1, err)
 	check(true, admin.SetStanding(ctx, "b", "draining"))
 	members, err := admin.Members(ctx)
 	check(len(members) == 2 && members[1].Standing == "draining", err)

@@ -228,7 +228,7 @@ func eachFailing(ctx context.Context, cluster *operate.Cluster, args []string, v
 	}
 	var silent []string
 	for cursor, more := "", true; more; {
-		page, err := operate.Get(ctx, cluster, func(a *client.Admin) (client.FailingGroups, error) { return a.FailingGroups(ctx, cursor) })
+		page, err := cluster.FailingGroups(ctx, cursor)
 		for _, g := range page.Groups {
 			if only.Function == "" || g.Function == only.Function {
 				try(g.Group)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,17 +21,30 @@ func statusCommand() *cobra.Command {
 		Use:     "status",
 		GroupID: groupOperate,
 		Short:   "Show the nodes, the costliest methods, what is wrong, and what to do about it",
-		Example: "  tagalong status\n  tagalong status --wait 2m --restarted d07    # between the steps of a rolling restart",
-		Args:    operands(0, 0),
+		Example: "  tagalong status\n  tagalong status --wait 10m --can-lose e07 e08    # before a restart, an upgrade or a new disk",
 	}
 	t, asJSON := targetFlags(cmd), jsonFlag(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait this long for nothing to be wrong, and exit 1 if something still is")
+	canLose := cmd.Flags().StringSlice("can-lose", nil, "only ask whether every group keeps a majority without these `NODES` or domains, and exit 1 if not")
 	restarted := cmd.Flags().String("restarted", "", "the `DOMAIN` that has just restarted: bear with a few edges that are out in others")
 	wereOut := cmd.Flags().StringSlice("was-out", nil, "with --restarted: the `EDGES` that were out before, and so are not awaited")
 	everyMethod := cmd.Flags().Bool("functions", false, "show what every method has cost, not only the ten with the most CPU")
-	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, _ []string) error {
+	cmd.MarkFlagsMutuallyExclusive("can-lose", "restarted")
+	cmd.MarkFlagsMutuallyExclusive("can-lose", "functions")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(*canLose) > 0 {
+			return nil
+		} else if cmd.Flags().Changed("can-lose") {
+			return usageError(cmd, errors.New("--can-lose needs a node or a domain"))
+		}
+		return operands(0, 0)(cmd, args)
+	}
+	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, moreNodes []string) error {
 		if len(*wereOut) > 0 && *restarted == "" {
 			return usageError(cmd, errors.New("--was-out needs --restarted"))
+		}
+		if len(*canLose) > 0 {
+			return askSpare(cmd, cluster, append(*canLose, moreNodes...), *wait, *asJSON)
 		}
 		var health operate.Health
 		var err error
@@ -42,6 +56,7 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		cluster.NoteStopped(cmd.Context(), &health)
 		var costs []operate.MethodCost
 		if *everyMethod || !*asJSON {
 			if costs, err = cluster.Costs(cmd.Context()); err != nil && *everyMethod {
@@ -62,6 +77,28 @@ func statusCommand() *cobra.Command {
 		return err
 	})
 	return cmd
+}
+
+func askSpare(cmd *cobra.Command, cluster *operate.Cluster, names []string, wait time.Duration, asJSON bool) error {
+	spare, err := cluster.AwaitSpare(cmd.Context(), names, wait)
+	nodes := printable(strings.Join(spare.Nodes, ", "))
+	switch {
+	case err != nil:
+		return err
+	case asJSON:
+		err = printJSON(cmd, spare)
+	case !spare.CanLose:
+		printProblems(cmd, spare.Problems)
+	case spare.Counted:
+		printf(cmd, "Every group keeps a majority without %s, beside the %d other nodes that are out.\n", nodes, len(spare.Out))
+	default:
+		printf(cmd, "No other regional is out, and few edges are, so %s may restart.\nGroups were not counted, since some regionals run an earlier release. "+
+			"One that also needs an edge that is out will wait; replace no disk by this answer.\n", nodes)
+	}
+	if err == nil && !spare.CanLose {
+		return fmt.Errorf("the cluster can't do without %s just now", nodes)
+	}
+	return err
 }
 
 func consoleCommand() *cobra.Command {
@@ -117,21 +154,29 @@ func printHealth(cmd *cobra.Command, h operate.Health, costs []operate.MethodCos
 	if err := errors.Join(printTable(cmd, rows), printCosts(cmd, costs, everyMethod)); err != nil {
 		return err
 	}
-	printf(cmd, "\n%d nodes own %d groups, the platform's own included; %d under strength.\n", len(h.Nodes)-len(removed), owned, h.UnderStrength)
+	stopped := ""
+	if h.Stopped > 0 {
+		stopped = fmt.Sprintf(", and at least %d with no majority", h.Stopped)
+	}
+	printf(cmd, "\n%d nodes own %d groups, the platform's own included; %d under strength%s.\n", len(h.Nodes)-len(removed), owned, h.UnderStrength, stopped)
 	if len(removed) > 0 {
 		printf(cmd, "Removed: %s.\n", printable(strings.Join(removed, ", ")))
 	}
 	if len(h.Problems) == 0 {
 		printf(cmd, "Nothing is wrong.\n")
 	}
-	for _, p := range h.Problems {
+	printProblems(cmd, h.Problems)
+	return nil
+}
+
+func printProblems(cmd *cobra.Command, problems []operate.Problem) {
+	for _, p := range problems {
 		subject := ""
 		if len(p.Nodes) > 0 {
 			subject = strings.Join(p.Nodes, ", ") + ": "
 		}
 		printf(cmd, "\n! %s\n  %s\n", printable(subject+p.What), printable(p.Remedy))
 	}
-	return nil
 }
 
 func nodeState(n client.NodeStatus) string {

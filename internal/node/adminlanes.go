@@ -81,6 +81,26 @@ func (a adminLanes) StrandedWithout(node member.ID, done func(names []state.Grou
 	a.search(func(rp *repair.Repairer, found func([]state.Group, int)) { rp.StrandedWithout(node, found) }, done)
 }
 
+func (a adminLanes) Shortfall(supposed repair.Absence, done func(names []state.Group, more int, voters []member.ID)) {
+	var all []member.ID
+	a.search(func(rp *repair.Repairer, found func([]state.Group, int)) {
+		rp.Shortfall(supposed, func(names []state.Group, more int, voters []member.ID) {
+			rp.Outside(func() { all = append(all, voters...) })
+			found(names, more)
+		})
+	}, func(names []state.Group, more int) { done(names, more, all) })
+}
+
+func (a adminLanes) FailingVoters(from state.Group, limit int, done func([]service.FailingGroup)) {
+	var all []service.FailingGroup
+	a.search(func(rp *repair.Repairer, found func([]state.Group, int)) {
+		rp.Failing(from, limit, func(groups []service.FailingGroup) {
+			rp.Outside(func() { all = append(all, groups...) })
+			found(nil, 0)
+		})
+	}, func([]state.Group, int) { done(all) })
+}
+
 func (a adminLanes) Lost(after state.Group, limit int, done func([]state.Group)) {
 	a.search(func(rp *repair.Repairer, found func([]state.Group, int)) {
 		rp.Lost(after, limit, func(names []state.Group) { found(names, 0) })

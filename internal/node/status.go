@@ -58,10 +58,11 @@ func (n *Node) Status() service.Status {
 	var repairers []*repair.Repairer
 	for _, l := range n.lanes {
 		l.AddTo(&s)
-		s.NearlyFull = append(s.NearlyFull, l.Groups.NearlyFull()...)
+		s.NearlyFull, s.Mending = append(s.NearlyFull, l.Groups.NearlyFull()...), s.Mending || l.Table.Damaged()
 		repairers = append(repairers, l.Groups.Repairs)
 	}
-	if s.UnderStrength += repair.UnderStrength(repairers...); !n.catalog.RestartPublished() || m.Guard.SurveyDue() || n.Untidy() { // any of its voters may yet prove to be lost
+	s.Surveying = !n.catalog.RestartPublished() || m.Guard.SurveyDue()
+	if s.UnderStrength += repair.UnderStrength(repairers...); s.Surveying || n.Untidy() { // any of its voters may yet prove to be lost
 		s.UnderStrength = max(s.UnderStrength, 1)
 	}
 	s.Stranded, s.SomeStranded = repair.Stranded(repairers...)

@@ -11,6 +11,8 @@ type Failures interface {
 	Review(group call.Group, review Review, done func(Reviewed, *call.Error))
 	// FailingGroups lists, in order from a FUNCTION/GROUP on, the groups that this node owns and that keep some.
 	FailingGroups(from string, limit int) []FailingGroup
+	// FailingReplicas is FailingGroups for every replica of every node, and so for owners that are out. It names the nodes that didn't search.
+	FailingReplicas(from string, limit int, done func(groups []FailingGroup, silent []string))
 }
 
 // KeepCountsUntil names the setting that has groups forget no message count before a time: Unix milliseconds, in decimal.

@@ -61,6 +61,8 @@ type Node interface {
 	SetStanding(node string, standing member.Standing, done func(*call.Error))
 	// RemoveDead removes a node that no other hears, and may give those groups up.
 	RemoveDead(node string, loseGroups bool, done func(*call.Error))
+	// CountShortfall has the regionals, and the nodes that are to be lost, look at every group that they know of. It changes nothing.
+	CountShortfall(supposed Absence, done func(Shortfall, *call.Error))
 	// Recover brings lost groups back, each as its next generation.
 	Recover(wanted Recovery, done func(Recoveries, *call.Error))
 	// SetSetting stores a small value that every node learns; an empty value deletes it.
@@ -169,6 +171,10 @@ type Status struct {
 	Held string `json:"held,omitempty"`
 	// Unchecked is true until it has read all the replicas that it started with.
 	Unchecked bool `json:"unchecked,omitempty"`
+	// Surveying is true until its peers have confirmed all its replicas, after a start.
+	Surveying bool `json:"surveying,omitempty"`
+	// Mending is true while it has damaged replicas, which are being copied again.
+	Mending bool `json:"mending,omitempty"`
 	// DrainAwaits says why a draining node can't be removed yet, though it may hold no voter.
 	DrainAwaits string `json:"drain_awaits,omitempty"`
 	// Stranded counts the groups, in its shards of the directory or with voters on it, most of whose disks are retired.

@@ -362,6 +362,10 @@ func (n inner) RemoveDead(node string, _ bool, done func(*call.Error)) {
 	n.SetStanding(node, member.Removed, done)
 }
 
+func (n inner) CountShortfall(supposed service.Absence, done func(service.Shortfall, *call.Error)) {
+	done(service.Shortfall{Groups: 1, Some: []string{"f/g"}, Needed: supposed.Out}, nil)
+}
+
 func (n inner) Recover(wanted service.Recovery, done func(service.Recoveries, *call.Error)) {
 	answer := service.Recoveries{Groups: []service.Recovered{}}
 	for _, g := range wanted.Groups {

@@ -18,3 +18,12 @@ func (n inner) Review(group call.Group, review service.Review, done func(service
 func (n inner) FailingGroups(string, int) []service.FailingGroup {
 	return []service.FailingGroup{{Group: call.Group{Function: "f", Name: n.Name}, Failed: 1}}
 }
+
+// FailingReplicas implements service.Failures.
+func (n inner) FailingReplicas(_ string, _ int, done func([]service.FailingGroup, []string)) {
+	var all []string
+	for _, m := range n.members {
+		all = append(all, m.Name)
+	}
+	done(nil, all)
+}

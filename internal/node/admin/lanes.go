@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/repair"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -61,6 +62,10 @@ type Replicas interface {
 	Vacated(node member.ID, revision uint32) bool
 	// StrandedWithout finds the groups that would lose their majority with a node's disk. It names some, and counts the rest.
 	StrandedWithout(node member.ID, done func(names []state.Group, more int))
+	// Shortfall finds those that would have none in an absence, and their voters.
+	Shortfall(supposed repair.Absence, done func(names []state.Group, more int, voters []member.ID))
+	// FailingVoters is FailingGroups for the groups that others own too.
+	FailingVoters(from state.Group, limit int, done func([]service.FailingGroup))
 	// Lost gives a page of the groups that have lost it already.
 	Lost(after state.Group, limit int, done func([]state.Group))
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -47,17 +48,31 @@ func (s *Service) changeLevels(release, changing []function.Deployment, done fun
 	})
 }
 
-// checkLevel gives an error if a group of the function is at another level, or could be born at one unseen.
-func (s *Service) checkLevel(function string, level call.Level, done func(*call.Error)) {
-	s.callRoll(function, s.roll(), func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
-		if err != nil {
-			done(err)
-			return
-		}
+// noticeFor is how long a change of level waits for nodes that are out. Each need be heard only once, so outages that come and go don't add up.
+const noticeFor = 15 * time.Second
+
+// spreadNotice gives those of some members that could let a group be born, and haven't been heard in time.
+func (s *Service) spreadNotice(function string, members []member.Member, until time.Duration, done func(needed []member.Member, _ *call.Error)) {
+	s.callRoll(function, members, func(silent []member.Member, places []catalog.Birthplace, err *call.Error) {
 		// Regionals hold the directory.
 		needed := slices.DeleteFunc(silent, func(m member.Member) bool {
 			return m.Kind != member.Regional && !votingAt(places, m) || mutant.On("level changes though a node has had no notice")
 		})
+		if err != nil || len(needed) == 0 || s.mesh.Now() >= until || slices.ContainsFunc(needed, func(m member.Member) bool { return s.mesh.Health.Lost(m.ID) }) {
+			done(needed, err)
+		} else {
+			s.queries.after(s.mesh.Now()+askRelianceEvery, func() { s.spreadNotice(function, needed, until, done) })
+		}
+	})
+}
+
+// checkLevel gives an error if a group of the function is at another level, or could be born at one unseen.
+func (s *Service) checkLevel(function string, level call.Level, done func(*call.Error)) {
+	s.spreadNotice(function, s.roll(), s.mesh.Now()+noticeFor, func(needed []member.Member, err *call.Error) {
+		if err != nil {
+			done(err)
+			return
+		}
 		s.findAtOtherLevel(function, level, cursor{}, func(group string, err *call.Error) {
 			switch {
 			case group != "":

@@ -28,16 +28,23 @@ type relianceQuestion struct {
 	OnlyCount bool `json:",omitempty"` // nobody need find out whether the node answers
 	// LostAfter, in a question about no node, asks for a page of the groups that are lost already.
 	LostAfter state.Group `json:",omitempty"`
+	// With one of these it asks for that search instead. An earlier release overlooks them, and so doesn't answer Searched.
+	Absence *repair.Absence `json:",omitempty"`
+	Failing *failingPage    `json:",omitempty"`
 }
 
 // reliance is what one node would lose with another's disk.
 type reliance struct {
-	question relianceQuestion
+	number uint64 // of its question
 
 	Done, Hears bool
 	Behind      bool `json:",omitempty"` // it has yet to get that version
 	Stranded    int  // at least so many groups could never have a quorum again
 	Some        []state.Group
+
+	Searched bool                   `json:",omitempty"`
+	Voters   []member.ID            `json:",omitempty"` // of Some
+	Failing  []service.FailingGroup `json:",omitempty"`
 }
 
 // askReliance gives the last answer of each node that gave one.
@@ -73,7 +80,7 @@ func (s *Service) askReliance(nodes []member.Member, q relianceQuestion, done fu
 
 func (s *Service) answerReliance(from member.ID, q relianceQuestion) reliance {
 	kept := &s.queries.reliances
-	if i := slices.IndexFunc(*kept, func(r *reliance) bool { return r.question == q }); i >= 0 {
+	if i := slices.IndexFunc(*kept, func(r *reliance) bool { return r.number == q.Number }); i >= 0 {
 		return *(*kept)[i]
 	}
 	on, asker := s.catalog.Member(q.Node), s.catalog.Member(from)
@@ -85,8 +92,11 @@ func (s *Service) answerReliance(from member.ID, q relianceQuestion) reliance {
 	case on == nil && q.Node != 0 || asker == nil || asker.Kind != member.Regional:
 		return reliance{}
 	}
-	r := &reliance{question: q}
+	r := &reliance{number: q.Number}
 	*kept = append((*kept)[max(len(*kept)+1-reliancesKept, 0):], r)
+	if s.search(q, r) {
+		return *r
+	}
 	if q.Node == 0 {
 		s.lanes.Lost(q.LostAfter, service.MaxRecoveredAtOnce, func(lost []state.Group) { r.Done, r.Some = true, lost })
 		return *r

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,22 +55,7 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	}
 	summary.Functions = len(Latest(functions))
 	groups := &cut{export: c.export, archive: archive, failures: failures{cluster: c}, saved: map[call.Group]*saved{}, summary: &summary}
-	err = groups.round(ctx, 0, func(ctx context.Context, save func(call.Group)) error {
-		var err error
-		living := c.newBatches(ctx, regionals, groups.inBulk(ctx, save))
-		add := func(g call.Group) { _ = living.add(client.BulkItem{Group: g}) } // an error ends its context
-		for _, f := range Latest(functions) {
-			// In this order, a group that is deleted meanwhile is in one list or the other.
-			if err = c.saveListed(living.ctx, (*client.Admin).List, f.Name, &groups.failures, add); err == nil {
-				err = c.saveListed(living.ctx, (*client.Admin).ListDeleted, f.Name, &groups.failures, save)
-			}
-			if err != nil {
-				break
-			}
-		}
-		return cmp.Or(living.finish(), err)
-	})
-	if err != nil {
+	if err := c.saveFunctions(ctx, groups, regionals, Latest(functions)); err != nil {
 		return summary, err
 	}
 	if err := groups.settle(ctx); err != nil {

@@ -115,6 +115,13 @@ func (c *cut) keep(ctx context.Context, g call.Group, began int64, state []byte,
 	return c.archive.putGroup(groupsPrefix, g, state)
 }
 
+// holds reports whether a group has been saved.
+func (c *cut) holds(g call.Group) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.saved[g] != nil
+}
+
 func (c *cut) of(g call.Group) *saved {
 	if s := c.saved[g]; s != nil {
 		return s

@@ -58,21 +58,27 @@ func DiagnoseRestart(status client.ClusterStatus, remedy Remedy, domain string, 
 			return n.Domain == domain && n.Status != nil && !n.Status.Isolated && slices.Contains(n.Status.StoppedBy, edge)
 		})
 	})
-	h := Diagnose(without(status, out), remedy)
+	h := Diagnose(without(status, domain, out), remedy)
 	if h.ClusterStatus = status; len(out) > 0 {
-		h.note("out, which needn't hold up a rolling restart", "replace no disk until a plain `tagalong status --wait` passes", out...)
+		h.note("out, which needn't hold up a rolling restart", "before you replace a disk: tagalong status --can-lose NODE", out...)
 	}
 	return h, nil
 }
 
 // without leaves some nodes out of a status, and out of what the others await. A restart loses no disk, so it needn't wait for checks either.
-func without(status client.ClusterStatus, names []string) client.ClusterStatus {
+// Edges of other domains come and go while the nodes are asked, so who can reach those, and whom they can, is left out too.
+func without(status client.ClusterStatus, domain string, names []string) client.ClusterStatus {
+	elsewhere := map[string]bool{}
+	for _, n := range status.Nodes {
+		elsewhere[n.Name] = n.Kind == member.Edge && n.Domain != domain
+	}
 	named := func(name string) bool { return slices.Contains(names, name) }
 	status.Nodes = slices.DeleteFunc(slices.Clone(status.Nodes), func(n client.NodeStatus) bool { return named(n.Name) })
 	for i, n := range status.Nodes {
 		if n.Status != nil {
 			rest := *n.Status
 			rest.Awaiting = slices.DeleteFunc(slices.Clone(rest.Awaiting), named)
+			rest.Down = slices.DeleteFunc(slices.Clone(rest.Down), func(peer string) bool { return elsewhere[peer] || elsewhere[n.Name] })
 			rest.Unchecked = false
 			status.Nodes[i].Status = &rest
 		}

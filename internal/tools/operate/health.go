@@ -17,6 +17,8 @@ type Health struct {
 	Healthy bool `json:"healthy"`
 	// UnderStrength counts the groups that the nodes that answered must still repair.
 	UnderStrength int64 `json:"under_strength"`
+	// Stopped counts those that have no majority in reach, once NoteStopped has looked.
+	Stopped int `json:"stopped,omitempty"`
 	// Failed counts the messages and timers that have failed, and are kept. They are a Problem, but the cluster is still Healthy.
 	Failed   int64     `json:"failed"`
 	Problems []Problem `json:"problems"`
@@ -113,7 +115,12 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 		if n.Status.Catalog != 0 && n.Status.Catalog < catalog {
 			h.note("yet to hear the latest of members, restarts and functions", "wait; if it lasts, check its network", n.Name)
 		}
-		h.UnderStrength += n.Status.UnderStrength
+		// A node that is surveying counts one group, since any of its voters may yet prove to be lost.
+		if n.Status.Surveying && n.Status.UnderStrength == 1 {
+			h.note("its peers are confirming its replicas after a start", "wait; take no other node down until this is over, unless `tagalong status --can-lose` allows it", n.Name)
+		} else {
+			h.UnderStrength += n.Status.UnderStrength
+		}
 		h.Failed += n.Status.Failed
 	}
 	h.noteAwaited(standing)

@@ -12,7 +12,7 @@ import (
 func (h *Health) nodesOut() string {
 	var names []string
 	for _, n := range h.Nodes {
-		if n.Standing != member.Removed && (n.Status == nil || n.Status.Isolated || n.Status.DiskHung || n.Status.Held != "") {
+		if n.Standing != member.Removed && !votes(n) {
 			names = append(names, n.Name)
 		}
 	}

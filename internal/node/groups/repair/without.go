@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -30,15 +31,67 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Grou
 		return
 	}
 	live := rp.unretired()
-	needs := func(config *state.Config) bool {
+	rp.find(func(_ state.Group, config *state.Config) bool {
 		return !config.Quorum(func(voter state.VoterID) bool { return voter.Node != node && live(voter) }) && config.Quorum(live)
+	}, func(found []configured, more int) { done(namesOf(found), more) })
+}
+
+// Absence is a service.Absence, by the nodes' IDs.
+type Absence struct {
+	Nodes, Out []member.ID
+	Unvouched  map[member.ID][]member.ID
+}
+
+// Shortfall is StrandedWithout for an Absence. It also gives the voters of the groups that it names. Groups that are lost already don't count.
+func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int, voters []member.ID)) {
+	live := rp.unretired()
+	rp.find(func(name state.Group, config *state.Config) bool {
+		hasOneOf := func(nodes []member.ID) bool {
+			on := func(voter state.VoterID) bool { return slices.Contains(nodes, voter.Node) && live(voter) }
+			return slices.ContainsFunc(config.Voters, on) || slices.ContainsFunc(config.Next, on)
+		}
+		votes := func(voter state.VoterID) bool {
+			return live(voter) && !slices.Contains(a.Nodes, voter.Node) && !slices.Contains(a.Out, voter.Node) && !hasOneOf(a.Unvouched[voter.Node])
+		}
+		return (len(a.Nodes) == 0 || hasOneOf(a.Nodes) || name == directory.Root || isShard(name)) && !config.Quorum(votes) && config.Quorum(live)
+	}, func(found []configured, more int) {
+		var voters []member.ID
+		for _, g := range found {
+			voters = append(voters, state.Nodes(g.config.AllVoters())...)
+		}
+		done(namesOf(found), more, slices.Compact(slices.Sorted(slices.Values(voters))))
+	})
+}
+
+// Failing lists the first groups, from a name on, whose voters in this lane keep something failed, whoever owns them.
+func (rp *Repairer) Failing(from state.Group, limit int, done func([]service.FailingGroup)) {
+	var groups []service.FailingGroup
+	rp.Later(func() {
+		rp.Table.ReadAside(func(disk env.Reader) {
+			eachVoter(disk, func(name state.Group, voter *core.Voter) {
+				if h := &voter.Header; h.Failing && !h.Deleted && name >= from && len(groups) < limit {
+					groups = append(groups, service.FailingGroup{Group: name.Public(), Failed: state.FailedCount(voter.Slot.In(disk))})
+				}
+			})
+		}, func() { done(groups) })
+	})
+}
+
+func namesOf(groups []configured) (names []state.Group) {
+	for _, g := range groups {
+		names = append(names, g.name)
 	}
+	return FirstOf(names, len(names))
+}
+
+// find searches this lane's voters and shards, beside its turns. It confirms the first groups that it finds, and counts the rest.
+func (rp *Repairer) find(needs func(state.Group, *state.Config) bool, done func(found []configured, more int)) {
 	var suspects []configured
 	count := 0
 	rp.Later(func() {
 		rp.Table.ReadAside(func(disk env.Reader) {
 			eachConfig(disk, func(name state.Group, config *state.Config) {
-				if !needs(config) {
+				if !needs(name, config) {
 					return
 				}
 				if count++; count <= mostConsulted {
@@ -46,9 +99,7 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Grou
 				}
 			})
 		}, func() {
-			rp.confirm(suspects, needs, func(names []state.Group) {
-				done(names, count-len(suspects))
-			})
+			rp.confirm(suspects, needs, func(found []configured) { done(found, count-len(suspects)) })
 		})
 	})
 }
@@ -115,19 +166,19 @@ func eachConfig(disk env.Reader, visit func(state.Group, *state.Config)) {
 }
 
 // confirm leaves out the groups that the directory shows to have ended, or to have moved on: a replica may be far behind.
-func (rp *Repairer) confirm(suspects []configured, needs func(*state.Config) bool, done func([]state.Group)) {
-	var names []state.Group
+func (rp *Repairer) confirm(suspects []configured, needs func(state.Group, *state.Config) bool, done func([]configured)) {
+	var found []configured
 	left := len(suspects)
 	if left == 0 {
 		done(nil)
 	}
 	for _, g := range suspects {
 		rp.Router.Consult(directory.Get, &directory.Request{Group: g.name}, 0, func(entry *directory.Entry, _ *call.Error) {
-			if entry == nil || !entry.Deleted() && (entry.Config.Number <= g.config.Number || needs(&entry.Config)) {
-				names = append(names, g.name)
+			if entry == nil || !entry.Deleted() && (entry.Config.Number <= g.config.Number || needs(g.name, &entry.Config)) {
+				found = append(found, g)
 			}
 			if left--; left == 0 {
-				done(slices.Compact(slices.Sorted(slices.Values(names))))
+				done(found)
 			}
 		})
 	}
