@@ -27,7 +27,7 @@ func (p places) planner() *placement.Planner { return p.lane().Groups.Planner }
 
 func (p places) FirstVoters(group state.Group) []state.VoterID {
 	if group.System() {
-		regionals := p.planner().SystemBirth(directory.Hash(group))
+		regionals := p.planner().SystemBirth(directory.Hash(group), directory.MostVoters(group, p.catalog.Version()))
 		for _, id := range regionals {
 			if health := p.lane().Health; !health.HeardLately(id) {
 				health.Probe(id) // so that a birth which is put off isn't proposed again as it was
@@ -56,7 +56,7 @@ func (p places) awaitsStranger(nodes []member.ID) (awaits bool) {
 
 func (p places) Guess(group state.Group) []member.ID {
 	if group != directory.Root {
-		return p.planner().SystemVoters(directory.Hash(group))
+		return p.planner().SystemVoters(directory.Hash(group), directory.MostVoters(group, p.catalog.Version()))
 	}
 	var nodes []member.ID
 	for _, seed := range p.config.Seeds {

@@ -66,7 +66,7 @@ func (s *Service) votersInBulk(archive *state.Archive) []state.VoterID {
 	if voters := s.votersAtHome(archive); voters != nil {
 		return voters
 	}
-	regionals := s.planner.SystemVoters(s.mesh.Rand.Uint64())
+	regionals := s.planner.SystemVoters(s.mesh.Rand.Uint64(), 3)
 	if regionals == nil {
 		return nil
 	}

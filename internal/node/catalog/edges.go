@@ -54,7 +54,7 @@ func (r root) fitsShard(first *directory.Entry) bool {
 	}
 	nodes := slices.Compact(slices.Sorted(slices.Values(state.Nodes(voters))))
 	return first.Newborn() && first.Level == call.Strict && !first.Config.Joint() && !state.BornMinted(first.Born) &&
-		len(voters) == minRegionals && len(nodes) == minRegionals && !slices.ContainsFunc(voters, unfit) || mutant.On("a shard is born on an edge")
+		(len(voters) == 3 || len(voters) == 5) && len(nodes) == len(voters) && !slices.ContainsFunc(voters, unfit) || mutant.On("a shard is born on an edge")
 }
 
 // foreseen reports whether a birthplace names an era or a disk that has yet to come, and so might never be spent.

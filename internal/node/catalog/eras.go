@@ -6,9 +6,11 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/member"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // Minting goes by eras, so that the root can forget birthplaces. A name is born without the directory only in the era
@@ -38,6 +40,7 @@ func (k *Catalog) eraOn(voters []state.VoterID) uint64 {
 
 func (k *Catalog) addEra(e entry) {
 	if e.Name == settingNames+eraSetting {
+		k.era.Spent.Lags = "" // which the next may leave out
 		fromJSON(e.Value, &k.era)
 	}
 }
@@ -61,12 +64,25 @@ func (k *Catalog) BeginEra(done func(*call.Error)) {
 			done(err)
 			return
 		}
+		lags := map[member.ID]uint64{}
 		for _, place := range mutant.Zero("the horizon passes an unlisted group", left) {
-			spent.Catalog = min(spent.Catalog, place.Era)
+			if node := k.standsFor(place); k.Version() < version.Fourth {
+				spent.Catalog = min(spent.Catalog, place.Era)
+			} else if lag, known := lags[node]; !known || place.Era < lag {
+				lags[node] = place.Era
+			}
 		}
+		spent.Lags = minted.LagsOf(lags, spent.Catalog)
 		next.Spent = next.Spent.Join(spent)
 		k.SwapSetting(eraSetting, last, toJSON(next), done)
 	})
+}
+
+// standsFor gives the node for which the horizon lags, so as to spare a birthplace's names. An edge has the fewest others.
+// It must be the same one each time, whichever is silent: the horizon never falls for a node.
+func (k *Catalog) standsFor(place Birthplace) member.ID {
+	onEdge := func(voter state.VoterID) bool { m := k.Member(voter.Node); return m != nil && m.Kind == member.Edge }
+	return place.Voters[max(slices.IndexFunc(place.Voters, onEdge), 0)].Node
 }
 
 func (k *Catalog) hasHadLifespans() bool {

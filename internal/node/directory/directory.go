@@ -15,6 +15,7 @@ import (
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -29,6 +30,14 @@ const ShardFunction = "$directory"
 
 // Shard names a shard.
 func Shard(n int) state.Group { return state.Group(ShardFunction + "/" + strconv.Itoa(n)) }
+
+// MostVoters is how many a system group has where there are enough regionals. Every birth needs the root or a shard, so those bear two faults at once.
+func MostVoters(g state.Group, cluster version.Cluster) int {
+	if Parent(g) == Root && cluster >= version.Fourth && !mutant.On("the directory has three voters") {
+		return 5
+	}
+	return 3
+}
 
 // Hash spreads groups over shards, and system groups over regionals.
 func Hash(g state.Group) uint64 { return xxhash.Sum64String(string(g)) }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -35,15 +36,15 @@ type Names interface {
 
 func horizonOf(keys function.State) minted.Horizon {
 	stored, _ := keys.Get(horizonKey)
-	if len(stored) != 16 {
+	if len(stored) < 16 {
 		return minted.Horizon{}
 	}
-	return minted.Horizon{Time: int64(binary.BigEndian.Uint64(stored)), Catalog: binary.BigEndian.Uint64(stored[8:])}
+	return minted.Horizon{Time: int64(binary.BigEndian.Uint64(stored)), Catalog: binary.BigEndian.Uint64(stored[8:]), Lags: minted.Lags(stored[16:])}
 }
 
 func storeHorizon(h minted.Horizon) function.Effect {
 	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(h.Time)), h.Catalog)
-	return function.Effect{Op: function.Put, Key: horizonKey, Value: value}
+	return function.Effect{Op: function.Put, Key: horizonKey, Value: append(value, h.Lags...)}
 }
 
 func forgetAt(at time.Time) function.Effect {
@@ -64,23 +65,28 @@ func planToForget(keys function.State, group state.Group, now time.Time) (effect
 	if first { // shards take their turns at different moments
 		effects = append(effects, forgetAt(now.Add(keptFor+time.Duration(Hash(group)%uint64(forgetEvery)))))
 	}
-	key := binary.BigEndian.AppendUint64([]byte(endedKeys), uint64(max(b.Ends, now.Add(keptFor).Unix())))
-	return append(effects, function.Effect{Op: function.Put, Key: string(key) + string(group)})
+	return append(effects, forgetFrom(max(b.Ends, now.Add(keptFor).Unix()), group))
+}
+
+func forgetFrom(seconds int64, group state.Group) function.Effect {
+	return function.Effect{Op: function.Put, Key: string(binary.BigEndian.AppendUint64([]byte(endedKeys), uint64(seconds))) + string(group)}
 }
 
 // forget drops a batch of entries, in the write that raises the horizon over them.
 func (r Rules) forget(keys function.State, now time.Time) (outcome function.Outcome) {
 	horizon := r.Names.Forgettable()
 	var due []string // keys
-	var spent []state.Group
+	var spent, lagging []state.Group
 	var next time.Time
 	keys.Scan(endedKeys, "", func(key, _ []byte) bool {
 		at, group := int64(binary.BigEndian.Uint64(key[len(endedKeys):])), state.Group(key[len(endedKeys)+8:])
 		switch own, err := r.Names.MintedHere(group); {
-		case at > now.Unix() || err != nil || own && !horizon.Covers(group):
+		case at > now.Unix() || err != nil || own && !horizon.Covers(group) && (!horizon.LagsFor(group) || mutant.On("a name that lags holds up its shard")):
 			next = now.Add(forgetEvery)
-		case len(due)+2*len(spent) >= forgetBatch:
+		case len(due)+2*len(spent)+len(lagging) >= forgetBatch:
 			next = now.Add(time.Second)
+		case own && horizon.LagsFor(group): // it goes to the back, and holds up no other
+			due, lagging = append(due, string(key)), append(lagging, group)
 		case own:
 			due, spent = append(due, string(key)), append(spent, group)
 		default: // another cluster's name keeps its entry, and the horizon may never reach it
@@ -88,6 +94,9 @@ func (r Rules) forget(keys function.State, now time.Time) (outcome function.Outc
 		}
 		return next.IsZero()
 	})
+	for _, group := range lagging {
+		outcome.Effects, next = append(outcome.Effects, forgetFrom(now.Add(keptFor).Unix(), group)), cmp.Or(next, now.Add(forgetEvery))
+	}
 	for _, group := range spent {
 		if !revived(keys, group) {
 			due = append(due, entryKeys+string(group), remainsKeys+string(group))

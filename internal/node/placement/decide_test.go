@@ -192,7 +192,7 @@ func TestASystemGroupGrowsWithTheCluster(t *testing.T) {
 	p := placement.NewPlanner(placement.Follow, first, w)
 	g := placement.Group{System: true, Voters: []member.ID{first}}
 	p.SetMembers(slices.Delete(slices.Clone(w.members), 1, 2))
-	if plan, ok := p.Decide(g, 0); ok || p.SystemVoters(1) != nil {
+	if plan, ok := p.Decide(g, 0); ok || p.SystemVoters(1, 3) != nil {
 		t.Errorf("two regionals voter a system group: %v", plan)
 	}
 	p.SetMembers(w.members)

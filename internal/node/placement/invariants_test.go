@@ -171,11 +171,11 @@ func TestNodesAgreeOnWatchersAndSystemVoters(t *testing.T) {
 				t.Errorf("%s works with %s and would not be warned", w.member(id).Name, m.Name)
 			}
 		}
-		voters, metros := one.SystemVoters(uint64(i)), map[string]bool{}
+		voters, metros := one.SystemVoters(uint64(i), 3), map[string]bool{}
 		for _, id := range voters {
 			metros[w.member(id).Metro] = true
 		}
-		if !slices.Equal(voters, w.planner(m.ID).SystemVoters(uint64(i))) || len(metros) != 3 || w.count(voters, member.Regional) != 3 {
+		if !slices.Equal(voters, w.planner(m.ID).SystemVoters(uint64(i), 3)) || len(metros) != 3 || w.count(voters, member.Regional) != 3 {
 			t.Errorf("system voters %v", voters)
 		}
 	}

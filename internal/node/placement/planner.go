@@ -137,7 +137,7 @@ func (p *Planner) BirthFor(deadline time.Duration) []member.ID {
 	self := p.atlas().self
 	if self == nil {
 		// A node that is removed, or has yet to join, still passes calls on. The group will follow its callers.
-		return p.SystemVoters(uint64(p.selfID))
+		return p.SystemVoters(uint64(p.selfID), 3)
 	}
 	s := search{Planner: p, demand: demandAt(self), deadline: deadline, regionalsOnly: p.policy == Regional}
 	for _, s.desperate = range []bool{false, true} {

@@ -31,7 +31,7 @@ func alter(m member.Member, all []member.Member, random *rand.Rand) member.Membe
 
 // outlook is what a node works out anew after a change of members.
 func outlook(p *placement.Planner, self member.ID) [][]member.ID {
-	return [][]member.ID{p.Watched(), p.Watchers(self), p.Neighbours(), p.Audience(self), p.Birth(), p.SystemVoters(7), p.BoroughRegionals(), p.ForeignRegionals()}
+	return [][]member.ID{p.Watched(), p.Watchers(self), p.Neighbours(), p.Audience(self), p.Birth(), p.SystemVoters(7, 3), p.BoroughRegionals(), p.ForeignRegionals()}
 }
 
 func TestAPlannerThatFollowsChangesAgreesWithANewOne(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"tagalong/internal/node/placement"
 	"tagalong/internal/service"
 	"tagalong/internal/tools/check"
+	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/history"
 	"tagalong/internal/version"
 )
@@ -43,6 +44,9 @@ const (
 	RepairWithin   = 40 * time.Second
 )
 
+// FiveRegionalsFrom is the first of the seeds in which the root and the directory have five voters.
+const FiveRegionalsFrom = 1 << 31
+
 // Run plays one seed. If trace isn't nil, it gets a line for all that happens.
 func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
@@ -66,6 +70,8 @@ func Run(seed uint64, trace io.Writer) Result {
 		p = p.withTrustedDisks()
 	case seed >= TwoDisksFrom:
 		p = p.withTwoBadDisks(rng)
+	case seed >= FiveRegionalsFrom:
+		p.City = SmallCity(Pick(rng, city.Near, city.Far), Pick(rng, 1, 2, 3), Pick(rng, 5, 5, 6), 1+rng.IntN(4), 1+rng.IntN(2))
 	}
 	p.Lanes = LanesOf(seed)
 	w := NewWorld(p, rng, trace)

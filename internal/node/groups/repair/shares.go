@@ -66,9 +66,13 @@ func (rp *Repairer) tickShares() {
 
 func isShard(name state.Group) bool { return name.Public().Function == directory.ShardFunction }
 
+func (rp *Repairer) homeOf(shard state.Group) []member.ID {
+	return rp.Planner.SystemVoters(directory.Hash(shard), directory.MostVoters(shard, rp.Catalog.Version()))
+}
+
 // awayFrom gives a shard's own regionals if one of them has no voter, and otherwise nil.
 func (rp *Repairer) awayFrom(shard state.Group, config *state.Config) (home []member.ID) {
-	home, voting := rp.Planner.SystemVoters(directory.Hash(shard)), state.Nodes(config.Voters)
+	home, voting := rp.homeOf(shard), state.Nodes(config.Voters)
 	if !slices.ContainsFunc(home, func(node member.ID) bool { return !slices.Contains(voting, node) }) {
 		return nil
 	}

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/moves"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 const (
@@ -21,18 +23,22 @@ const (
 	strainMargin     = 5 * time.Millisecond
 )
 
-// spreader moves system groups into more metros. The root and the first shards are born on the first three regionals
+// spreader moves system groups into more metros, and gives the root and the shards five voters. The root and the first shards are born on the first three regionals
 // to join, which are likely to fail together.
 type spreader struct {
 	spread                          bool // no group was found that could be wider
 	narrow                          bool // one that this node must see to could be so at once
 	spreadAt, returnAt, stepAsideAt time.Duration
+	version                         version.Cluster // at which it last looked
 }
 
 // RegionalJoined has the node look at its system groups again.
 func (rp *Repairer) RegionalJoined() { rp.spread = false }
 
 func (rp *Repairer) tickSpread() {
+	if now := rp.Catalog.Version(); now != rp.version {
+		rp.spread, rp.version = false, now
+	}
 	rp.stepAside()
 	if rp.Health.Regional() && rp.Now() >= rp.returnAt {
 		rp.returnShards()
@@ -46,7 +52,7 @@ func (rp *Repairer) tickSpread() {
 		if !name.System() || !voter.Header.Exists() {
 			return
 		}
-		if wider := rp.Planner.Spread(state.Nodes(voter.Header.Config.Voters)); wider != nil {
+		if wider := rp.wider(name, &voter.Header.Config); wider != nil {
 			// The others keep looking too, in case the owner changes first.
 			if rp.spread = false; rp.responsible(voter) && !slices.ContainsFunc(wider, rp.Down) && len(narrow) < rp.Part(spreadsAtOnce) {
 				narrow = append(narrow, name)
@@ -61,12 +67,16 @@ func (rp *Repairer) tickSpread() {
 	}
 }
 
+func (rp *Repairer) wider(name state.Group, config *state.Config) []member.ID {
+	return rp.Planner.Spread(state.Nodes(config.Voters), directory.MostVoters(name, rp.Catalog.Version()))
+}
+
 func (rp *Repairer) widen(name state.Group) {
 	r := rp.Table.Get(name)
 	if r == nil || !r.Owns() || r.Reconfiguring() || !r.Header.Config.Has(r.ID) || !r.QuorumInReach() || rp.Crowded() {
 		return
 	}
-	voters := rp.Planner.Spread(state.Nodes(r.Header.Config.Voters))
+	voters := rp.wider(name, &r.Header.Config)
 	if voters != nil && !slices.ContainsFunc(voters, rp.Down) {
 		r.Reconfigure(voters, placement.ReasonRepair, true, func(bool) {})
 	}
@@ -81,8 +91,8 @@ func (rp *Repairer) returnShards() {
 		if r == nil || !r.Owns() || r.Reconfiguring() || !r.Header.Config.Has(r.ID) {
 			continue
 		}
-		home, voters := rp.Planner.SystemVoters(directory.Hash(r.Group)), r.Header.Config.Voters
-		if home == nil || home[0] == rp.Self || !rp.Health.Up(home[0]) ||
+		home, voters := rp.homeOf(r.Group), r.Header.Config.Voters
+		if home == nil || home[0] == rp.Self || !rp.Health.Up(home[0]) || len(voters) != len(home) ||
 			slices.ContainsFunc(voters, func(voter state.VoterID) bool { return r.Gone(voter) || !slices.Contains(home, voter.Node) }) {
 			continue
 		}

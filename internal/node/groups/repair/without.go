@@ -51,7 +51,7 @@ func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int
 			return slices.ContainsFunc(config.Voters, on) || slices.ContainsFunc(config.Next, on)
 		}
 		votes := func(voter state.VoterID) bool {
-			return live(voter) && !slices.Contains(a.Nodes, voter.Node) && !slices.Contains(a.Out, voter.Node) && !hasOneOf(a.Unvouched[voter.Node])
+			return live(voter) && !slices.Contains(a.Nodes, voter.Node) && !slices.Contains(mutant.Zero("a node that is out is counted on", a.Out), voter.Node) && !hasOneOf(a.Unvouched[voter.Node])
 		}
 		return (len(a.Nodes) == 0 || hasOneOf(a.Nodes) || name == directory.Root || isShard(name)) && !config.Quorum(votes) && config.Quorum(live)
 	}, func(found []configured, more int) {
@@ -70,7 +70,7 @@ func (rp *Repairer) Failing(from state.Group, limit int, done func([]service.Fai
 		rp.Table.ReadAside(func(disk env.Reader) {
 			eachVoter(disk, func(name state.Group, voter *core.Voter) {
 				if h := &voter.Header; h.Failing && !h.Deleted && name >= from && len(groups) < limit {
-					groups = append(groups, service.FailingGroup{Group: name.Public(), Failed: state.FailedCount(voter.Slot.In(disk))})
+					groups = append(groups, service.FailingGroup{Group: name.Public(), Failed: 1}) // or more: its keys may be damaged, and aren't read
 				}
 			})
 		}, func() { done(groups) })

@@ -116,6 +116,30 @@ var _ = Stories.Tell(
 		}
 	}, Catches: []string{"the horizon passes an unlisted group"}},
 
+	stage.Story{Name: "names are forgotten beside an edge that is out for good", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.DeployBrief("kv", call.Strict, 3*time.Second)
+		far := s.Annex("far")
+		byShard := map[uint32]call.Group{}
+		var held, free call.Group
+		for held.Name == "" {
+			g := s.MintBrief(far)
+			byShard[directory.ShardOf(state.GroupOf(g))] = g
+			free = s.MintBrief(s.Owner)
+			held = byShard[directory.ShardOf(state.GroupOf(free))]
+		}
+		s.Expect(far.Name, stage.FirstAdd(held), `{"count":1}`)
+		s.MustEnd(held) // so it comes first in its shard's queue
+		far.Crash()
+		s.Pass(5 * time.Second)
+		s.Expect(s.Owner.Name, stage.FirstAdd(free), `{"count":1}`)
+		s.MustEnd(free)
+		s.Outlive(free)
+		far.Start()
+		s.Outlive(held)
+		s.MustRefuse(stage.FirstAdd(free))
+		s.MustRefuse(stage.FirstAdd(held))
+	}, Catches: []string{"a name that lags holds up its shard"}},
+
 	stage.Story{Name: "a message goes to a group that has left nothing behind", Kind: stage.Posting, Play: func(s *stage.Stage) {
 		s.DeployBrief("post", call.Strict, time.Second)
 		g := s.MintBrief(s.Owner)

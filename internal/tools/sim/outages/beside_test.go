@@ -3,6 +3,7 @@ package outages
 import (
 	"testing"
 
+	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 )
 
@@ -13,4 +14,9 @@ func TestANodeThatHasBootedExcusesANewVoterThatItHasNeverHeardFrom(t *testing.T)
 		s.BootCleanly(s.A)
 		moveToStranger(s, addStranger(s))
 	}})
+}
+
+func TestSeedsWithFiveRegionals(t *testing.T) {
+	t.Parallel()
+	stage.Sweep(t, sim.FiveRegionalsFrom, *stage.Seeds/5)
 }

@@ -91,3 +91,14 @@ func TestALevelChangesBesideAnEdgeThatIsOut(t *testing.T) {
 		return nil
 	})
 }
+
+func TestALevelChangesThoughSomeFirstVoterIsAlwaysOut(t *testing.T) {
+	stage.PlayOnce(t, stage.Strict, func(s *stage.Stage) {
+		s.Demand("deploy", stage.DeployFickle(call.Causal))
+		s.Mint(s.C, "fickle")
+		s.Pass(time.Second)
+		back := s.Isolate(s.C)
+		s.After(5*time.Second, func() { s.Isolate(s.D); back() })
+		s.MustWork(s.Command(s.B, stage.DeployFickle(call.Strict)))
+	})
+}
