@@ -96,6 +96,11 @@ func (p places) Missing(group state.Group) {
 	p.lane().Outside(func() { p.BearLapsed(group, p.FirstVoters, func() { p.lane().Router.Births++ }) })
 }
 
+// FirstRootConfig implements route.Places.
+func (p places) FirstRootConfig(done func(number uint64)) {
+	p.lane().Outside(func() { p.AskRootConfigs(func(number uint64) { p.lane().Later(func() { done(number) }) }) })
+}
+
 // Stranded finds out whether a group can never have a quorum again. Without every answer, it is taken to be sound.
 func (p places) Stranded(group state.Group, done func(stranded bool)) {
 	p.lane().Consult(directory.Get, &directory.Request{Group: group}, 0, func(entry *directory.Entry, _ *call.Error) {

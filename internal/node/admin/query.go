@@ -77,6 +77,8 @@ func (s *Service) startQueries() {
 			answer(s.answerHolding(state.Group(q.Body)))
 		case unmark(relianceMark, q.Body, &asked):
 			answer(marked(relianceMark, s.answerReliance(from.ID, asked)))
+		case unmark(rootConfigMark, q.Body, new(uint64)):
+			answer(marked(rootConfigMark, s.firstRootConfig()))
 		case unmark(claimMark, q.Body, &join):
 			answer(marked(claimMark, s.answerClaim(from.ID, join)))
 		case unmark(holdingsMark, q.Body, &groups):

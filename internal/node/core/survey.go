@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/minted"
@@ -147,7 +148,8 @@ func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config
 			s.gap = true
 		}
 		switch {
-		case t.Retired(voter):
+		// An empty disk answers no poll until the root has retired the last, so the root can't wait for that.
+		case t.Retired(voter), group == directory.Root && t.Guard.Lost(voter.Node, voter.Incarnation):
 			lost = true
 			s.gap = s.gap || !slices.Contains(s.answered, voter.Node)
 		case voter.Node != t.Self && !slices.Contains(s.answered, voter.Node) && !slices.Contains(silent, voter.Node):

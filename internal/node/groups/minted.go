@@ -50,6 +50,14 @@ func (s *Server) Vet(r *core.Replica) {
 	g.auditing = true
 	g.Pins++
 	vetted := g.BeginVetting()
+	if g.Group == directory.Root && !mutant.On("the root waits for its own directory") {
+		g.Pins++
+		s.Router.Places.FirstRootConfig(func(number uint64) {
+			if g.Pins--; number != 0 && !g.Dropped() {
+				vetted(state.Config{Number: number})
+			}
+		})
+	}
 	s.lookUp(g.Group, func(entry *directory.Entry, err *call.Error) {
 		g.auditing = false
 		g.Pins--

@@ -39,6 +39,8 @@ type Places interface {
 	Missing(group state.Group)
 	// Guess gives the nodes on which a system group probably is.
 	Guess(group state.Group) []member.ID
+	// FirstRootConfig finds out from the regionals, with no quorum, below which number the root's configs are over. It gives zero if it can't.
+	FirstRootConfig(done func(number uint64))
 	// Owner gives the node that any other group was last seen at, or zero.
 	Owner(group state.Group) member.ID
 	// MetroRegionals lists the regionals of this node's metro, its own first.

@@ -24,8 +24,10 @@ func shardsAt(m *sim.Machine) (voters, owned int) {
 	return voters, owned
 }
 
-// shareWithAdded bears some shards, adds two regionals to the three, and waits for those to have their share.
+// shareWithAdded bears some shards, adds two regionals to five, and waits for those to have their share.
 func shareWithAdded(s *stage.Stage, meanwhile func(added *sim.Machine)) {
+	s.AddRegional("r4", "hall4", "m0") // up to five, shards grow instead, and that is a repair
+	s.AddRegional("r5", "hall5", "m0")
 	for n := range 150 {
 		r := s.Put()
 		r.TrackedGroup = s.AddNamed(stage.Named("kv", "loaded"+strconv.Itoa(n)), s.G.Level)
@@ -33,14 +35,14 @@ func shareWithAdded(s *stage.Stage, meanwhile func(added *sim.Machine)) {
 	}
 	s.Pass(3 * time.Second)
 	shards, _ := shardsAt(s.ByName["r1"])
-	added := []*sim.Machine{s.AddRegional("r4", "hall4", "m0"), s.AddRegional("r5", "hall5", "m0")}
+	added := []*sim.Machine{s.AddRegional("r6", "hall6", "m0"), s.AddRegional("r7", "hall7", "m0")}
 	if !s.Within(time.Minute, func() bool { return added[0].Disk.Keys.Len() > 60 }) {
 		s.Failf("no shard has come")
 	}
 	before, _ := shardsAt(added[0])
 	s.Pass(2 * time.Second)
 	if voters, _ := shardsAt(added[0]); voters-before > 3*5 {
-		s.Failf("%d shards have come in two seconds, from three owners", voters-before)
+		s.Failf("%d shards have come in two seconds, from five owners", voters-before)
 	}
 	meanwhile(added[0])
 	for range 90 {
@@ -49,7 +51,7 @@ func shareWithAdded(s *stage.Stage, meanwhile func(added *sim.Machine)) {
 		s.Pass(time.Second)
 	}
 	for _, m := range s.AllOf(member.Regional) {
-		if voters, owned := shardsAt(m); voters < shards*3/5 || voters > shards || owned < shards/6 {
+		if voters, owned := shardsAt(m); voters < shards*5/7 || voters > shards*5/4 || owned < shards/8 {
 			s.Failf("%s has %d voters of over %d shards, and owns %d", m.Name, voters, shards, owned)
 		}
 	}

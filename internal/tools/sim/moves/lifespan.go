@@ -129,11 +129,16 @@ var _ = Stories.Tell(
 		}
 		s.Expect(far.Name, stage.FirstAdd(held), `{"count":1}`)
 		s.MustEnd(held) // so it comes first in its shard's queue
-		far.Crash()
-		s.Pass(5 * time.Second)
 		s.Expect(s.Owner.Name, stage.FirstAdd(free), `{"count":1}`)
 		s.MustEnd(free)
-		s.Outlive(free)
+		far.Crash()
+		for range 5 {
+			s.PassEras(1)
+			s.Pass(time.Minute) // in which the root gives up on the silent voter
+		}
+		if trace := s.TraceOfName(free); trace != "" {
+			s.Failf("%s", trace)
+		}
 		far.Start()
 		s.Outlive(held)
 		s.MustRefuse(stage.FirstAdd(free))

@@ -89,6 +89,19 @@ var _ = Stories.Tell(
 		awaitDirectoryOf(s, 5)
 	}},
 
+	stage.Story{Name: "the power is cut, and one of five regionals comes back with no disk", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		growToFiveRegionals(s)
+		awaitDirectoryOf(s, 5)
+		lost, _ := twoRegionals(s)
+		s.KeepsMemory = false
+		for _, m := range s.Machines {
+			m.CrashKeeping(0)
+		}
+		lost.ReplaceDisk(sim.NewDisk())
+		s.Heal()
+		mustBear(s)
+	}, Catches: []string{"the root waits for its own directory"}},
+
 	stage.Story{Name: "one of five regionals is drained", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		growToFiveRegionals(s)
 		leaving, _ := twoRegionals(s)
