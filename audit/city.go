@@ -34,6 +34,8 @@ var cities = map[string]city{
 	"overload":   {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25, oneCore: true},
 	"go":         {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25},
 	"typescript": {metros: 1, regionals: 3, edges: 2, edgeToRegional: 10, perKm: 0.25},
+	"fleet":      {metros: 3, regionals: 2, edges: 17, edgeToRegional: 10, perKm: 0.25},
+	"fleet100":   {metros: 3, regionals: 3, edges: 34, edgeToRegional: 10, perKm: 0.25},
 	"instant":    {metros: 1, regionals: 3, edges: 6},
 }
 

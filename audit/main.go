@@ -69,6 +69,8 @@ func auditPart(name, dir string) error {
 	var found findings
 	if name == "interface" {
 		found = checkInterface(c)
+	} else if strings.HasPrefix(name, "fleet") {
+		found = checkFleet(name, c)
 	} else if budget := cities[name].lastMiB; budget > 0 && cities[name].crowd == 0 {
 		found = checkMemory(c, budget)
 	} else {

@@ -23,3 +23,5 @@ The same runs, with two disks in A's place, stop five voters of which one is out
 **What avoids it.** An operator can rule run 1 out, with [`--trust-disk`](../../decisions/outages/trusted-disks.md). Without that, `status` names the awaited node.
 
 **Test.** `TestAMachineCrashBesideAnOutageStopsNoGroup`, which is expected to fail.
+
+**Narrowed later.** With five regionals the root and the directory [have five voters](../../decisions/operating/five-voters-for-the-directory.md), so these two faults no longer stop births. A group of three still stops.

@@ -44,6 +44,15 @@ func addTwoRegionals(s *stage.Stage) []*sim.Machine {
 	return []*sim.Machine{s.AddRegional("r4", "r4", s.B.Metro), s.AddRegional("r5", "r5", s.B.Metro)}
 }
 
+// growToEightRegionals gives the last three. They could be most of a shard's five voters, and are none of the root's.
+func growToEightRegionals(s *stage.Stage) (last []*sim.Machine) {
+	addTwoRegionals(s)
+	for _, name := range []string{"r6", "r7", "r8"} {
+		last = append(last, s.AddRegional(name, name, s.B.Metro))
+	}
+	return last
+}
+
 var _ = Stories.Tell(
 	stage.Story{Name: "an edge is given up through a regional that alone can't reach it", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		entry := s.ByName["r2"]
@@ -128,11 +137,36 @@ var _ = Stories.Tell(
 		}
 		mustWork()
 		s.SetStanding(member.Active, added...)
+	}},
+
+	stage.Story{Name: "first calls need shards while three regionals of eight are dead", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		added := growToEightRegionals(s)
+		for _, m := range added {
+			s.Destroy(m)
+		}
+		s.Pass(3 * time.Second)
+		mustWork := callNewNames(s)
+		if refusals := s.RemoveDead(s.B, added...); refusals != nil {
+			s.Failf("%v", refusals)
+		}
+		mustWork()
+		s.SetStanding(member.Active, added...)
 	}, Catches: []string{"a shard is born on dead regionals"}},
 
 	stage.Story{Name: "first calls need shards while two regionals reach only the edges", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		for _, m := range addTwoRegionals(s) {
 			for _, other := range s.Regionals("r1", "r2", "r3") {
+				s.Drop(m, other)
+				s.Drop(other, m)
+			}
+		}
+		s.Pass(3 * time.Second)
+		callNewNames(s)()
+	}},
+
+	stage.Story{Name: "first calls need shards while three regionals of eight reach only the edges", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		for _, m := range growToEightRegionals(s) {
+			for _, other := range s.Regionals("r1", "r2", "r3", "r4", "r5") {
 				s.Drop(m, other)
 				s.Drop(other, m)
 			}
