@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 func TestRestartsBesideAnOutage(t *testing.T) {
 	stories(t, up(t),
 		story{"a rolling restart goes on while an edge is out", rollBesideAnEdge},
+		story{"status names a group that has lost its majority, and the gate the node that it needs", statusCountsGroups},
 		story{"groups are born while one regional is dead and the others restart, cleanly or not", birthsAfterRestart},
 	)
 }
@@ -39,6 +41,31 @@ func rollBesideAnEdge(t *testing.T, c *localtest.Cluster) {
 	}
 	c.Fault("resume", "e4")
 	l.finish("e1")
+}
+
+func statusCountsGroups(t *testing.T, c *localtest.Cluster) {
+	const group = "kv/counted"
+	c.MustCall("e1", group, "add", `{"key":"k","n":1}`)
+	c.Move(group, "e1")
+	c.Must("status", "--wait", "1m")
+	edges := slices.DeleteFunc(c.Inspect("e1", group).Replicas, func(name string) bool { return c.Node(name).Kind != "edge" })
+	last, before := edges[len(edges)/2], edges[:len(edges)/2] // a regional is its other voter
+	c.Must("status", "--wait", "1m", "--can-lose", last)
+	c.Fault("pause", before...)
+	if got := c.Run("status", "--can-lose", last); got.Code != 1 || !strings.Contains(got.Stdout, "they need ") {
+		t.Errorf("beside %v, the gate gives %v", before, got)
+	}
+	c.Fault("pause", last)
+	if out := c.Must("status"); !strings.Contains(out, "have no majority in reach") || !strings.Contains(out, group) {
+		t.Errorf("without %v and %s, status says:\n%s", before, last, out)
+	}
+	if got := c.Run("failed"); got.Code != 1 || !strings.Contains(got.Stderr, "groups may be missing") {
+		t.Errorf("a partial list of failures gives %v", got)
+	}
+	c.Fault("resume", edges[:len(before)+1]...)
+	if got := c.Run("status", "--can-lose", "nobody"); got.Code != 1 || !strings.Contains(got.Stderr, `"nobody"`) {
+		t.Errorf("an unknown name gives %v", got)
+	}
 }
 
 func birthsAfterRestart(t *testing.T, c *localtest.Cluster) {
