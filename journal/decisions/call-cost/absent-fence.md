@@ -26,4 +26,5 @@ Counted by `go test ./internal/tools/callcost -bench . -benchtime 5000x`, in see
 | a bounded write | 1.030 | 0.036 |
 | a causal write | 1.000 | 0 |
 
-The gain in CPU was not timed. A bound that skipped the look altogether took 0.97 to 1.00 of a call's, which is within the noise of such runs.
+**No gain in CPU could be timed.** In `steady` on `far-9-dense-2ms`, at 3,150 calls/s for 12 s, a call took 685, 703 and 650 µs before, and 689, 709 and 665 after. The builds took turns, with 3% stolen.
+Pebble holds little in so short a run, and its data were in memory. A long run, whose seeks open more tables, was not timed.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With [no pacing](../call-cost/pace-only-when-short.md) and [no wait for the time](../time/no-peer-for-a-portable-write.md), a write at its owner took 8.2 to 8.7 ms at its client, without the radio, and a bounded write 10.0.
+With [no pacing](../call-cost/pace-only-when-short.md) and [no wait for the time](../time/no-peer-for-a-portable-write.md), the median strict write took 7.7 to 8.4 ms at its client, without the radio, an update of presence 7.9 to 8.7, and a bounded write 9.2 to 10.0. Those are six runs on nine edges.
 The floors by arithmetic are 6.2 and about 8. We suspected the protocol: the choice of voters, syncs that are put off, writes that queue, or the short cut's threshold.
 
 ## The account
