@@ -34,13 +34,14 @@ func (n *Node) summon(player string, caller call.Caller) {
 	}
 }
 
-func (p places) Owner(group state.Group) member.ID {
-	owner := p.locator.Owner(group)
-	if p.lane().Links.Name(owner) == "" {
-		owner = 0
+func (p places) Seen(group state.Group) member.ID {
+	if owner := p.locator.Owner(group); p.lane().Links.Name(owner) != "" {
+		return owner
 	}
-	return p.planner().StandIn(owner)
+	return 0
 }
+
+func (p places) Owner(group state.Group) member.ID { return p.planner().StandIn(p.Seen(group)) }
 
 func (p places) Far(group state.Group, route session.Route) bool {
 	return p.planner().Far(route.Owner, route.Voters, p.catalog.Deadline(group.Public().Function))

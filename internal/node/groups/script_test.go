@@ -29,6 +29,7 @@ func (nowhere) FirstEntry(state.Group) (*directory.Entry, int64, *call.Error) { 
 func (nowhere) FirstVoters(state.Group) []state.VoterID { return nil }
 func (nowhere) Guess(state.Group) []member.ID           { return nil }
 func (nowhere) MetroRegionals() []member.ID             { return nil }
+func (nowhere) Seen(state.Group) member.ID              { return 0 }
 
 // count answers with one more byte each time.
 func count(inv *function.Invocation) function.Outcome {

@@ -41,7 +41,9 @@ type Places interface {
 	Guess(group state.Group) []member.ID
 	// FirstRootConfig finds out from the regionals, with no quorum, below which number the root's configs are over. It gives zero if it can't.
 	FirstRootConfig(done func(number uint64))
-	// Owner gives the node that any other group was last seen at, or zero.
+	// Seen gives the node that any other group was last seen at, or zero.
+	Seen(group state.Group) member.ID
+	// Owner is Seen, or that node's stand-in while it is down.
 	Owner(group state.Group) member.ID
 	// MetroRegionals lists the regionals of this node's metro, its own first.
 	MetroRegionals() []member.ID
@@ -194,13 +196,20 @@ func (r *Router) Route(group state.Group) session.Route {
 			return own
 		}
 	}
-	return cached
+	// A shared group that moves tells only its last few callers' entries.
+	if cached.Known() && !group.System() {
+		if seen := r.Places.Seen(group); seen != cached.seen && seen != 0 && r.Health.Up(seen) {
+			cached.Owner, cached.seen = seen, seen
+			r.routes.set(group, cached)
+		}
+	}
+	return cached.Route
 }
 
 // Learn remembers a route, unless a later one is known.
 func (r *Router) Learn(group state.Group, route session.Route) {
 	if route.Known() {
-		r.routes.put(group, route)
+		r.routes.put(group, learnt{route, r.Places.Seen(group)})
 	}
 }
 
@@ -284,7 +293,7 @@ func (a *Answer) large() bool { return len(a.Result) >= 32<<10 }
 
 // Miss answers a call for a group that has no voter here.
 func (r *Router) Miss(c *Call) {
-	r.Answer(c, &Answer{Outcome: Miss, Node: r.Self, Token: session.Token{Route: r.routes.get(c.Group)}})
+	r.Answer(c, &Answer{Outcome: Miss, Node: r.Self, Token: session.Token{Route: r.routes.get(c.Group).Route}})
 }
 
 func (r *Router) onAnswer(a *Answer) {

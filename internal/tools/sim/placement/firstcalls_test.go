@@ -8,6 +8,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 )
@@ -38,6 +39,29 @@ func TestAFirstCallFindsItsGroupAmongTheEdges(t *testing.T) {
 		w.Pass(13 * time.Second)
 		mustBeOnTime(floor, t, "with a token", 0)
 		mustBeOnTime(first, t, "with none", 0.97)
+	})
+}
+
+func TestAnEntryThatWasNotToldOfAMoveFollowsTheTable(t *testing.T) {
+	t.Parallel()
+	stage.InMetro(t, 32, func(w *stage.Metro) {
+		write := func(at *sim.Machine, g call.Group) call.Reply {
+			req := call.Request{Group: g, Method: "add", Argument: sim.Encode(sim.Argument{Key: "k", N: 1}), Timeout: 2 * time.Second}
+			return sim.Outcome(w.World, func(then func(call.Reply)) { at.Process.Post(func() { at.Process.Node.Call(req, then) }) })
+		}
+		for i := range 10 {
+			from, to := w.Trip(8, 20)
+			g, entry := call.Group{Function: "kv", Name: fmt.Sprint("team", i)}, w.Away(from, 8, 30)
+			for _, at := range []*sim.Machine{from, from, from, entry, from} {
+				write(at, g)
+			}
+			w.Pass(2 * time.Second) // or the report of its birth might come after that of its move
+			w.Demand("move", func(at *node.Node, done func(*call.Error)) { at.Move(g, to.Name, done) })
+			w.Pass(3 * time.Second)
+			if reply := write(entry, g); reply.Err != nil || reply.Node != to.Name || reply.Path != 0 {
+				t.Errorf("%s has moved from %s to %s, and %s finds it at %s by path %v: %v", g, from.Name, to.Name, entry.Name, reply.Node, reply.Path, reply.Err)
+			}
+		}
 	})
 }
 
