@@ -15,15 +15,15 @@ const (
 	mostLanes = 4
 	// mebibytesPerLane keeps a small node's shares of memory whole.
 	mebibytesPerLane = 512
-	// Lanes give up their threads once the node has taken less than calmShare of a core for calmFor.
-	calmShare, calmFor = 0.25, 10 * time.Second
+	// Threads are lent for lentFor at a time. It takes the load settleFor to forget what they have added to it.
+	lentFor, settleFor = time.Second, 300 * time.Millisecond
 )
 
 // threads is a node's env.Threads: a goroutine for each lane.
 type threads struct {
 	*life
-	lanes       []*laneThread
-	wantedUntil time.Duration
+	lanes []*laneThread
+	loan  loan
 }
 
 type laneThread struct {
@@ -55,10 +55,19 @@ func (t *threads) Runner(int) function.Runner { return t.runner }
 // Wanted is false while other work has the machine's cores, since hand-overs would only add to their queue.
 func (t *threads) Wanted() bool {
 	now, c := loop.Now(), &t.loop.Crew
-	if c.Needed(crew.Busy) || now < t.wantedUntil && t.loop.Share() > calmShare {
-		t.wantedUntil = now + calmFor
+	return (t.loan.renew(now, c) && c.Needed(crew.Calm) || racing) && !t.store.NeedsLanes()
+}
+
+// A loan is the time until which lanes have threads.
+type loan time.Duration
+
+// renew reports whether it lasts. Hand-overs nearly double the load of a node that is only just busy, so with them it must be pressed:
+// by any lower mark, threads would keep themselves wanted.
+func (until *loan) renew(now time.Duration, c *crew.Crew) bool {
+	if c.Needed(crew.Pressed) || c.Needed(crew.Busy) && loan(now-settleFor) > *until {
+		*until = loan(now + lentFor)
 	}
-	return (racing || now < t.wantedUntil && c.Needed(crew.Calm)) && !t.store.NeedsLanes()
+	return loan(now) < *until
 }
 
 func (t *threads) Start(i int, turn, ended func()) {

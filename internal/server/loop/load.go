@@ -47,6 +47,3 @@ func (l *Loop) Overslept() time.Duration {
 	}
 	return l.overslept
 }
-
-// Share is how much of a core the loop would lately have taken if it had handed nothing over. It is called in a turn.
-func (l *Loop) Share() float64 { return l.load.share }
