@@ -108,6 +108,8 @@ func (t *Table) StoreOwnWrites(disk env.Disk) {
 	for _, each := range *t.siblings {
 		if !each.Detached() {
 			each.noteOwnWrites()
+		} else if mutant.On("a detached lane's owners keep no unconfirmed write") {
+			continue
 		}
 		if each == t || !mutant.On("only the first lane's owners keep unconfirmed writes") {
 			f.stored = append(f.stored, each.ownWrites.noted...)

@@ -2,6 +2,7 @@ package frames
 
 import (
 	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 )
 
@@ -78,7 +79,7 @@ func (ps *Peers[T]) UpdateTwin(to *Peers[T], t *turn.Turns) *Peers[T] {
 	}
 	if to.parks != ps.parks {
 		to.parks = ps.parks
-		for i, p := range ps.All {
+		for i, p := range mutant.Zero("a twin misses a park", ps.All) {
 			*to.All[i] = *p
 		}
 	}

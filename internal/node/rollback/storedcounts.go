@@ -285,16 +285,20 @@ func (g *Guard) heed(from frames.Sender) {
 
 // testify first waits for the lanes, which may be counting votes under the old pass.
 func (g *Guard) testify(from frames.Sender) {
-	g.turns.Park()
-	for _, v := range g.views {
-		g.Merge(v)
+	var shortcutWrites []UnconfirmedWrite
+	if !mutant.On("a node vouches during a lane's turn") {
+		g.turns.Park()
+		for _, v := range g.views {
+			g.Merge(v)
+		}
+		shortcutWrites = g.ShortcutWrites(from.ID)
 	}
 	if t := g.current(from); t != nil && t.passRun != from.Run {
 		t.pass, t.passRun = t.pass+1, from.Run
 		g.saveLater(g.peer(from.ID))
 	}
 	p := g.peer(from.ID)
-	reply := &vouch{p.storedCount, p.seenCount, append(g.unconfirmedOn(p), g.ShortcutWrites(p.id)...), g.wentBack}
+	reply := &vouch{p.storedCount, p.seenCount, append(g.unconfirmedOn(p), shortcutWrites...), g.wentBack}
 	reply.passRun = from.Run
 	g.turns.Await(g.witnessed, func() { g.net.Send(from.ID, reply) })
 }

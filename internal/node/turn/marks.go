@@ -2,12 +2,14 @@ package turn
 
 import (
 	"time"
+
+	"tagalong/internal/node/mutant"
 )
 
 // A Mark names writes, so that work can wait until they are durable. The node's marks are its counts of syncs, across runs, and peers see them.
 //
 // A sync covers the turns that have returned, and doesn't wait for a detached one. So such a turn can't know which sync will cover it,
-// and each lane numbers its writes for itself. Count and Own translate.
+// and each lane numbers its writes for itself. Count and Own translate. See journal/decisions/old-disks/marks-of-lanes.md.
 type Mark uint64
 
 // leeway is how many syncs may start during one detached turn. Each makes the peers keep its unconfirmed writes for a sync longer.
@@ -42,7 +44,7 @@ func (a *Agenda) detachMarks() {
 
 // attachMarks has the next sync cover the turn.
 func (a *Agenda) attachMarks() {
-	a.cover.next, a.detached = a.Unsynced(), false
+	a.cover.next, a.detached = a.next+leeway, false
 	if a.hub.catchUp(a); a.hurried <= a.issued {
 		a.wanted, a.wantedAt = false, 0
 	}
@@ -53,7 +55,7 @@ func (a *Agenda) Detached() bool { return a.detached }
 
 // outOfLeeway reports whether the next sync is the last that the lane may have named, and can't cover its turn yet.
 func (a *Agenda) outOfLeeway() bool {
-	return a.detached && a.cover.next >= a.Unsynced()
+	return a.detached && a.cover.next >= a.next+leeway && !mutant.On("syncs go on without a lane")
 }
 
 // catchUp shows a lane how far the syncs have got, and frees the work that has waited for them.
@@ -76,7 +78,7 @@ func (t *Turns) catchUp(a *Agenda) {
 
 // Unsynced is the mark of this turn's writes. They need no sync until something awaits them.
 func (a *Agenda) Unsynced() Mark {
-	if a.detached {
+	if a.detached && !mutant.On("a sync covers a turn that has yet to return") {
 		return a.next + leeway
 	}
 	return a.next
@@ -92,7 +94,7 @@ func (a *Agenda) Count(mark Mark) Mark {
 		return 0
 	case mark <= a.issued:
 		return a.counts.issued
-	case mark <= a.next:
+	case mark <= a.next, mutant.On("a detached turn names the next sync"):
 		return a.counts.next
 	}
 	return a.counts.next + leeway

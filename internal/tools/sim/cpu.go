@@ -32,6 +32,8 @@ func (c *Cpu) costOf(inv *function.Invocation) time.Duration {
 }
 
 // work puts the world's time forward for the rest of the turn, so that what the node then does happens later.
+//
+//go:norace
 func (p *Process) work(cost time.Duration) {
 	if p.Cpu != nil && p.working {
 		p.Machine.Now += time.Duration(float64(cost) * p.Cpu.Slowness)

@@ -102,6 +102,7 @@ type diskSnapshot struct {
 	of *Disk
 }
 
+//go:norace
 func (s *diskSnapshot) Close() { s.Keys, s.of.ReadsAside = nil, s.of.ReadsAside+s.Reads }
 
 // EndTurn gives a mark for all the writes so far.

@@ -2,12 +2,18 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
+	"reflect"
 	"strconv"
+
+	"github.com/tidwall/btree"
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -94,4 +100,53 @@ func (d *Disk) VoterOf(g call.Group) *core.Voter {
 	voter := new(core.Voter)
 	wire.MustDecode(record, voter)
 	return voter
+}
+
+// A namedCount is an update's word that its owner's disk holds a position from a count of syncs on. Were that false, only an old copy made within a sync or two would show it.
+type namedCount struct {
+	count    turn.Mark
+	group    state.Group
+	position state.Position
+}
+
+func countNamedIn(message wire.Message) namedCount {
+	if message.Kind() != wire.Update {
+		return namedCount{}
+	}
+	update := reflect.ValueOf(message).Elem()
+	header := update.FieldByName("Header").Addr().Interface().(*state.Header)
+	return namedCount{turn.Mark(update.FieldByName("Durable").Uint()), state.Group(update.FieldByName("Group").String()), header.Position}
+}
+
+// A cut is what one sync holds.
+type cut struct {
+	count turn.Mark
+	keys  *btree.Map[string, []byte]
+}
+
+// beginSync follows the writing of its count. A detached lane's updates are checked when it returns.
+func (p *Process) beginSync() {
+	stored, _ := p.Keys.Get(p.undo[len(p.undo)-1].key)
+	count := turn.Mark(binary.BigEndian.Uint64(stored))
+	if p.checkNamedCounts(cut{count, p.Keys}); p.threads == nil {
+		return
+	}
+	for _, l := range p.threads.lanes {
+		if l.turn != nil {
+			l.missed = append(l.missed, cut{count, p.Keys.Copy()})
+		}
+	}
+}
+
+func (p *Process) checkNamedCounts(c cut) {
+	turn.Visit(&p.namedCounts, func(n namedCount) bool {
+		if n.count > c.count {
+			return true
+		}
+		var voter core.Voter
+		if record, ok := c.keys.Get(string(keyspace.Voter.Key(string(n.group)))); ok && wire.Decode(record, &voter) == nil && voter.Header.Exists() && voter.Header.Position.Less(n.position) {
+			p.Failf("%s has said that sync %d holds %v of %s, and it has only %v", p.Name, c.count, n.position, n.group, voter.Header.Position)
+		}
+		return false
+	})
 }

@@ -27,6 +27,7 @@ type Machine struct {
 
 	CantLoad    bool          // no module can be built, as on a full disk
 	DiskLag     time.Duration // added to each sync
+	SlowLanes   time.Duration // if set, lanes take their own turns, and each takes this long unless it is parked
 	stalls      int           // faults that keep its syncs from ending
 	stalledSync func()        // the sync that they hold up
 	Cpu         *Cpu          // nil if work takes no time
@@ -58,6 +59,9 @@ type Process struct {
 	heard, said kinds                      // in this turn
 	hearing     map[string]version.Cluster // the oldest of each peer's frames in this turn
 	unsynced    []noted
+	threads     *threads   // nil with one lane
+	early       *earlyTurn // that is running
+	namedCounts []namedCount
 
 	inbox                   []func()
 	working, inLine, waited bool          // on its cpu, and for it
@@ -96,7 +100,7 @@ func (m *Machine) Boot(found bool) {
 		Rand: rand.New(rand.NewPCG(m.Rand.Uint64(), m.Rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.TrustsDisks, MostSteps: 1 << 19}
 	if p.Lanes > 1 {
 		t := p.drawThreads(runner)
-		e.Threads, e.Disk = t, outsideDisk{p, t}
+		p.threads, e.Threads, e.Disk = t, t, outsideDisk{p}
 	}
 	p.inTurn = true
 	if found {
@@ -224,7 +228,7 @@ func (p *Process) turn() {
 	}
 	p.inTurn = true
 	defer p.endWork(p.Machine.Now)
-	events := p.inbox
+	events, written := p.inbox, len(p.undo)
 	p.inbox = nil
 	for i, event := range events {
 		p.work(eventCost)
@@ -238,7 +242,6 @@ func (p *Process) turn() {
 			return
 		}
 	}
-	written := len(p.undo) // voters are stored as a turn ends
 	wakeAt := p.Node.EndTurn()
 	if p.overslept = 0; !p.alive() {
 		return
@@ -298,6 +301,9 @@ func (p *Process) mustBeInTurn() {
 
 // Ask uses a running node at once, between its turns, for what only reads its knowledge.
 func Ask[T any](p *Process, question func(*node.Node) T) T {
+	if p.threads != nil {
+		p.threads.join()
+	}
 	inTurn, asked := p.inTurn, p.asked
 	p.inTurn, p.asked = true, true
 	defer func() { p.inTurn, p.asked = inTurn, asked }()
@@ -311,17 +317,24 @@ func (p *Process) Sync(done func()) {
 		p.Failf("%s has two syncs in flight", p.Name)
 	}
 	p.syncing, p.syncDone = true, done
+	p.beginSync()
 }
 
 // Now is part of env.Clock.
+//
+//go:norace
 func (p *Process) Now() time.Duration {
 	return p.BootedAt + time.Duration(float64(p.Machine.Now)*p.Rate)
 }
 
 // Wall is part of env.Clock.
+//
+//go:norace
 func (p *Process) Wall() time.Time { return Epoch.Add(p.Machine.Now + p.Skew) }
 
 // Backlog is part of env.Host.
+//
+//go:norace
 func (p *Process) Backlog() time.Duration {
 	if p.Cpu == nil {
 		return 0

@@ -25,13 +25,15 @@ func KindsOf(list ...wire.Kind) (set kinds) {
 }
 
 // noteMessage follows a node's messages into its frames, which the network can't read.
-func (p *Process) noteMessage(way, peer string, message wire.Message) {
-	switch kind := KindsOf(message.Kind()); way {
+func (p *Process) noteMessage(way, peer string, kind wire.Kind, named namedCount) {
+	switch way {
 	case "<-":
-		p.heard |= kind
-		p.checkVersion(p.hearing[peer], message.Kind())
+		p.heard |= KindsOf(kind)
+		p.checkVersion(p.hearing[peer], kind)
 	case "->":
-		p.queued[peer] |= kind
+		if p.queued[peer] |= KindsOf(kind); named.count != 0 {
+			p.namedCounts = append(p.namedCounts, named)
+		}
 	}
 }
 
@@ -72,9 +74,13 @@ func (p *Process) Learn(peer, address string) {
 }
 
 // HasRoom is what a real network tells its node.
+//
+//go:norace
 func (p *Process) HasRoom(string, int) bool { return !p.Net.Full }
 
 // PassedOver is what a real network tells its node.
+//
+//go:norace
 func (p *Process) PassedOver(since uint64) ([]string, uint64) {
 	if count := uint64(len(p.Net.passedOver)); p.Machine == p.Net.Crowded && since < count {
 		return p.Net.passedOver[since:], count

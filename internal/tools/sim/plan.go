@@ -20,6 +20,7 @@ type Plan struct {
 	Lanes       int           // that a node has at most
 	TurnLag     time.Duration // the longest that an event waits for its turn, while others join it
 	paced       bool          // edges are told that they doze, and so cork their frames and ring each other
+	LaneLag     time.Duration // the longest that some detached turns take
 	SyncTime    time.Duration
 	LoadTime    time.Duration
 	ReadTime    time.Duration // the longest that a prefetch takes, or zero if the disk needs none
@@ -125,6 +126,7 @@ func DrawPlan(rng *rand.Rand) Plan {
 		p.ReadTime = p.SyncTime
 	}
 	p.paced = p.TurnLag == ms && p.SyncTime%2 == 1
+	p.LaneLag = min(p.SyncTime*(p.LoadTime%4), 10*ms)
 	p.Blind = p.Keys%2 == 1
 	p.KeepsMemory = len(p.Faults)%2 == 1
 	return p

@@ -75,7 +75,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	}
 	p.Lanes = LanesOf(seed)
 	w := NewWorld(p, rng, trace)
-	w.watchesLanes = seed%watchedEvery == 0
+	w.watchesLanes = seed%watchedEvery == 0 && !racing
 	w.Tracef("world", "plan: %+v", w.Plan)
 	failure := w.Try(func() {
 		if w.Found(); seed >= ClocksFrom {

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ func (r *runner) Load(module string, done func(error)) {
 				done(errors.New("the module could not be fetched"))
 				return
 			}
+			r.loaded = maps.Clone(r.loaded) // an early turn keeps the last
 			r.loaded[module] = true
 			done(nil)
 		})
@@ -42,7 +44,11 @@ func (r *runner) Load(module string, done func(error)) {
 
 func (r *runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	r.mustBeInTurn()
-	if r.Chance(r.SlowCalls) {
+	return r.try(inv, r.Chance(r.SlowCalls))
+}
+
+func (r *runner) try(inv *function.Invocation, slow bool) (function.Outcome, bool) {
+	if slow {
 		if inv.MayStepAside && inv.Seed%2 == 0 {
 			inv.Aside = r.SlowTime
 		}

@@ -39,7 +39,8 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 			Overhear(message)
 		}
 		s.work(messageCost)
-		s.noteMessage(record.Message, peer, message)
+		way, kind, named := record.Message, message.Kind(), countNamedIn(message)
+		s.atReturn(func() { s.noteMessage(way, peer, kind, named) })
 	}
 	if record.Message == core.DroppedAsDamaged && !s.OldDisk && !s.Spoilt {
 		for a := range record.Attrs {
