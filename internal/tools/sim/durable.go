@@ -110,7 +110,7 @@ type namedCount struct {
 }
 
 func countNamedIn(message wire.Message) namedCount {
-	if message.Kind() != wire.Update {
+	if message.Kind() != wire.Update || reflect.TypeOf(message).String() != "*core.update" { // a thief has its own
 		return namedCount{}
 	}
 	update := reflect.ValueOf(message).Elem()
