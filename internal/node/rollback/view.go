@@ -164,7 +164,9 @@ func (v *View) Witness(from frames.Sender) {
 }
 
 // Witnessed is the lane's mark that covers all stored count: Witness and Meet add nothing that the guard has from another lane.
-func (v *View) Witnessed() turn.Mark { return max(v.witnessed, mutant.Zero("a lane awaits only its own stored counts", v.lane.Own(v.guard.witnessed))) }
+func (v *View) Witnessed() turn.Mark {
+	return max(v.witnessed, mutant.Zero("a lane awaits only its own stored counts", v.lane.Own(v.guard.witnessed)))
+}
 
 // KeepUnconfirmed stores an unconfirmed write, with this turn's writes, until a stored count shows that the voter's disk has reached a mark.
 func (v *View) KeepUnconfirmed(unconfirmed UnconfirmedWrite, until turn.Mark) {
