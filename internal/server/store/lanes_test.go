@@ -152,3 +152,19 @@ func TestAPowerCutKeepsWholeTurnsOfDetachedLanesInTheOrderOfTheirReturn(t *testi
 	}
 	h.mustClose(t)
 }
+
+func TestAStoreClosesWithoutTheTurnOfALaneThatNeverReturned(t *testing.T) {
+	files := newCrashable()
+	s := newRig(t, files, "store")
+	lane := s.Lanes(2)[0]
+	lane.Set([]byte("returned"), nil)
+	lane.Detach()
+	lane.Set([]byte("cut short"), nil)
+	lane.Get([]byte("in Pebble"))
+	s.mustClose(t)
+	s = newRig(t, files, "store")
+	if got := read(s); !maps.Equal(got, model{"returned": ""}) {
+		t.Errorf("it has %q", got)
+	}
+	s.mustClose(t)
+}

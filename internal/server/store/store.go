@@ -234,7 +234,8 @@ func (s *Store) endRetirement(wait bool) {
 	}
 }
 
-// Close makes all writes durable, and closes open snapshots. Nothing may be using the store, or use it later, and no lane be detached.
+// Close makes all writes durable, and closes open snapshots. Nothing may be using the store, or use it later.
+// The writes of a lane that is still detached are lost, as in a crash.
 func (s *Store) Close() error {
 	s.endWrite(true)
 	for range 2 { // the second record is empty, and shows that the first was whole
@@ -248,7 +249,10 @@ func (s *Store) Close() error {
 	for open := range s.snapshots.Range {
 		open.(*snapshot).Close()
 	}
-	s.dropLanesViews()
+	for _, l := range s.lanes {
+		l.via = &s.access
+		l.dropView()
+	}
 	s.closeIter()
 	return errors.Join(s.log.close(), s.close())
 }
