@@ -148,7 +148,7 @@ func (c *connection) read(visit func(*record.Record)) error {
 func (l *link) open(ctx context.Context, c *connection, node string) {
 	l.publish("", func(n *news) {
 		n.node, n.connection, n.failure, n.silent = node, c, nil, nil
-		l.news, l.heard, l.pinged = n, time.Now(), time.Now()
+		l.news, l.opened, l.heard, l.pinged = n, time.Now(), time.Now(), time.Now()
 		for _, other := range l.observed {
 			l.queue(&record.Record{Type: record.Observe, Node: other})
 		}

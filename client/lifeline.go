@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	soundAfter = 400 * time.Millisecond
 	pongWithin = 200 * time.Millisecond
 	maxRestMs  = 10_000
+	// While the others answer, the address has not changed, and the entry is more likely slow. A crowd's handshakes would keep it so.
+	aloneFor = 3 * time.Second
 	// slowestByte is the time that a byte ahead of the ping may take, on a poor radio link.
 	slowestByte = time.Second / (16 << 10)
 )
@@ -151,7 +154,9 @@ func (l *link) probe(c *connection, asked time.Time) {
 	next := soundEvery
 	if l.knownToBeOut() {
 		next = time.Second
-	} else if l.warnWatchers(); l.answersAfresh() {
+	} else if l.warnWatchers(); time.Since(asked) < aloneFor+rand.N(aloneFor) && l.silentAlone(asked) {
+		next = soundAfter
+	} else if l.awaits(asked) && l.answersAfresh() {
 		time.Sleep(soundEvery / 2) // an entry that has just resumed answers both at once
 		l.mu.Lock()
 		dead := l.lifeline.asked.Equal(asked)
@@ -174,6 +179,35 @@ func (l *link) probe(c *connection, asked time.Time) {
 	if l.lifeline.probing = false; l.alive.Err() == nil {
 		l.lifeline.timer.Reset(next)
 	}
+}
+
+func (l *link) awaits(asked time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lifeline.asked.Equal(asked)
+}
+
+// silentAlone reports whether another connection, which is older than the ping, has spoken since. It asks them if need be.
+func (l *link) silentAlone(asked time.Time) bool {
+	for try := range 2 {
+		older := false
+		for _, other := range l.pool.allLinks() {
+			other.mu.Lock()
+			counts := other != l && other.news.connection != nil && other.opened.Before(asked)
+			spoke := counts && other.heard.After(asked)
+			if counts && !spoke {
+				other.ask()
+			}
+			if other.mu.Unlock(); spoke {
+				return true
+			}
+			older = older || counts
+		}
+		if older && try == 0 {
+			time.Sleep(pongWithin)
+		}
+	}
+	return false
 }
 
 // knownToBeOut reports whether an entry that answers has explained this one's silence. A cell's probes would all be waiting when it resumes.

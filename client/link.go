@@ -44,6 +44,7 @@ type link struct {
 	wake     chan struct{}
 	observed []string
 	needed   time.Time // when last seen in use
+	opened   time.Time
 	heard    time.Time
 	pinged   time.Time
 	lifeline lifeline

@@ -78,23 +78,24 @@ func standbyFallsSilentToo(s *stage, watching bool) {
 	watch.shows("c")
 }
 
-func reportedEntryIsNotProbed(s *stage) {
+// A silent entry is left alone for 3 s at least while its standby answers, and for good once that has reported it.
+func silentEntryIsNotProbed(s *stage, reported bool, lasts time.Duration) {
 	for range outages {
 		s.a.forget()
 		s.b.forget()
 		p := attachToThree(s)
 		resume, before := s.a.pause(), s.a.connections()
 		put := p.start(g, "put", "1")
-		s.b.report(s.a, false)
-		equal(s, "the entry", put.reply().entry, "b")
-		time.Sleep(1500 * time.Millisecond)
+		s.b.report(s.a, !reported)
+		put.must()
+		time.Sleep(lasts)
 		probed := s.a.connections() > before
 		resume()
 		if p.do("close"); !probed {
 			return
 		}
 	}
-	s.Error("it opens connections to an entry that is reported to be out")
+	s.Error("it opens connections to an entry that is silent")
 }
 
 // forget drops what the entry has got and told.

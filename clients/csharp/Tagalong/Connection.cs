@@ -31,13 +31,16 @@ namespace Tagalong
         /// <summary>Of the sounding that nothing has followed.</summary>
         private double? soundedAt;
         private Pipe? probe;
+        private readonly double dialledAt;
+        /// <summary>While the others answer, the address has not changed, and the entry is more likely slow. A crowd's handshakes would keep it so.</summary>
+        private readonly double aloneMs = 3000 + Chance.Bits48() % 3000;
         private IDisposable? overdue;
 
         /// <summary>Tells when it has opened or ended, and when it has brought a notice about some node.</summary>
         public Connection(Context context, string url, string token, Action changed, Action noticed)
         {
             (this.context, this.url, this.changed, this.noticed) = (context, url, changed, noticed);
-            HeardAt = pingedAt = Now;
+            HeardAt = pingedAt = dialledAt = Now;
             pipe = new Pipe(context.Loop, url, () => { }, Heard, Hear, Lose);
             Authenticate(token);
             ExpectAnswer();
@@ -146,8 +149,9 @@ namespace Tagalong
         }
 
         /// <summary>Ends the connection if it is still silent after the entry has answered on another.</summary>
-        public void Probe()
+        public void Probe(IEnumerable<Connection> all)
         {
+            if (Now - soundedAt < aloneMs && all.Any(other => other.dialledAt < soundedAt && !other.Late)) return;
             if (Now - probedAt < ProbeEveryMs) return;
             var unanswered = soundedAt;
             probe?.Dispose();

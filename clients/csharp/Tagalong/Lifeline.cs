@@ -34,11 +34,11 @@ namespace Tagalong
             foreach (var connection in connections)
             {
                 var silentMs = context.Loop.Now - Math.Max(connection.HeardAt, since ?? 0);
-                if (late.Count > 0 || (connection.OwesAnswers && silentMs >= Math.Max(SoundAfterMs, connection.RestMs))) connection.Sound();
+                if ((late.Count > 0 && silentMs >= SoundAfterMs) || (connection.OwesAnswers && silentMs >= Math.Max(SoundAfterMs, connection.RestMs))) connection.Sound();
             }
             foreach (var link in late)
             {
-                link.Connection?.Probe();
+                link.Connection?.Probe(connections);
                 context.Routes.SuspectIfLast(link);
             }
             if (context.Operations.Count > 0 || connections.Any(connection => connection.OwesAnswers)) context.Loop.After(SoundEveryMs, Sound);

@@ -57,6 +57,7 @@ export class Connection {
   backAt = -1;
   /** The percent of its clients that a slow entry asks to use their next one. */
   diverted = { own: 0, guests: 0 };
+  readonly dialledAt = performance.now();
   heardAt = performance.now();
   ended: TagalongError | undefined;
   /** It ended though its entry answers. */
@@ -76,6 +77,8 @@ export class Connection {
   #soundedAt: number | undefined;
   #roundTripMs = 0;
   #probedAt = -Infinity;
+  /** While the others answer, the address has not changed, and the entry is more likely slow. A crowd's handshakes would keep it so. */
+  readonly #aloneMs = 3000 * (1 + Math.random());
   #probe: WebSocket | undefined;
   #overdue: ReturnType<typeof setTimeout> | undefined;
 
@@ -178,8 +181,10 @@ export class Connection {
   }
 
   /** Ends the connection if it is still silent after the entry has answered on another. */
-  probe(): void {
-    const soundedAt = this.#soundedAt;
+  probe(all: readonly Connection[]): void {
+    const soundedAt = this.#soundedAt ?? 0;
+    const alone = all.some((other) => other.dialledAt < soundedAt && !other.late);
+    if (alone && performance.now() - soundedAt < this.#aloneMs) return;
     if (performance.now() - this.#probedAt < probeEveryMs) return;
     hangUp(this.#probe);
     const probe = dial(this.url);

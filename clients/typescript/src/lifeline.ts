@@ -37,10 +37,10 @@ export class Lifeline {
     for (const connection of connections) {
       const silentMs = now - Math.max(connection.heardAt, this.#since);
       const quiet = connection.owesAnswers && silentMs >= Math.max(soundAfterMs, connection.restMs);
-      if (quiet || late.length > 0) connection.sound();
+      if (quiet || (late.length > 0 && silentMs >= soundAfterMs)) connection.sound();
     }
     for (const link of late) {
-      link.connection?.probe();
+      link.connection?.probe(connections);
       routes.suspectIfLast(link);
     }
     if (context.operations.size > 0 || connections.some((connection) => connection.owesAnswers))
