@@ -278,8 +278,10 @@ func TestAReturnOutranksTheWordOfAStandbyThatHasGoneOut(t *testing.T) {
 	r.awaitEntry(p, r.c)
 	r.a.API.Health("a", true)
 	r.awaitEntry(p, r.a)
-	r.c.API.Health("a", false) // a later word counts
-	r.awaitEntry(p, r.c)
+	r.a.API.Health("b", true)
+	r.b.API.Health("a", true)
+	r.b.API.Health("a", false) // a later word counts
+	r.awaitEntry(p, r.b)
 }
 
 func TestIdleClientSitsOutAnOutage(t *testing.T) {
