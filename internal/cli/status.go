@@ -90,7 +90,7 @@ func askSpare(cmd *cobra.Command, cluster *operate.Cluster, names []string, wait
 	case !spare.CanLose:
 		printProblems(cmd, spare.Problems)
 	case spare.Counted:
-		printf(cmd, "Every group keeps a majority without %s, beside the %d other nodes that are out.\n", nodes, len(spare.Out))
+		printf(cmd, "Every group keeps a majority without %s. Other nodes out: %d.\n", nodes, len(spare.Out))
 	default:
 		printf(cmd, "No other regional is out, and few edges are, so %s may restart.\nGroups were not counted, since some regionals run an earlier release. "+
 			"One that also needs an edge that is out will wait; replace no disk by this answer.\n", nodes)
