@@ -237,3 +237,23 @@ func TestAnEdgeThatIsBackIsNotAvoidedWhileItsStandbyIsOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeThatIsBackServesAsSoonAsItHasReadTheRoot(t *testing.T) {
+	t.Parallel()
+	l := stage.NewLoaded("far-6-dense-2ms", 1)
+	l.Must(t, func() {
+		edge := l.Edges[0]
+		players := l.Populate(edge, 5)
+		defer l.Offer(l.Edges, 100, func(*sim.Machine, time.Duration) {})()
+		for i := range players {
+			back := stage.CutOff(l.Town, edge)
+			l.Pass(3*time.Second + l.UpTo(25*ms))
+			back()
+			l.Within(time.Second, func() bool { return !slices.Contains(stage.Status(l.Standby(edge)).Down, edge.Name) })
+			if took := l.CallEach(players[i:i+1], l.Standby(edge), "add", 0)[0]; took > 33*ms { // 23 for the root, and then a commit
+				l.Failf("its first call takes %v", took)
+			}
+			l.Pass(3 * time.Second)
+		}
+	})
+}
