@@ -10,19 +10,21 @@ import (
 
 // An owner sends its writes to some voters lazily, so its outage leaves those behind, just when a commit needs them.
 // A voter that lacks the base of a bid is sent the bid again, with what it lacks. It accepts that by the same rules as the first.
-// That costs a round trip. A node that came back just as the owner left lags in hundreds of groups, so its next bids bring their past along.
+// That costs a round trip. A node that lags in one group may well in others, so the next bids to it bring their past along.
 const (
-	laggingFor   = 3 * time.Second
+	laggingFor   = 300 * time.Millisecond
 	maxPastBytes = 8 << 10 // that go unasked
 )
 
 // offerBid sends a voter the bid for the first time.
 func (r *Replica) offerBid(voter state.VoterID) {
 	t, b, p := r.table, r.campaign.bid, r.bidTo(voter)
-	if t.Now() < t.hedges.lagging[voter.Node] && !r.addSnapshot(p.First, maxPastBytes, r.Header.Base) {
-		slots, _, size := r.trace(0, maxPastBytes)
-		if size <= maxBidBytes {
+	if t.Now() < t.hedges.lagging[voter.Node] {
+		// A voter skips the steps that it holds, but stores a snapshot whatever it holds.
+		if slots, _, size := r.trace(0, maxPastBytes); len(slots) > 0 && size <= maxBidBytes {
 			r.addSteps(p.First, slots)
+		} else {
+			r.addSnapshot(p.First, maxPastBytes, r.Header.Base)
 		}
 	}
 	b.offers = append(b.offers, p.First)
