@@ -286,6 +286,23 @@ func TestSidestepsAnOutageOnlyIfCallsAreLate(t *testing.T) {
 	}
 }
 
+func TestAnOwnerWithAQueueSidestepsNoOutageUntilThatIsOver(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	g := w.born(downtown, call.Strict)
+	w.down[g.Voters[1]], w.down[g.Voters[2]] = true, true
+	for want, wait := range []time.Duration{4 * time.Millisecond, 0} {
+		for range 20 {
+			w.planner(g.owner()).Feel(wait, 0, w.now)
+		}
+		for range 5 {
+			g.call(downtown, time.Second)
+		}
+		if g.moves != want {
+			t.Errorf("%d moves while calls wait for %v", g.moves, wait)
+		}
+	}
+}
+
 func TestManyWatchersAreNotMistakenForATraveller(t *testing.T) {
 	w := newWorld(t, city.Far, 1200, placement.Follow)
 	edges := w.edgesFrom(member.IDOf("n-e200"))

@@ -10,6 +10,7 @@ const (
 	pressedStrain = 10 * time.Millisecond  // most calls are late by then, so shedding has little to spoil
 	pressedTimes  = 3                      // the partners' strain
 	pressedAfter  = 3                      // seconds in a row
+	recentSamples = 8
 )
 
 // A move costs its owner as much as some fifteen calls, and saves it only part of each later one. So a node that is short of
@@ -26,6 +27,7 @@ type pressure struct {
 	samples  int
 	judgeAt  time.Duration
 	own      time.Duration
+	recent   time.Duration // its wait for the processor, over about recentSamples
 	usual    time.Duration // among the partners
 	strained int           // seconds in a row
 	busy     bool          // the pressure is mostly on its processor
@@ -37,6 +39,7 @@ type pressure struct {
 func (p *Planner) Feel(processor, disk, now time.Duration) (strain time.Duration, pressed bool) {
 	f := &p.pressure
 	f.sum, f.onDisk, f.samples = f.sum+min(processor+disk, maxStrain), f.onDisk+min(disk, maxStrain), f.samples+1
+	f.recent += (min(processor, pressedStrain) - f.recent) / recentSamples
 	if now >= f.judgeAt {
 		f.own, f.usual = f.sum/time.Duration(f.samples), p.usualStrain()
 		limit := max(pressedStrain, pressedTimes*f.usual)

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"time"
+
 	"tagalong/internal/call"
 )
 
@@ -9,6 +11,9 @@ const outageMargin = 1.0
 
 // bytesPerLateCall is how much may be copied to keep one call on time. A copy takes turns that other groups' calls wait for.
 const bytesPerLateCall = 128 << 10
+
+// queueing is the wait for a node's processor from which its calls are late for that, wherever their voters are. Changing those would lengthen the queue.
+const queueing = 2 * time.Millisecond
 
 // sidestep replaces voters that are down, without waiting for them to be lost, if calls are late meanwhile.
 // That happens when a commit needs a far regional, or when callers come by way of a standby.
@@ -19,7 +24,7 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 			live.add(n)
 		}
 	}
-	if s.policy != Follow || s.pressure.usual > pressedStrain || live.size == whole.size || live.size <= whole.size/2 {
+	if s.policy != Follow || s.pressure.usual > pressedStrain || s.pressure.recent > queueing || live.size == whole.size || live.size <= whole.size/2 {
 		return layout{}
 	}
 	r := t.read(level)
