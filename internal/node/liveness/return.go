@@ -25,15 +25,24 @@ func (d *Detector) Returning() bool {
 	return now < d.news.by || d.tickAt != 0 && now-d.tickAt > LongAbsence
 }
 
-// AwaitNews begins a return. Calls wait meanwhile, so the tick that asks for the news comes at once, as does the one that serves them.
+// AwaitNews begins a return.
 func (d *Detector) AwaitNews() {
-	d.news.lacking, d.news.by, d.tickAt = true, d.turns.Now()+newsWithin, min(d.tickAt, d.turns.Now())
+	d.news.lacking, d.news.by = true, d.turns.Now()+newsWithin
+	d.hastenTick()
+}
+
+// hastenTick is for the tick that asks for news, and the one that serves the calls which have waited for it. A node that has just started has none.
+func (d *Detector) hastenTick() {
+	if d.Settling() {
+		d.tickAt = min(d.tickAt, d.turns.Now())
+	}
 }
 
 // HaveNews ends a return, by a read of the root that began at some time.
 func (d *Detector) HaveNews(asOf time.Duration) {
 	if asOf >= d.news.by-newsWithin {
-		d.news.lacking, d.news.by, d.tickAt = false, 0, min(d.tickAt, d.turns.Now())
+		d.news.lacking, d.news.by = false, 0
+		d.hastenTick()
 	}
 }
 
