@@ -24,6 +24,11 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	if request.Prefix == "" {
 		return goOn
 	}
+	// An era's barrier leaves out the IDs that are far ahead. To a node that was frozen, the last era's newest are.
+	cutsBarrier := !g.Header.TakesWritesOf(job.Version) && g.Header.Requests.Newest > s.Invoker.LatestID()
+	if cutsBarrier && !mutant.On("a frozen node begins an era") && s.awaitTime(g, c) == stop {
+		return stop
+	}
 	now, doubt := s.Time.Now().UnixMilli(), s.Time.Doubt()
 	if doubt != "" {
 		now = 0 // a raised stamp needs no date, and a wrong one would lock its key

@@ -159,7 +159,8 @@ func (iv *Invoker) prepare(c *route.Call, header *state.Header, versions []funct
 		c.Order.Read = true // as its client may have been told
 	}
 	job.Write, job.StateBytes = method.Write, header.Bytes
-	if job.Write && header.TakesWritesOf(d.Version) && (header.Level == call.Causal || mutant.On("a strict group's lifetimes count as dated by IDs")) {
+	sameEra := header.TakesWritesOf(d.Version) || mutant.On("an era's first write is dated by its ID")
+	if job.Write && sameEra && (header.Level == call.Causal || mutant.On("a strict group's lifetimes count as dated by IDs")) {
 		job.causal = c
 	}
 	job.seedHashing(c, header)

@@ -32,7 +32,7 @@ A write is exempt only if none of these can depend on it.
 | The end of a key, if the write isn't portable, or its group isn't causal | It waits | "any write of a local key is dated by its ID", "a strict group's lifetimes count as dated by IDs" |
 | Refusing an ID that is over 10 s ahead; dropping a put that has ended | The ID's date must agree with the node's time, as a caller's must | "a frozen node judges an ID by itself" |
 | The beginning of a life span | It waits | "a portable write begins a life span with no corroboration" |
-| The barriers of an era | The first write by other code waits | none |
+| The barriers of an era | The first write by other code waits. One that uses no time [does so if the barrier depends on that](../../bugs/causal/frozen-node-begins-an-era.md) | "an era's first write is dated by its ID", "a frozen node begins an era" |
 | Forgiving a stamp that a jump has left ahead | That now waits by itself. A delete, which uses no time, could already do it at a frozen node, and so beat a later write | "a frozen node forgives stamps" |
 
 A node in doubt still refuses the write. Before an upgrade is finished no write is portable, so all wait.

@@ -46,6 +46,29 @@ func moveOn(q stage.Square, g call.Group, level call.Level) {
 	q.Pass(5 * time.Second)
 }
 
+// wakeUnaware freezes a voter with all its clocks, and keeps it from finding out until the cuts heal.
+func wakeUnaware(q stage.Square, justBefore func()) {
+	q.Drop(stage.Anyone, stage.Anyone, wire.Enlist) // so it stays a voter
+	q.Drop(stage.Anyone, q.A, wire.Pong)
+	for _, m := range q.AllOf(member.Regional) {
+		q.Drop(m, q.A, wire.Ping)
+	}
+	q.Freeze(q.A, func() { q.Pass(100 * time.Second); justBefore() }, false)
+	q.Pass(10 * ms)
+}
+
+// clearUnaware has that voter take over, and delete the key of a player whose clock lags like its own.
+func clearUnaware(q stage.Square) {
+	late := q.At(q.A, "ann")
+	q.A.Campaign(&sim.TrackedGroup{Group: q.Plaza.Group, Level: call.Causal})
+	q.Pass(20 * ms)
+	q.After(50*ms, q.Heal)
+	late.Skew = q.A.Skew
+	q.CallAt(q.A, placing(late, "clear"))
+	q.A.Skew = 0
+	q.Pass(5 * time.Second)
+}
+
 var _ = Stories.Tell(
 	stage.OnSquare("a portable write asks no peer for the time", func(q stage.Square) {
 		q.Drop(stage.Anyone, q.Owner, wire.Pong)
@@ -87,22 +110,41 @@ var _ = Stories.Tell(
 
 	stage.OnSquare("a voter wakes from a freeze, takes over, and meets a stamp that was made meanwhile", func(q stage.Square) {
 		q.Jump(0)
-		q.Drop(stage.Anyone, stage.Anyone, wire.Enlist) // so it stays a voter
-		q.Drop(stage.Anyone, q.A, wire.Pong)
-		for _, m := range q.AllOf(member.Regional) {
-			q.Drop(m, q.A, wire.Ping)
-		}
-		q.Freeze(q.A, func() { q.Pass(100 * time.Second) }, false)
-		q.Pass(10 * ms)
-		newer, late := q.Set(q.At(q.Owner, "ann"), stage.Yes), q.At(q.A, "ann")
-		q.A.Campaign(&sim.TrackedGroup{Group: q.Plaza.Group, Level: call.Causal})
-		q.After(50*ms, q.Heal)
-		late.Skew = q.A.Skew
-		q.CallAt(q.A, placing(late, "clear"))
-		q.A.Skew = 0
-		q.Pass(5 * time.Second)
+		wakeUnaware(q, func() {})
+		newer := q.Set(q.At(q.Owner, "ann"), stage.Yes)
+		clearUnaware(q)
 		if seen := q.CallAt(q.Owner, stage.Invoking(q.Plaza.Group, "all", "{}", "")); sim.ValuesOf(seen.Result)["ann"] != newer.Number {
 			q.Failf("a write with an older ID has won: a read gives %s, %v", seen.Result, seen.Err)
 		}
 	}, "a frozen node forgives stamps"),
+
+	stage.OnSquare("an era's first write waits for a peer, though it is portable", func(q stage.Square) {
+		q.Demand("deploy", q.PlacesDeployment(1))
+		q.Pass(500 * ms)
+		heal, ann := q.Drop(stage.Anyone, q.Owner, wire.Pong), q.At(q.Owner, "ann")
+		if reply := q.Try(ann, ann.Begin("set", stage.OwnKey(ann))); reply.Err == nil && reply.Node == q.Owner.Name {
+			q.Failf("it is saved, though no peer has answered")
+		}
+		heal()
+		q.Pass(2 * time.Second)
+		q.Set(q.At(q.Owner, "bob"), stage.Yes)
+	}, "an era's first write is dated by its ID"),
+
+	stage.OnSquare("a voter wakes from a freeze, takes over, and begins an era with a delete", func(q stage.Square) {
+		server := q.At(q.Owner, "")
+		wakeUnaware(q, func() {
+			server.Unsettled = server.Begin("set", sim.Argument{Key: "k"})
+			q.MustWork(q.CallAt(q.Owner, server.Unsettled.Request).Err)
+			q.MustWork(q.Command(q.Owner, q.PlacesDeployment(sim.MovedRelease)))
+		})
+		q.Look(q.At(q.Owner, "")) // which catches the voter up
+		q.Pass(20 * ms)
+		clearUnaware(q)
+		q.Sleep(16 * time.Minute) // so the first write's record is forgotten
+		q.Pass(5 * time.Second)
+		q.MustWrite(q.At(q.Owner, ""), "clear", sim.Argument{Key: "first"}, call.SavedYes)
+		if reply := sim.Outcome(q.World, server.Settle); reply.Err == nil || reply.Err.Code != call.RequestExpired {
+			q.Failf("a write that was saved before the deploy is given up, and gives %s, %v", reply.Result, reply.Err)
+		}
+	}, "a frozen node begins an era"),
 )
