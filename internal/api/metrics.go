@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,7 +25,6 @@ type meter struct {
 	durations [call.Causal + 1][2]func() prometheus.Observer
 	parts     [len(call.TimingParts)]prometheus.Observer
 	begun     uint64 // turns own this count of calls
-	toTime    atomic.Int32
 
 	mu      sync.Mutex
 	seconds history
@@ -80,9 +78,7 @@ func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time, bulk
 	case bulk:
 		second.Calls, second.Bulk = 0, 1
 		m.bulk.Inc()
-	case late:
-		m.toTime.Store(timedAfterLateCall)
-	case reply.Err == nil || reply.Err.Refused():
+	case !late && (reply.Err == nil || reply.Err.Refused()):
 		second.OnTime = 1
 		m.onTime.Inc()
 	}
@@ -91,17 +87,12 @@ func (m *meter) count(reply *call.Reply, took time.Duration, now time.Time, bulk
 	m.mu.Unlock()
 }
 
-// samples reports whether the call that is beginning should be timed for countParts. It is called within a turn.
+// samples reports whether the call that is beginning is one for countParts. It is called within a turn.
 func (m *meter) samples() bool {
 	const oneIn = 16
 	m.begun++
 	return m.begun%oneIn == 1
 }
-
-// timedAfterLateCall is how many calls are timed after each that is late. Those come in runs, so most have their parts in the log of calls.
-const timedAfterLateCall = 16
-
-func (m *meter) followsLateCall() bool { return m.toTime.Load() > 0 && m.toTime.Add(-1) >= 0 }
 
 func (m *meter) countParts(t *call.Timing) {
 	for i, part := range t.Parts() {

@@ -44,7 +44,7 @@ func (c *pendingCall) begin(n service.Node) {
 	if !c.Watch {
 		c.server.punctuality.began(c)
 		c.sampled = c.server.meter.samples()
-		c.Timed = c.Timed || c.sampled || c.server.meter.followsLateCall()
+		c.Timed = c.Timed || c.sampled || !c.Bulk // any may turn out late, and the log of calls must then say why
 		if c.account.role == player {
 			c.Eviction = c.evict
 		}

@@ -66,7 +66,7 @@ func newGame(tb testing.TB, players int) *game {
 		for player := range players {
 			number := map[string]int{"inventory": player, "score": player % (players / playersOfATeam), "presence": player / playersOfATile}[name]
 			s := &membership{entry: cells[player*len(cells)/players], request: call.Request{
-				Group: call.Group{Function: name, Name: fmt.Sprintf("p%d/5f3a9c-%s", number, name)}, FreshID: true,
+				Group: call.Group{Function: name, Name: fmt.Sprintf("p%d/5f3a9c-%s", number, name)}, FreshID: true, Timed: true,
 				Argument: fmt.Appendf(nil, `%08d,"lat":52.5200000000,"lon":13.407540}`, player),
 			}}
 			s.done = func(reply call.Reply) {

@@ -21,8 +21,9 @@ So the figures are of runs. A call that runs twice, as after a takeover, counts 
 A ring at each entry takes only the calls that went wrong, so a good call pays one comparison. There is a ring for each outcome: refusals are ordinary business, and would push the rare crash out within seconds.
 A player past her limit would do the same to the failures, so a caller's `overloaded` calls in a row take one place a second.
 
-A socket's call has its parts only if it was timed, and [one in 16 is](../call-cost/call-timing.md). Lateness is known too late for that. Late calls come in runs, so the entry times the 16 that follow each.
-With 1% late, that times at most 16% more.
+A socket's call had its parts only if it was timed, and [one in 16 was](../call-cost/call-timing.md). Lateness is known too late for that.
+The first guess was that late calls come in runs, so the entry timed the 16 that followed each. In a district of 12 edges that explained 656 of 1,000 late calls, but only one of the last six: in calm times they come alone, and those are the ones that a player asks about.
+So now every call is timed, unless it is in bulk, and 1,000 of 1,000 had their parts. That is four readings of the clock, and about ten bytes on an answer that crosses nodes. `callcost` times its calls too, and keeps its budget.
 
 ## Traces
 
@@ -40,3 +41,8 @@ Nothing here is replicated or stored, and the node's state machine only passes o
 | backups, restores, feeds | Untouched. A restore's refusals are `failed` calls |
 | mixed versions | A node of the release before gives no answer to the new question, and is named as silent. It has no counts, and its limits read as refusals |
 | 20 million groups | Nothing is kept by group. One query brings at most 32,768 calls from all nodes, unless it is for one player |
+
+## Cost
+
+The edges of that district were profiled for 15 s at 6,000 calls/s, with traces on, a config, a ban, and five functions staged. Of 61 s of samples, this entry's code and that of [the switches](config-and-switches.md) and [the stages](whole-and-staged-releases.md) had about 0.1 s, or 0.2%.
+That is a dozen samples in one run, and from before every call was timed. A call that goes into the log costs 0.6 µs (`BenchmarkAdd`).
