@@ -166,7 +166,7 @@ func (r *gameRun) upgradeAmidGame() {
 }
 
 func (r *gameRun) restart(release string, nodes ...string) {
-	r.c.Must(append([]string{"status", "--wait", localtest.Timeout.String(), "--can-lose"}, nodes...)...)
+	r.c.Must(append([]string{"status", "--wait", localtest.Timeout.String(), "--was-out", r.out, "--can-lose"}, nodes...)...)
 	r.t.Logf("%5.1f s: restarting %v", time.Since(r.began).Seconds(), nodes)
 	r.program.become(r.t, release)
 	if r.inTurn {

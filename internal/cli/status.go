@@ -27,7 +27,7 @@ func statusCommand() *cobra.Command {
 	wait := cmd.Flags().Duration("wait", 0, "wait this long for nothing to be wrong, and exit 1 if something still is")
 	canLose := cmd.Flags().StringSlice("can-lose", nil, "only ask whether every group keeps a majority without these `NODES` or domains, and exit 1 if not")
 	restarted := cmd.Flags().String("restarted", "", "the `DOMAIN` that has just restarted: bear with a few edges that are out in others")
-	wereOut := cmd.Flags().StringSlice("was-out", nil, "with --restarted: the `EDGES` that were out before, and so are not awaited")
+	wereOut := cmd.Flags().StringSlice("was-out", nil, "with --restarted, or --can-lose amid an upgrade: the `EDGES` that were out before, and so are not awaited")
 	everyMethod := cmd.Flags().Bool("functions", false, "show what every method has cost, not only the ten with the most CPU")
 	cmd.MarkFlagsMutuallyExclusive("can-lose", "restarted")
 	cmd.MarkFlagsMutuallyExclusive("can-lose", "functions")
@@ -40,11 +40,11 @@ func statusCommand() *cobra.Command {
 		return operands(0, 0)(cmd, args)
 	}
 	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, moreNodes []string) error {
-		if len(*wereOut) > 0 && *restarted == "" {
-			return usageError(cmd, errors.New("--was-out needs --restarted"))
+		if len(*wereOut) > 0 && *restarted == "" && len(*canLose) == 0 {
+			return usageError(cmd, errors.New("--was-out needs --restarted or --can-lose"))
 		}
 		if len(*canLose) > 0 {
-			return askSpare(cmd, cluster, append(*canLose, moreNodes...), *wait, *asJSON)
+			return askSpare(cmd, cluster, append(*canLose, moreNodes...), *wereOut, *wait, *asJSON)
 		}
 		var health operate.Health
 		var err error
@@ -79,8 +79,8 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
-func askSpare(cmd *cobra.Command, cluster *operate.Cluster, names []string, wait time.Duration, asJSON bool) error {
-	spare, err := cluster.AwaitSpare(cmd.Context(), names, wait)
+func askSpare(cmd *cobra.Command, cluster *operate.Cluster, names, wereOut []string, wait time.Duration, asJSON bool) error {
+	spare, err := cluster.AwaitSpare(cmd.Context(), names, wait, wereOut...)
 	nodes := printable(strings.Join(spare.Nodes, ", "))
 	switch {
 	case err != nil:

@@ -23,10 +23,11 @@ type Spare struct {
 }
 
 // AwaitSpare waits until no group needs some nodes, or the nodes of some domains. When the timeout runs out, it gives what it last saw.
-func (c *Cluster) AwaitSpare(ctx context.Context, names []string, timeout time.Duration) (Spare, error) {
+// The edges that were out matter only while groups can't be counted: see AwaitRestart.
+func (c *Cluster) AwaitSpare(ctx context.Context, names []string, timeout time.Duration, wereOut ...string) (Spare, error) {
 	for deadline := time.Now().Add(timeout); ; {
 		began := time.Now()
-		spare, err := c.spare(ctx, names)
+		spare, err := c.spare(ctx, names, wereOut)
 		if spare.CanLose || time.Now().After(deadline) || err != nil && !transient(err) {
 			return spare, err
 		}
@@ -38,12 +39,12 @@ func (c *Cluster) AwaitSpare(ctx context.Context, names []string, timeout time.D
 	}
 }
 
-func (c *Cluster) spare(ctx context.Context, names []string) (Spare, error) {
+func (c *Cluster) spare(ctx context.Context, names, wereOut []string) (Spare, error) {
 	health, err := c.Health(ctx, nil)
 	if err != nil {
 		return Spare{}, err
 	}
-	return JudgeSpare(health.ClusterStatus, names, func(supposed client.Absence) (client.Shortfall, error) { return c.shortfall(ctx, supposed) })
+	return JudgeSpare(health.ClusterStatus, names, func(supposed client.Absence) (client.Shortfall, error) { return c.shortfall(ctx, supposed) }, wereOut...)
 }
 
 func (c *Cluster) shortfall(ctx context.Context, supposed client.Absence) (client.Shortfall, error) {
@@ -51,7 +52,7 @@ func (c *Cluster) shortfall(ctx context.Context, supposed client.Absence) (clien
 }
 
 // JudgeSpare is one look of AwaitSpare.
-func JudgeSpare(status client.ClusterStatus, names []string, count func(client.Absence) (client.Shortfall, error)) (Spare, error) {
+func JudgeSpare(status client.ClusterStatus, names []string, count func(client.Absence) (client.Shortfall, error), wereOut ...string) (Spare, error) {
 	lost, err := nodesNamed(status, names)
 	if err != nil {
 		return Spare{}, err
@@ -72,7 +73,7 @@ func JudgeSpare(status client.ClusterStatus, names []string, count func(client.A
 		found, err = count(supposed)
 		h.noteShortfall(found, "would have no majority", others(found.Needed, supposed.Nodes))
 	} else {
-		h.noteRuleOfThumb(status, lost)
+		err = h.noteRuleOfThumb(status, lost, slices.Clone(wereOut))
 	}
 	spare.Problems, spare.CanLose = h.Problems, err == nil && len(h.Problems) == 0
 	return spare, err
@@ -138,8 +139,7 @@ func (h *Health) noteShortfall(found client.Shortfall, state string, needed []st
 }
 
 // noteRuleOfThumb rests on this: no domain has most of a group's voters.
-func (h *Health) noteRuleOfThumb(status client.ClusterStatus, lost []client.NodeStatus) {
-	var wereOut []string
+func (h *Health) noteRuleOfThumb(status client.ClusterStatus, lost []client.NodeStatus, wereOut []string) error {
 	for _, n := range status.Nodes {
 		if n.Domain == lost[0].Domain && n.Kind == member.Edge && !votes(n) {
 			wereOut = append(wereOut, n.Name)
@@ -147,9 +147,13 @@ func (h *Health) noteRuleOfThumb(status client.ClusterStatus, lost []client.Node
 	}
 	if slices.ContainsFunc(lost, func(n client.NodeStatus) bool { return n.Domain != lost[0].Domain }) {
 		h.note("these are in several domains, and some regionals run a release that can't count groups", "take one domain at a time, or upgrade the regionals first")
-	} else if judged, _ := DiagnoseRestart(status, nil, lost[0].Domain, wereOut...); !judged.Healthy { // the names are the status's own
+		return nil
+	}
+	judged, err := DiagnoseRestart(status, nil, lost[0].Domain, wereOut...)
+	if !judged.Healthy {
 		h.Problems = append(h.Problems, judged.Problems...)
 	}
+	return err
 }
 
 // NoteStopped adds the groups that have no majority in reach. That takes a search, so it is no part of Diagnose.

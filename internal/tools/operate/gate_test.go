@@ -77,3 +77,16 @@ func TestUncheckedReplicasHoldUpAChangeOfDisksButNoRestart(t *testing.T) {
 		t.Errorf("the next restart waits: %v, %+v", err, h)
 	}
 }
+
+func TestRegionalsThatCannotCountLeaveARuleOfThumbWhichSaysSo(t *testing.T) {
+	status := soundCluster("e1", "e2", "e3", "r1", "r2", "r3")
+	status.Nodes[0].Status, status.Nodes[1].Status = nil, nil
+	for _, c := range []struct {
+		lost, wereOut []string
+		can           bool
+	}{{[]string{"r1"}, nil, false}, {[]string{"r1"}, []string{"e1"}, true}, {[]string{"r1", "e3"}, []string{"e1"}, false}} {
+		if spare, err := JudgeSpare(status, c.lost, nil, c.wereOut...); err != nil || spare.Counted || spare.CanLose != c.can {
+			t.Errorf("%+v: %+v, %v", c, spare, err)
+		}
+	}
+}

@@ -14,6 +14,7 @@ The command says who is out, by one `status`. The regionals then read their shar
 A node that doesn't count keeps the gate shut. Plain `status` asks the same of no node in particular, and so no longer says only "0 under strength" of a group with four of five replicas dead.
 
 Regionals of the fifth release can't count. The gate then goes by the rule of `--restarted`, and says that it does. That is why regionals are upgraded first.
+At first it took no `--was-out` there. In a town of 15 edges, with one dead and one out by turns, it then held the first two regionals up for 27 and 42 s.
 
 ## The others
 
