@@ -85,7 +85,7 @@ func TestARunPlaysInPartsWhenOneProcessCannotHoldItsSockets(t *testing.T) {
 		Check      struct{ Operations int }
 	}](t, r.Stdout)
 	kept := decode[struct{ Operations int }](t, localtest.Run(t, "check", history, "--json").Stdout)
-	if got.Run.Parts != 2 || got.OwnSockets != 50 || kept.Operations != got.Check.Operations {
+	if got.Run.Parts != 3 || got.OwnSockets != 50 || kept.Operations != got.Check.Operations {
 		t.Errorf("%+v, and its history has %d operations", got, kept.Operations)
 	}
 }

@@ -73,7 +73,11 @@ func (k *park) groups() int { return k.lanternfield.groups() + k.world.Players/l
 
 func (k *park) prepare() error {
 	if err := k.run.deploy("ts", map[string][]byte{raidLobby: raidSource}); err != nil {
-		return err
+		// An older release refuses this one's scripts. It can still be played if its own command has deployed raid.ts.
+		deployed, _ := k.run.admins[0].Functions(k.run.ctx)
+		if client.CodeOf(err) != client.BadRequest || !slices.ContainsFunc(deployed, func(d client.Deployment) bool { return d.Name == raidLobby }) {
+			return err
+		}
 	}
 	return k.lanternfield.prepare()
 }

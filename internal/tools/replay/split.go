@@ -55,7 +55,8 @@ func NewSplit(ctx context.Context, cluster *local.Cluster, cfg Config) (*Split, 
 	} else if sockets > mostParts*room {
 		return nil, fmt.Errorf("the limit on open files leaves room for %d players with their own sockets, not %d: raise it, or play on several machines", mostParts*room, sockets)
 	}
-	return &Split{cfg: cfg, parts: (sockets + room - 1) / room, sockets: sockets}, nil
+	// In a crowd's worst seconds each phone may have two probes under way, and a part's few threads have all their handshakes to do.
+	return &Split{cfg: cfg, parts: min((sockets*3/2+room-1)/room, mostParts), sockets: sockets}, nil
 }
 
 // Run plays each part by this program's own command line, with more flags, and merges them.
