@@ -176,23 +176,30 @@ var _ = Stories.Tell(
 	}, Catches: []string{"a birth keeps its entry's regionals"}},
 
 	stage.Story{Name: "first calls need shards while two regionals that were taken back have yet to join", Kind: stage.Strict, Play: func(s *stage.Stage) {
-		added := addTwoRegionals(s)
-		var joins []func()
-		for _, m := range added {
-			s.Destroy(m)
-			joins = append(joins, s.Drop(m, stage.Anyone, wire.Call))
-		}
-		s.SetStanding(member.Removed, added...)
-		s.SetStanding(member.Active, added...)
-		for _, m := range added {
-			m.Start()
-		}
-		s.Pass(2 * time.Second)
-		mustWork := callNewNames(s)
-		for _, join := range joins {
-			join()
-		}
-		s.Pass(3 * time.Second)
-		mustWork()
+		callBeforeTheyJoin(s, addTwoRegionals(s))
+	}},
+
+	stage.Story{Name: "first calls need shards while three regionals of eight that were taken back have yet to join", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		callBeforeTheyJoin(s, growToEightRegionals(s))
 	}, Catches: []string{"a node with no disk is made a voter"}},
 )
+
+func callBeforeTheyJoin(s *stage.Stage, added []*sim.Machine) {
+	var joins []func()
+	for _, m := range added {
+		s.Destroy(m)
+		joins = append(joins, s.Drop(m, stage.Anyone, wire.Call))
+	}
+	s.SetStanding(member.Removed, added...)
+	s.SetStanding(member.Active, added...)
+	for _, m := range added {
+		m.Start()
+	}
+	s.Pass(2 * time.Second)
+	mustWork := callNewNames(s)
+	for _, join := range joins {
+		join()
+	}
+	s.Pass(3 * time.Second)
+	mustWork()
+}
