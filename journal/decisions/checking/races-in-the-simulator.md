@@ -23,6 +23,7 @@ Without the detector a quarter of all turns are taken so, which tests that their
 ## Result
 
 A seed takes about twelve times as long: 14.8 s of CPU for the first two, against 1.2. A planted race, in which a sync reads a detached lane's own writes, was reported by the first story that we tried.
+The node as it stood had none, in 72 seeds of eight kinds.
 
 ## Limits
 

@@ -52,3 +52,10 @@ It also encodes its part of the log. The hub only copies that at the return.
 | Retire at any time, and commit once the open turns are in the log | Replay mends a part of a turn, but not if the log's last records are damaged |
 
 Retiring needs all lanes parked, a few times a minute. Ticks park them 40 times a second anyway.
+
+## How it is checked
+
+A count that is named too low shows in a history only if a disk goes back to within a sync or two of it. So the simulator checks every update's count against what that sync holds.
+Six mutants remove the rules for marks, evidence and vouching, and the stories in `sim/lanes/marks.go` catch them. The rule for layers has a test that cuts the power of a real store amid detached lanes.
+
+Two of those stories at first let their mutants live. One dropped the notes without which the old disk could never vote. In the other a hedge told a third voter the count, and that exposed the disk.
