@@ -8,6 +8,8 @@ type Absence struct {
 	Out []string `json:"out,omitempty"`
 	// Unvouched gives, for a node that has booted, the peers beside which it can't vote.
 	Unvouched map[string][]string `json:"unvouched,omitempty"`
+	// Unreached gives, for a node, the peers that it can't reach, though they aren't out.
+	Unreached map[string][]string `json:"unreached,omitempty"`
 }
 
 // Shortfall is the answer to an Absence.

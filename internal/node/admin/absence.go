@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/groups/repair"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 	"tagalong/internal/version"
@@ -28,12 +29,11 @@ func (s *Service) CountShortfall(supposed service.Absence, done func(service.Sho
 			return
 		}
 	}
-	absence := repair.Absence{Nodes: idsOf(supposed.Nodes), Out: idsOf(supposed.Out), Unvouched: map[member.ID][]member.ID{}}
-	for name, peers := range supposed.Unvouched {
-		absence.Unvouched[member.IDOf(name)] = idsOf(peers)
-	}
+	absence := repair.Absence{Nodes: idsOf(supposed.Nodes), Out: idsOf(supposed.Out), Unvouched: peersByID(supposed.Unvouched), Unreached: peersByID(supposed.Unreached)}
+	// A node that can't be relied on to vote may yet be the only one that knows of a group.
 	asked := slices.DeleteFunc(s.roll(), func(m member.Member) bool {
-		return slices.Contains(absence.Out, m.ID) || m.Kind != member.Regional && (!slices.Contains(absence.Nodes, m.ID) || m.Versions.Latest < version.Fourth)
+		return slices.Contains(absence.Out, m.ID) && (!s.mesh.Health.Up(m.ID) || mutant.On("only nodes that are relied on count their groups")) ||
+			m.Kind != member.Regional && (!slices.Contains(absence.Nodes, m.ID) || m.Versions.Latest < version.Fourth)
 	})
 	s.askReliance(asked, relianceQuestion{Absence: &absence}, func(all map[string]reliance) {
 		var found service.Shortfall
@@ -41,7 +41,7 @@ func (s *Service) CountShortfall(supposed service.Absence, done func(service.Sho
 		var voters []member.ID
 		for _, m := range asked {
 			r := all[m.Name]
-			if names, voters, found.Groups = append(names, r.Some...), append(voters, r.Voters...), max(found.Groups, r.Stranded); !r.Searched {
+			if names, voters, found.Groups = append(names, r.Some...), append(voters, r.Voters...), max(found.Groups, r.Stranded); !r.Searched && !slices.Contains(absence.Out, m.ID) {
 				found.Uncounted = append(found.Uncounted, m.Name)
 			}
 		}
@@ -90,4 +90,12 @@ func idsOf(names []string) (ids []member.ID) {
 		ids = append(ids, member.IDOf(name))
 	}
 	return ids
+}
+
+func peersByID(byName map[string][]string) map[member.ID][]member.ID {
+	byID := map[member.ID][]member.ID{}
+	for name, peers := range byName {
+		byID[member.IDOf(name)] = idsOf(peers)
+	}
+	return byID
 }

@@ -51,7 +51,7 @@ type reliance struct {
 func (s *Service) askReliance(nodes []member.Member, q relianceQuestion, done func(map[string]reliance)) {
 	q.Number, q.Catalog = s.mesh.Rand.Uint64(), s.mesh.Links.CatalogVersion
 	question, answers, began := marked(relianceMark, q), map[string]reliance{}, s.mesh.Now()
-	each := all(len(nodes), func(*call.Error) { done(answers) })
+	each := all(len(nodes)+1, func(*call.Error) { done(answers) })
 	var ask func(m member.Member, silences int)
 	ask = func(m member.Member, silences int) {
 		s.mesh.Health.Probe(m.ID)
@@ -76,6 +76,7 @@ func (s *Service) askReliance(nodes []member.Member, q relianceQuestion, done fu
 	for _, m := range nodes {
 		ask(m, 0)
 	}
+	each(nil)
 }
 
 func (s *Service) answerReliance(from member.ID, q relianceQuestion) reliance {

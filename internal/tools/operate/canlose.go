@@ -3,6 +3,7 @@ package operate
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -72,6 +73,9 @@ func JudgeSpare(status client.ClusterStatus, names []string, count func(client.A
 		var found client.Shortfall
 		found, err = count(supposed)
 		h.noteShortfall(found, "would have no majority", others(found.Needed, supposed.Nodes))
+		if found.Groups > 0 && len(supposed.Unreached) > 0 {
+			h.note("can't reach some nodes that others can", "`tagalong status` names those: check the network, both ways", slices.Sorted(maps.Keys(supposed.Unreached))...)
+		}
 	} else {
 		err = h.noteRuleOfThumb(status, lost, slices.Clone(wereOut))
 	}
@@ -106,7 +110,7 @@ func votes(n client.NodeStatus) bool {
 }
 
 func absenceIn(status client.ClusterStatus, out func(client.NodeStatus) bool) client.Absence {
-	a := client.Absence{Unvouched: map[string][]string{}}
+	a := client.Absence{Unvouched: map[string][]string{}, Unreached: map[string][]string{}}
 	for _, n := range status.Nodes {
 		switch {
 		case n.Standing == member.Removed:
@@ -114,6 +118,13 @@ func absenceIn(status client.ClusterStatus, out func(client.NodeStatus) bool) cl
 			a.Out = append(a.Out, n.Name)
 		case len(n.Status.Unexcused) > 0:
 			a.Unvouched[n.Name] = n.Status.Unexcused
+		}
+	}
+	for _, n := range status.Nodes {
+		if n.Standing != member.Removed && !out(n) {
+			if peers := others(n.Status.Down, a.Out); len(peers) > 0 {
+				a.Unreached[n.Name] = peers
+			}
 		}
 	}
 	return a

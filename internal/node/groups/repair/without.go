@@ -38,8 +38,12 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Grou
 
 // Absence is a service.Absence, by the nodes' IDs.
 type Absence struct {
-	Nodes, Out []member.ID
-	Unvouched  map[member.ID][]member.ID
+	Nodes, Out           []member.ID
+	Unvouched, Unreached map[member.ID][]member.ID
+}
+
+func (a Absence) apart(one, other member.ID) bool {
+	return (slices.Contains(a.Unreached[one], other) || slices.Contains(a.Unreached[other], one)) && !mutant.On("voters that can't reach each other are counted on")
 }
 
 // Shortfall is StrandedWithout for an Absence. It also gives the voters of the groups that it names. Groups that are lost already don't count.
@@ -53,7 +57,11 @@ func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int
 		votes := func(voter state.VoterID) bool {
 			return live(voter) && !slices.Contains(a.Nodes, voter.Node) && !slices.Contains(mutant.Zero("a node that is out is counted on", a.Out), voter.Node) && !hasOneOf(a.Unvouched[voter.Node])
 		}
-		return (len(a.Nodes) == 0 || hasOneOf(a.Nodes) || name == directory.Root || isShard(name)) && !config.Quorum(votes) && config.Quorum(live)
+		leads := func(owner state.VoterID) bool {
+			return votes(owner) && config.Quorum(func(voter state.VoterID) bool { return votes(voter) && !a.apart(owner.Node, voter.Node) })
+		}
+		return (len(a.Nodes) == 0 || hasOneOf(a.Nodes) || name == directory.Root || isShard(name)) &&
+			!slices.ContainsFunc(config.Voters, leads) && !slices.ContainsFunc(config.Next, leads) && config.Quorum(live)
 	}, func(found []configured, more int) {
 		var voters []member.ID
 		for _, g := range found {

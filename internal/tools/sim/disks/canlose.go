@@ -55,6 +55,37 @@ var _ = Stories.Tell(
 		})
 	}, Catches: []string{"a node that is out is counted on"}},
 
+	stage.Story{Name: "an operator asks which nodes can be lost beside a link that is cut", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		r1, r2, r3 := s.ByName["r1"], s.ByName["r2"], s.ByName["r3"]
+		s.Drop(r2, r3)
+		s.Drop(r3, r2)
+		s.Await(sim.ProgressWithin, func() string {
+			if s.Pass(time.Second); !slices.Contains(stage.Status(r2).Down, r3.Name) && !slices.Contains(stage.Status(r3).Down, r2.Name) {
+				return "neither has a verdict on the other"
+			}
+			return ""
+		})
+		if spare := askToLose(s, r1, r1); spare.CanLose {
+			s.Failf("the root would be left to two voters that can't reach each other, and the answer is %+v", spare)
+		}
+		if spare := askToLose(s, r1, r2); !spare.CanLose {
+			s.Failf("the two that are left reach each other, and the answer is %+v", spare)
+		}
+	}, Catches: []string{"voters that can't reach each other are counted on"}},
+
+	stage.Story{Name: "groups are counted while no regional can be relied on", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		for _, lost := range []string{"r1", s.C.Name} {
+			s.MustWork(s.Command(s.ByName["r1"], func(at *node.Node, done func(*call.Error)) {
+				at.CountShortfall(service.Absence{Nodes: []string{lost}, Out: []string{"r1", "r2", "r3"}}, func(found service.Shortfall, err *call.Error) {
+					if err == nil && found.Groups == 0 {
+						err = call.Errorf(call.Conflict, "without %s, not even the root falls short: %+v", lost, found)
+					}
+					done(err)
+				})
+			}))
+		}
+	}, Catches: []string{"only nodes that are relied on count their groups"}},
+
 	stage.Story{Name: "an operator takes any nodes down that the gate allows", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.Remember()
 		for range 5 {
