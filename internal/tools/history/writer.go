@@ -58,6 +58,9 @@ func (w *Writer) Op(op Op) { w.write(Record{Op: &op}) }
 // DiskLoss records the loss of a disk.
 func (w *Writer) DiskLoss(loss DiskLoss) { w.write(Record{DiskLoss: &loss}) }
 
+// NewEra records a deploy, or anything else that may drop sheets.
+func (w *Writer) NewEra(era NewEra) { w.write(Record{NewEra: &era}) }
+
 var lineBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (w *Writer) write(record Record) {

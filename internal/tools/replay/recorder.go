@@ -2,6 +2,8 @@ package replay
 
 import (
 	"fmt"
+	"slices"
+
 	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/tools/history"
@@ -135,15 +137,25 @@ func (rec *recorder) close() error {
 }
 
 // recordFunctions tells the checker which of the functions that the run plays on have no local writes.
-func (r *run) recordFunctions() error {
+// It gives what tells it, at the end, of those that someone else has deployed meanwhile: a deploy may drop a cut-off site's writes.
+func (r *run) recordFunctions() (recordDeploys func(), _ error) {
+	began := r.recorder.clock.Now()
 	deployed, err := r.admins[0].Functions(r.ctx)
 	if err != nil {
-		return fmt.Errorf("list the functions: %w", err)
+		return nil, fmt.Errorf("list the functions: %w", err)
 	}
 	for _, d := range deployed {
 		if sample := sampleOf(d.Name); d.Name == r.function(sample) && d.Manifest.LocalKeys == "" {
 			r.recorder.out.Function(history.Function{Name: sample, NoLocalWrites: true})
 		}
 	}
-	return nil
+	return func() {
+		all, _ := r.admins[0].Functions(r.ctx) // without them the check is only stricter
+		for _, d := range all {
+			known := slices.ContainsFunc(deployed, func(was client.Deployment) bool { return was.Name == d.Name && was.Version == d.Version })
+			if sample := sampleOf(d.Name); !known && d.Name == r.function(sample) {
+				r.recorder.out.NewEra(history.NewEra{Function: sample, Start: began})
+			}
+		}
+	}, nil
 }

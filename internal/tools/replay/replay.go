@@ -281,9 +281,11 @@ func (r *run) perform() error {
 			return err
 		}
 	}
-	if err := r.recordFunctions(); err != nil {
+	recordDeploys, err := r.recordFunctions()
+	if err != nil {
 		return err
 	}
+	defer recordDeploys()
 	if p, ok := r.work.(preparer); ok {
 		if err := p.prepare(); err != nil {
 			return err
@@ -305,7 +307,7 @@ func (r *run) perform() error {
 	following, stop := context.WithCancel(r.ctx)
 	defer stop()
 	finish := r.followStrength(following)
-	err := r.playTimed()
+	err = r.playTimed()
 	if unquiet(); err == nil {
 		err = r.readFinally()
 	}

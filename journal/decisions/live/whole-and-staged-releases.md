@@ -31,7 +31,7 @@ In a district of 12 edges at 6,000 calls/s, with all nodes on ten cores, a step 
 A plain deploy or rollback of the build before dipped as far. The cause is that every node then searches its replicas' headers for failures whose owner is out (`searchOrphans`): 2.25 s of the 9.8 s in a profile around one step.
 It runs beside the turns, but here all nodes share their cores. It grows with a node's replicas, and an index of the failing ones at each voter would end it. That is not built.
 
-The replay is not told of such deploys. So its check failed in one run of the build before, on a `session_lost` that a deploy allows. It also failed in one of four runs with stages, whose history was not kept.
+The replay is not told of such deploys. So its check failed in one run of the build before, on a `session_lost` that a deploy allows. It also failed in one of four runs with stages, whose history was not kept. [A later run](../../bugs/tools/replay-overlooks-outside-deploys.md) failed for that reason too.
 
 ## A second rollback
 
