@@ -95,7 +95,7 @@ func (s shipper) ship(ctx context.Context, built project.Built) error {
 	}
 	deployed, err := s.cluster.Release(ctx, names, built.Module, s.share)
 	if err != nil && !errors.Is(err, operate.ErrUnknownOutcome) {
-		return fmt.Errorf("%w\nNone of %q was deployed", err, names)
+		err = fmt.Errorf("%w\nNone of %q was deployed", err, names[len(deployed):])
 	}
 	for _, d := range deployed {
 		err = cmp.Or(err, s.report(d))

@@ -46,8 +46,9 @@ var busy = []uint32{
 	917, // js_array_push
 }
 
-// Link gives a module that runs script, which must have been bundled with the SDK. Only its data depends on the script.
-func Link(engine, script []byte) ([]byte, error) {
+// Link gives a module that runs script, which must have been bundled with the SDK. Only its data depends on the script,
+// and which imports are left out as unused: a cluster that is being upgraded lacks the newest. A call of one of those traps.
+func Link(engine, script []byte, unused ...string) ([]byte, error) {
 	if fmt.Sprintf("%x", sha256.Sum256(engine)) != engineHash {
 		return nil, fmt.Errorf("the JavaScript engine is not that of %s %s: run `npm install --save-dev --save-exact %[1]s@%[2]s`", Package, Version)
 	}
@@ -64,6 +65,9 @@ func Link(engine, script []byte) ([]byte, error) {
 	}
 	m.Exports = slices.Replace(m.Exports, 0, theirs, wasm.Export{Name: "memory", Kind: wasm.MemoryExport})
 	dropUsualHost(m)
+	for _, name := range unused {
+		m.Supply(slices.IndexFunc(m.Imports, func(each wasm.Import) bool { return each.Name == name }))
+	}
 	addScript(m, script)
 	return m.Encode(), nil
 }

@@ -11,6 +11,7 @@ import (
 	"tagalong/client"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/version"
 )
 
 // Deploy makes a module's export a function's current version. Deploying the current code changes nothing.
@@ -34,6 +35,7 @@ func (c *Cluster) DeployShare(ctx context.Context, name string, module []byte, e
 }
 
 // Release is DeployShare for several exports of a module, under their own names. All go live at once, or none does.
+// Until an upgrade to version.Fourth is finished they go one after another, as before it, and an error comes with those that have gone.
 func (c *Cluster) Release(ctx context.Context, names []string, module []byte, share float64) (deployed []client.Deployment, err error) {
 	err = c.asNextVersions(ctx, names, func(next map[string]uint64) error {
 		return c.Change(ctx, c.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
@@ -41,7 +43,19 @@ func (c *Cluster) Release(ctx context.Context, names []string, module []byte, sh
 			return err
 		}))
 	})
-	return deployed, err
+	if code := client.CodeOf(err); share < 1 || code != client.Conflict && code != client.NotFound {
+		return deployed, err
+	} else if at, unread := c.clusterVersion(ctx); unread != nil || at >= version.Fourth {
+		return nil, err
+	}
+	for _, name := range names {
+		one, err := c.Deploy(ctx, name, module, name)
+		if err != nil {
+			return deployed, err
+		}
+		deployed = append(deployed, one)
+	}
+	return deployed, nil
 }
 
 // Rollback deploys an earlier version's code again. Zero means the code before the current, but none that a rollback has left.

@@ -35,6 +35,28 @@ func TestOnlyAScriptThatNamesAGlobalGetsIt(t *testing.T) {
 	}
 }
 
+func TestOnlyAScriptThatReadsTheConfigImportsIt(t *testing.T) {
+	for source, reads := range map[string]bool{
+		``: false,
+		`function config() {}; console.log(config(), "config", (a, config) => a) // call.config`: false,
+		`console.log((call) => call.config("x"))`:                                                true,
+		`console.log((call) => call?.config("x"))`:                                               true,
+		`console.log((call) => call["config"]("x"))`:                                             true,
+		`console.log(({ config }) => config("x"))`:                                               true,
+		`console.log(({ group, config: setting }) => setting(group))`:                            true,
+	} {
+		dir := t.TempDir()
+		write(t, dir, "main.ts", source)
+		script, err := bundle(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if unused, err := unusedImports(script); len(unused) == 0 != reads || err != nil {
+			t.Errorf("%s leaves out %q, %v", source, unused, err)
+		}
+	}
+}
+
 // Otherwise a test would run npm, and change the file.
 func TestAScaffoldListsWhatTheBuildNeeds(t *testing.T) {
 	dir := t.TempDir()

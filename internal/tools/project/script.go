@@ -51,7 +51,28 @@ func compileScript(ctx context.Context, dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return quickjs.Link(binary, script)
+	unused, err := unusedImports(script)
+	if err != nil {
+		return nil, err
+	}
+	return quickjs.Link(binary, script, unused...)
+}
+
+// unusedImports gives "config" unless a bundle takes a property of that name, besides the SDK's once. zod has a function of that name.
+func unusedImports(script []byte) ([]string, error) {
+	tokens, err := tokensOf(script)
+	taken := 0
+	for i := 1; i+1 < len(tokens); i++ {
+		before, after := tokens[i-1].text, tokens[i+1].text
+		unpacked := (before == "{" || before == ",") && (after == "}" || after == "," || after == ":" || after == "=")
+		if tokens[i].text == "config" && (before == "." || before == "?." || unpacked) || tokens[i].text == `"config"` && before == "[" {
+			taken++
+		}
+	}
+	if taken > 1 || err != nil {
+		return nil, err
+	}
+	return []string{"config"}, nil
 }
 
 func exists(path string) bool {

@@ -26,7 +26,7 @@ Nodes differ for a moment about the config anyway.
 It does end a run's blindness. A portable write may run at a site and at the owner under one stamp, and must do the same at both.
 A watched read that has read the config runs once a second, like one that asks for the time. So a change needs no pass over watched groups, and dates need no timer.
 
-Every script imports `config`, since the runtime is linked whole. So all need version 8. A Go module imports it only if it calls it.
+At first every script imported `config`, and so [needed version 8](../../bugs/deploys/scripts-wait-for-the-upgrade.md). A Go module imports it only if it calls it.
 
 ## Lockouts
 
