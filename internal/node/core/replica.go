@@ -189,6 +189,7 @@ func (r *Replica) flush() {
 	t := r.table
 	t.resident.shareVoters(&r.Header.Config)
 	t.fellows.add(&r.Header.Config)
+	t.failing.note(r.Group, r.Header.Failing)
 	t.key, t.record = keyspace.Voter.AppendKey(t.key[:0], string(r.Group)), t.coder.Append(t.record[:0], &r.Voter)
 	t.Disk.Set(t.key, t.record)
 	r.rehash(state.Hash(t.key, t.record))
@@ -263,6 +264,7 @@ func (r *Replica) drop(config state.Config) {
 	delete(t.enlisted, r.Group)
 	delete(t.vetted, r.Group)
 	delete(t.surveys.of, r.Group)
+	t.failing.note(r.Group, false)
 	r.shedFloors()
 	r.setWake(0)
 	r.countOwned(false)

@@ -12,9 +12,9 @@ import (
 const votersPerSearch = 16 << 10
 
 // Search is Scan for a pass that wants few of the voters. It reads them beside the node, and gives done the names of
-// up to limit, and the group to go on from. Wanted is called on another goroutine, so it may share nothing with the node.
+// up to limit, and the group to go on from. A pass begins at "". Wanted is called on another goroutine, so it may share nothing with the node.
 func (t *Table) Search(from state.Group, limit int, wanted func(*Voter) bool, done func(found []state.Group, next state.Group)) {
-	var found []state.Group
+	var found, failing []state.Group
 	var next state.Group
 	var met fellows
 	left := votersPerSearch
@@ -29,13 +29,19 @@ func (t *Table) Search(from state.Group, limit int, wanted func(*Voter) bool, do
 			if wire.Decode(value, voter) != nil || wanted(voter) {
 				found = append(found, state.Group(key[1:]))
 			}
-			met.add(&voter.Header.Config)
+			if met.add(&voter.Header.Config); voter.Header.Failing && !mutant.On("a search notes no failing voters") {
+				failing = append(failing, state.Group(key[1:]))
+			}
 			return true
 		})
 	}, func() {
 		if !mutant.On("a search notes no fellows") {
 			t.fellows.addAll(&met)
 		}
+		for _, name := range failing {
+			t.failing.note(name, true)
+		}
+		t.failing.whole = t.failing.whole || next == ""
 		done(found, next)
 	})
 }

@@ -125,6 +125,7 @@ type Table struct {
 	spareAcks    reuse.Stack[dueAck]
 
 	fellows fellows
+	failing failingVoters
 }
 
 // NewTable opens a node's voters. The caller sets Listener and Copies before the turn ends.
@@ -133,6 +134,7 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 		View:  view,
 		Store: state.OpenStore(view.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: view.Now(), lastWake: math.MaxInt64,
 	}
+	t.failing = failingVoters{names: map[state.Group]bool{}, whole: t.Store.Voters == 0}
 	t.siblings = turn.Siblings(view.Agenda, t)
 	t.Store.Join((*t.siblings)[0].Store, t.Lanes)
 	t.Share("resident groups", &t.bytes)

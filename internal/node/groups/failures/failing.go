@@ -141,18 +141,25 @@ func (f *List) searchOrphans() {
 	wanted := func(voter *core.Voter) bool {
 		return voter.Header.Failing && !voter.Header.Deleted && voter.Promised.Owner != self
 	}
-	f.sweeper.Begin(&sweep.Pass{
+	pass := &sweep.Pass{
 		AtOnce: sweep.FewAtOnce, Sieve: func() func(*core.Voter) bool { return wanted },
 		Pick: func(_ state.Group, voter *core.Voter) bool { return wanted(voter) },
 		Start: func(g *core.Replica, done func()) {
+			defer done()
+			if !wanted(&g.Voter) {
+				return
+			}
 			if owner := g.Leader().Owner; owner != 0 {
 				f.Health.Probe(owner)
 			}
 			f.probed = append(f.probed, probedGroup{g.Group, f.Now() + verdictWithin})
-			done()
 		},
 		End: func() { f.searching = false },
-	})
+	}
+	if names, known := f.Table.Failing(); known {
+		pass.Among(names)
+	}
+	f.sweeper.Begin(pass)
 }
 
 func (f *List) retryOutdated(name state.Group) {

@@ -33,6 +33,9 @@ type Pass struct {
 	running            int
 }
 
+// Among has a pass that has yet to begin start with each of these voters, and look for no others.
+func (w *Pass) Among(names []state.Group) { w.queue, w.scanned = names, true }
+
 func (w *Pass) mayScan() bool { return !w.scanned && !w.searching && len(w.queue) < w.AtOnce }
 
 func (w *Pass) done() bool { return w.scanned && len(w.queue) == 0 && w.running == 0 }

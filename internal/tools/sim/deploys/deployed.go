@@ -10,16 +10,21 @@ import (
 
 var _ = Stories.Tell(
 	stage.Story{Name: "a long bad deploy ends while the idle sender's owner is dead", Kind: stage.Posting, Play: func(s *stage.Stage) {
-		to := s.AddReceiver()
-		s.DeployPost(sim.BrokenRelease)
-		s.Mail(to, sim.Argument{})
-		s.BackOff()
-		s.Pass(15 * time.Second)
-		s.Owner.Crash()
-		s.Pass(5 * time.Second)
-		s.DeployPost(1)
-		s.AwaitGot(to.Group, 1, 6*time.Second)
+		mendBesideDeadOwner(s, func() {})
 	}},
+
+	stage.Story{Name: "a long bad deploy ends while the idle sender's owner is dead, and its other voters have restarted", Kind: stage.Posting, Play: func(s *stage.Stage) {
+		mendBesideDeadOwner(s, func() { restartFollowers(s) })
+	}, Catches: []string{"a search notes no failing voters"}},
+
+	stage.Story{Name: "a long bad deploy ends while the idle sender's owner is dead, and its other voters are in their first search", Kind: stage.Posting, Play: func(s *stage.Stage) {
+		mendBesideDeadOwner(s, func() {
+			s.ReadTime = 1000 * time.Hour
+			restartFollowers(s)
+			s.ReadTime = 0
+		})
+		restartFollowers(s)
+	}, Catches: []string{"failing voters are known before any search"}},
 
 	stage.Story{Name: "a deploy changes the code of a read that is watched", Kind: stage.Strict, Play: func(s *stage.Stage) { watchThroughDeploy(s, func() {}) }},
 
@@ -27,6 +32,24 @@ var _ = Stories.Tell(
 		watchThroughDeploy(s, func() { s.Demand("move", stage.Moving(s.G.Group, s.A)) })
 	}, Catches: []string{"a new owner overlooks a deploy"}},
 )
+
+func mendBesideDeadOwner(s *stage.Stage, meanwhile func()) {
+	to := s.AddReceiver()
+	s.DeployPost(sim.BrokenRelease)
+	s.Mail(to, sim.Argument{})
+	s.BackOff()
+	s.Pass(15 * time.Second)
+	meanwhile()
+	s.Owner.Crash()
+	s.Pass(5 * time.Second)
+	s.DeployPost(1)
+	s.AwaitGot(to.Group, 1, 6*time.Second)
+}
+
+func restartFollowers(s *stage.Stage) {
+	s.RestartCleanly(s.A)
+	s.RestartCleanly(s.B)
+}
 
 func watchThroughDeploy(s *stage.Stage, then func()) {
 	watch := stage.Invoking(s.G.Group, "dump", `{}`, "")
