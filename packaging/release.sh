@@ -20,7 +20,7 @@ for platform in "${platforms[@]}"; do
 	mkdir "$stage/$name"
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -ldflags="-s $stamp" -o "$stage/$name/tagalong" ./cmd/tagalong
 	[ "${platform%/*}" != linux ] || programs+=("$stage/$name/tagalong")
-	git archive HEAD README.md CHANGELOG.md docs examples journal experiments samples/functions | tar -C "$stage/$name" -xf -
+	git archive HEAD | tar -C "$stage/$name" -xf - # the examples build with the SDK and the clients, and the docs link to the rest
 	cp packaging/tagalong.service packaging/node.env "$stage/$name"
 	tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
 	echo "$out/$name.tar.gz"

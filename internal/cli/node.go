@@ -108,7 +108,8 @@ func foundCommand() *cobra.Command {
 		Use:     "found SECRETS",
 		GroupID: groupRun,
 		Short:   "Begin a new cluster in its first regional's folder",
-		Long: `Begin a new cluster in an empty folder, and exit. Then run "tagalong node" with the same flags.
+		Long: `Begin a new cluster in an empty folder, and exit. Then run "tagalong node" with the same flags, as the same user.
+SECRETS may be -, for standard input.
 
 Do this once in a cluster's life. If that node loses its disk, it joins again like any other.`,
 		Example: `  tagalong secrets secrets.json
@@ -116,12 +117,16 @@ Do this once in a cluster's life. If that node loses its disk, it joins again li
 		Args: operands(1, 1),
 	}
 	cfg, check := nodeFlags(cmd)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg.Self.Kind = cmp.Or(cfg.Self.Kind, member.Regional)
 		if err := check(); err != nil {
 			return err
 		}
-		secrets, err := local.ReadSecrets(args[0])
+		text, err := readText(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		secrets, err := local.ParseSecrets(args[0], text)
 		if err != nil {
 			return err
 		}

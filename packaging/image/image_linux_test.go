@@ -53,9 +53,28 @@ func unpack(t *testing.T, archive string) (root string, _ *v1.ConfigFile) {
 	return root, must(image.ConfigFile())
 }
 
-func TestTheReleasesImageUnpacksAndRuns(t *testing.T) {
+func TestARelease(t *testing.T) {
 	built := strings.Fields(output(t, exec.Command("../release.sh", t.TempDir(), "linux/"+runtime.GOARCH)))
-	archive := built[len(built)-1]
+	t.Run("its archive's examples build", func(t *testing.T) { buildExamples(t, built[0]) })
+	t.Run("its image unpacks and runs", func(t *testing.T) { runImage(t, built[1]) })
+}
+
+func buildExamples(t *testing.T, archive string) {
+	dir := t.TempDir()
+	output(t, exec.Command("tar", "-xf", archive, "-C", dir, "--strip-components", "1"))
+	for _, line := range []string{
+		"go build -trimpath ./examples/...",
+		"./tagalong build examples/raidboss/boss",
+		"./tagalong build examples/lanternfield/backend/ts/score",
+		"ls package-lock.json clients/typescript/package.json clients/csharp/Tagalong.csproj",
+	} {
+		cmd := exec.Command("sh", "-c", line)
+		cmd.Dir = dir
+		output(t, cmd)
+	}
+}
+
+func runImage(t *testing.T, archive string) {
 	if sums := must(os.ReadFile(filepath.Join(filepath.Dir(archive), "SHA256SUMS"))); !bytes.Contains(sums, []byte(filepath.Base(archive))) {
 		t.Errorf("the checksums leave out the image:\n%s", sums)
 	}

@@ -140,6 +140,11 @@ func ReadSecrets(path string) (secrets server.Secrets, err error) {
 	if err != nil {
 		return secrets, err
 	}
+	return ParseSecrets(path, text)
+}
+
+// ParseSecrets is ReadSecrets for a file that has been read.
+func ParseSecrets(path string, text []byte) (secrets server.Secrets, err error) {
 	if err := strictjson.Decode(text, &secrets); err != nil {
 		return secrets, fmt.Errorf("%s is not a file of `tagalong secrets`: %w", path, err)
 	}
