@@ -1,12 +1,4 @@
-# Example Prometheus alerts. Scrape every node's /metrics as the job "tagalong", with a token that can do nothing else:
-#
-#   tagalong credentials add metrics > /etc/prometheus/tagalong.token
-#
-#   scrape_configs:
-#     - job_name: tagalong
-#       scheme: https    # or the token crosses in the clear; http only for nodes without --tls-cert
-#       authorization: {credentials_file: /etc/prometheus/tagalong.token}
-#       static_configs: [{targets: ["e01.example.net:7480"]}]
+# Prometheus alerts, for the job "tagalong". See operations.md#prometheus-and-grafana.
 groups:
   - name: tagalong
     rules:
@@ -35,6 +27,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Over a tenth of the nodes are down or cut off.
+      - alert: NoNodeIsFound
+        expr: absent(up{job="tagalong"})
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Prometheus has found no node, so no other alert can fire. Check the regionals, and its token.
       - alert: NodeIsGone
         expr: up{job="tagalong"} == 0 or tagalong_ready == 0 or tagalong_cut_off == 1
         for: 15m
@@ -83,6 +81,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is at its memory budget."
+      - alert: DiskFills
+        expr: tagalong_disk_free_bytes < 2^30
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has under 1 GiB of disk left. A node whose disk is full stops."
       - alert: CertificateExpires
         expr: tagalong_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: {severity: ticket}

@@ -207,7 +207,7 @@ func (g *grant) mayEnter(a audience) *call.Error {
 	case g.role&a != 0:
 		return nil
 	case g.role == scraper:
-		return call.Errorf(call.Forbidden, "a metrics token is good for GET /metrics alone")
+		return call.Errorf(call.Forbidden, "a metrics token is good for GET /metrics and /v1/targets alone")
 	case a&scraper != 0:
 		return call.Errorf(call.Forbidden, "this endpoint needs a metrics token")
 	}

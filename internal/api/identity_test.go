@@ -30,7 +30,7 @@ func TestLimitedTokensCanDoNothingElse(t *testing.T) {
 	n := apitest.Start(t, "a").Nodes[0]
 	server, metrics := addCredential(t, n, "server_shop"), addCredential(t, n, "metrics")
 	names := strings.NewReplacer("{function}", "f", "{method}", "put", "...", "heap")
-	for token, allowed := range map[string]string{server: "POST /v1/call/f/{group}/put GET /v1/entries POST /v1/names/f", metrics: "GET /metrics"} {
+	for token, allowed := range map[string]string{server: "POST /v1/call/f/{group}/put GET /v1/entries POST /v1/names/f", metrics: "GET /metrics GET /v1/targets"} {
 		for _, endpoint := range n.API.Endpoints() {
 			line, want := names.Replace(endpoint), 403
 			if strings.Contains(allowed, line) {

@@ -885,6 +885,25 @@ paths:
       responses:
         "200": {description: The metrics., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/targets:
+    get:
+      operationId: listTargets
+      tags: [admin]
+      summary: List the nodes for Prometheus's HTTP service discovery.
+      responses:
+        "200":
+          description: A group for each node that is not removed.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [targets, labels]
+                  properties:
+                    targets: {type: array, items: {type: string}}
+                    labels: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /openapi.yaml:
     get:
       operationId: getOpenAPI

@@ -190,7 +190,7 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	check(players.CallBurst == 7 && players.GroupBurst == 50, err)
 	token, err := admin.MintToken(ctx, "alice", time.Minute)
 	check(token.Token != "", err)
-	for _, path := range []string{"/v1/entries?lat=1&lon=2", "/metrics", "/openapi.yaml", "/v1/socket"} {
+	for _, path := range []string{"/v1/entries?lat=1&lon=2", "/metrics", "/v1/targets", "/openapi.yaml", "/v1/socket"} {
 		request(t, &apitest.Node{URL: proxy.URL, HTTP: proxy}, "GET "+path, "")
 	}
 	scraping, err := admin.AddCredential(ctx, "metrics")

@@ -128,6 +128,7 @@ func (s *Server) endpoints() []route {
 
 		at("GET /healthz", anyone, s.healthz),
 		at("GET /metrics", admin|scraper, s.metrics),
+		at("GET /v1/targets", admin|scraper, s.listTargets),
 		at("GET /openapi.yaml", anyone, func(x *exchange) *call.Error { return x.sendBytes("application/yaml", openAPI) }),
 		always("GET /debug/pprof/profile", handOver(pprof.Profile)),
 		always("GET /debug/pprof/trace", handOver(pprof.Trace)),

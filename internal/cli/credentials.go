@@ -116,7 +116,7 @@ func credentialsCommand() *cobra.Command {
 		Short: "Make a token and print it",
 		Long: `Make a token and print it. No node keeps it, so it can't be shown again.
 
-A server's token may call any method at any entry, and a metrics token may read /metrics. Neither may do anything else.`,
+A server's token may call any method at any entry, and a metrics token may read /metrics and /v1/targets. Neither may do anything else.`,
 		Example: `  tagalong credentials add server_shop
   tagalong credentials add metrics > /etc/prometheus/tagalong.token`,
 		Args: operands(1, 1),

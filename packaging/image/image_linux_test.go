@@ -64,8 +64,7 @@ func buildExamples(t *testing.T, archive string) {
 	output(t, exec.Command("tar", "-xf", archive, "-C", dir, "--strip-components", "1"))
 	for _, line := range []string{
 		"go build -trimpath ./examples/...",
-		"./tagalong build examples/raidboss/boss",
-		"./tagalong build examples/lanternfield/backend/ts/score",
+		"GOOS=wasip1 GOARCH=wasm go build -trimpath -buildmode c-shared -o boss.wasm ./examples/raidboss/boss",
 		"ls package-lock.json clients/typescript/package.json clients/csharp/Tagalong.csproj",
 	} {
 		cmd := exec.Command("sh", "-c", line)

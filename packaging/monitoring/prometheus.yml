@@ -1,0 +1,12 @@
+# Finds and scrapes every node. See docs/operations.md#prometheus-and-grafana.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yaml]
+scrape_configs:
+  - job_name: tagalong
+    authorization: {credentials_file: tagalong.token}
+    # Either regional is enough, and a node that both name is scraped once.
+    http_sd_configs:
+      - {url: "https://r1.example.net:7480/v1/targets", authorization: {credentials_file: tagalong.token}}
+      - {url: "https://r2.example.net:7480/v1/targets", authorization: {credentials_file: tagalong.token}}
