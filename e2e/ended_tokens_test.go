@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -75,7 +74,8 @@ func TestNoWriteUnderAPlayersEndedTokenCommitsWhenACutHeals(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, "")
 	token := strings.TrimSpace(c.Must("token", "eve"))
-	knownbug.Shows(t, "ended-login-commits-strict-writes", func() error {
-		return writeAcrossHeal(t, c, token, func() { c.Token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials/admin/rotate", "")) })
-	})
+	if err := writeAcrossHeal(t, c, token, func() { c.Token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials/admin/rotate", "")) }); err != nil {
+		t.Error(err)
+	}
+	c.MustCall("e1", "score/eve", "add", `{"n":1}`, "Authorization", "Bearer "+strings.TrimSpace(c.Must("token", "eve", "--token", c.Token)))
 }

@@ -34,7 +34,7 @@ func (s *Server) admit(t *ticket, who *identity, overhead int) *call.Error {
 		t.account = t.account.in(&s.watching)
 	}
 	// Calls aren't admitted in the order of their arrival, and an allowance that went back in time would earn it twice.
-	if err := cmp.Or(schema.FitSession(&t.Request, func() *call.Error { return who.player.Spend(time.Now()) }), checkRequest(&t.Request)); err != nil {
+	if err := cmp.Or(schema.FitSession(&t.Request, func() *call.Error { return who.player.Spend(time.Now()) }), checkRequest(&t.Request), s.unconfirmed(&who.grant)); err != nil {
 		return err
 	}
 	if t.Sent.IsZero() && t.FreshID {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -55,8 +56,8 @@ func (s *Server) recognize(token string) (grant, error) {
 		g.role, g.Kind = scraper, call.Player
 	case strings.Count(token, ".") == 2:
 		sure := s.sureOfTime.Load() // first, since a guess may be put right meanwhile
-		now := s.tokenTime()
-		pass, err := s.rules().login.Verify(token, now, time.Now())
+		now, rules := s.tokenTime(), s.rules()
+		pass, err := rules.login.Verify(token, now, time.Now())
 		if !sure && players.IsUntimely(err) || err == nil && s.mayHaveEnded(pass.Expires) {
 			return grant{}, errUnsureOfTime
 		} else if err != nil {
@@ -66,6 +67,7 @@ func (s *Server) recognize(token string) (grant, error) {
 			return grant{}, err
 		}
 		g.role, g.Caller, g.expires = player, call.Caller{Kind: call.Player, ID: pass.Player}, pass.Expires
+		g.credential = rules.credentialOf(pass)
 	case schema.WellFormed(token):
 		return grant{}, errUnknownToken
 	default:
@@ -177,9 +179,17 @@ func (s *Server) lapsed(g *grant) *call.Error {
 	return nil
 }
 
+// unconfirmed keeps calls from the admin and servers, whose tokens never expire, once the node has long been unable to hear of their end.
+func (s *Server) unconfirmed(g *grant) *call.Error {
+	if g.role&(admin|gameServer) == 0 || s.cfg.Host.KnowsTokens() {
+		return nil
+	}
+	return call.Errorf(call.NoQuorum, "this node has been out of touch with the regionals for minutes, and the token may have ended: call another node")
+}
+
 // screen leaves of a reply what a token's holder may see at this moment, and reports whether it was withheld.
 func (s *Server) screen(g *grant, reply *call.Reply) (withheld bool) {
-	if err := s.lapsed(g); err != nil {
+	if err := cmp.Or(s.lapsed(g), s.unconfirmed(g)); err != nil {
 		err.MaybeApplied = maybeApplied(reply)
 		*reply = call.Reply{Err: err}
 		return true

@@ -11,6 +11,7 @@ import (
 
 	"tagalong/internal/api/players"
 	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
 	"tagalong/internal/service"
 )
 
@@ -23,6 +24,7 @@ const (
 // playerRules are replaced only when their settings change, because they hold keys and allowances.
 type playerRules struct {
 	stored, devKey []byte
+	version        uint64 // of the catalog, when they were learned
 	settings       schema.Players
 	keys           *players.Keys
 	login          *players.Login
@@ -31,6 +33,18 @@ type playerRules struct {
 }
 
 func (s *Server) rules() *playerRules { return s.playerRules.Load() }
+
+const signerBits = 32
+
+func (r *playerRules) credentialOf(pass players.Pass) call.Credential {
+	return call.Credential{Name: call.PlayerCredential, Since: r.version<<signerBits | uint64(pass.Signer)}
+}
+
+// LoginEnded reports whether this node's rules are later than those that let a player in, and would not. It never blocks.
+func (s *Server) LoginEnded(c call.Credential) bool {
+	r := s.rules()
+	return r.version > c.Since>>signerBits && !r.login.Takes(players.Signer(c.Since))
+}
 
 // lists reports whether a page may call. With no origin there is no page.
 func (r *playerRules) lists(origin string) bool {
@@ -48,7 +62,9 @@ func (s *Server) learnRules(n service.Node) {
 	s.lockouts.Store(s.lockouts.Load().Follow(n.Setting))
 	stored, devKey := n.Setting(playersSetting), s.openDevKey(n.Setting(devKeySetting))
 	if old := s.rules(); !bytes.Equal(stored, old.stored) || !bytes.Equal(devKey, old.devKey) {
-		s.playerRules.Store(s.newPlayerRules(old, stored, devKey))
+		rules := s.newPlayerRules(old, stored, devKey)
+		rules.version = n.CatalogVersion()
+		s.playerRules.Store(rules)
 		s.generation.Add(1)
 		go s.closeUnlisted()
 	}

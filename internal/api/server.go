@@ -44,6 +44,8 @@ type Host interface {
 	Backlog() time.Duration
 	// Accepts reports whether a token is the current one of a credential. It never blocks.
 	Accepts(credential, token string) bool
+	// KnowsTokens reports whether Accepts goes by news of the last few minutes. It never blocks.
+	KnowsTokens() bool
 	// Credentials gives, for each that has a token, when that was made, in Unix microseconds; zero for the first. It never blocks.
 	Credentials() map[string]int64
 	// Revoked reports whether a node's name is banned. It never blocks.

@@ -50,6 +50,7 @@ type life struct {
 
 	published    atomic.Pointer[pki.Trust]
 	trustChanged chan struct{}
+	trustDate    atomic.Pointer[time.Time] // see tokenlease.go
 
 	waits       waits
 	laneThreads sync.WaitGroup
@@ -80,6 +81,7 @@ var (
 // newLife makes all the parts of a life but the node.
 func (p *process) newLife() (_ *life, err error) {
 	l := &life{process: p, failed: make(chan struct{}), trustChanged: make(chan struct{}, 1)}
+	l.trustDate.Store(new(time.Now()))
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	if os.Getenv(traces.EndpointVariable) != "" {
 		if l.traces, err = traces.New(l.ctx, p.cfg.Self.Name, p.cfg.Log); err != nil {
@@ -239,6 +241,7 @@ func (l *life) start(seeds []member.Profile) error {
 		go l.followCores()
 		go l.followShortage()
 		go l.followTrust()
+		go l.keepTokenLease()
 		go l.watchSpared()
 		go l.becomeReady()
 		go l.keepHandingIn()

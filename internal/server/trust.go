@@ -66,6 +66,9 @@ func (l *life) Accepts(credential, token string) bool {
 
 // tokenEnded says no of a token that is newer than this node's Trust.
 func (l *life) tokenEnded(c call.Credential) bool {
+	if c.Name == call.PlayerCredential {
+		return l.api.LoginEnded(c)
+	}
 	return l.keys.get().Trust.Tokens[pki.TokenUse(c.Name)].Serial > c.Since
 }
 

@@ -228,6 +228,7 @@ func (n *Node) Add(ctx context.Context, credential, adminToken string) (string, 
 	return n.Rotate(ctx, credential, adminToken)
 }
 
+func (n *Node) KnowsTokens() bool   { return true }
 func (n *Node) Revoked(string) bool { return false }
 func (n *Node) Spared() []string    { return nil }
 

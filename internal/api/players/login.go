@@ -54,6 +54,7 @@ type Login struct {
 	settings schema.Players
 	devKey   ed25519.PublicKey
 	keys     *Keys
+	signers  []Signer
 	verified *lru.Cache[[sha256.Size]byte, Pass]
 }
 
@@ -61,13 +62,16 @@ type Login struct {
 type Pass struct {
 	Player  string
 	Expires time.Time
+	Signer  Signer
 	keys    *keySet
 }
 
 // NewLogin makes a Login. The development key may be nil.
 func NewLogin(settings schema.Players, devKey []byte, keys *Keys) *Login {
 	verified, _ := lru.New[[sha256.Size]byte, Pass](remembered) // fails only on a size below one
-	return &Login{settings: settings, devKey: devKey, keys: keys, verified: verified}
+	l := &Login{settings: settings, devKey: devKey, keys: keys, verified: verified}
+	l.signers = l.allSigners()
+	return l
 }
 
 // Verify checks a token by the keys at hand. It never blocks.
@@ -91,6 +95,7 @@ func (l *Login) Verify(token string, now, clock time.Time) (Pass, error) {
 	})
 	switch {
 	case err == nil:
+		pass.Signer = l.signerOf(parsed, keys)
 		l.verified.Add(digest, pass)
 		return pass, nil
 	case refusal != nil:

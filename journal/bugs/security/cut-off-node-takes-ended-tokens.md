@@ -1,4 +1,4 @@
-# A node that is cut off takes calls under an ended token, for up to a day (no fix)
+# A node that is cut off takes calls under an ended token, for five minutes (no fix)
 
 **Found by** the security review, and stated in the docs.
 
@@ -15,8 +15,19 @@ In the second it must serve the call: a cut-off site goes on reading, and after 
 | The removal fails until every node has heard of it | The token is as good at that node as before, and nothing can be ended beside an outage |
 
 **The bound.** It used to last for as long as the cut. The [lease on access rules](../../decisions/deploys/leases-on-the-catalog.md) now covers every caller: a node that has reached neither the root nor most edges for a day answers calls with 503.
-The day begins again if the node restarts, and status, metrics and logs are exempt, since they are needed to mend a root. A lease of minutes would let an outage of two regionals stop every game server.
+The day begins again if the node restarts, and status, metrics and logs are exempt, since they are needed to mend a root.
 The story "edges are cut off for over a day, in which a server's token may have ended" shows the bound.
+
+**A shorter bound for tokens that never expire.** A node takes the admin's and servers' calls for five minutes after it last found its credentials up to date, and checks each minute. Players keep the day, since their tokens end by themselves.
+
+| renewed by | against it |
+| --- | --- |
+| A read of the root alone | An outage of two regionals would stop every game server. This is why the lease was a day |
+| Most regionals | The same |
+| The root, or else any one regional that knows no later change (chosen) | A metro that is cut off with its regional keeps the day |
+
+By arithmetic 1,200 edges add 20 reads of the root a second. A node has the lease at its start, or one that restarts in a short cut would refuse servers at once.
+The removal doesn't wait the lease out, so the gap is narrowed and not closed. `TestANodeThatReachesNoRegionalTakesServersTokensOnlyForItsLease` shows the bound, with the lease's date set back.
 
 **What holds.** A node hears of the change with its first frames from a peer that has it. Requests that change the cluster [read the root](ended-admin-token-takes-cluster-back.md). Players' tokens expire by themselves.
 

@@ -12,4 +12,4 @@
 
 **Test.** `TestNoWriteUnderARemovedTokenCommitsWhenACutHeals` and `TestNoWriteUnderARotatedAdminTokenCommitsWhenACutHeals`. In each, 20 of 20 writes committed before.
 
-**Cost.** About 25 bytes and a lookup in a map for each such call, and a second hash at each check of such a token. Players' calls are unchanged, and [not covered](ended-login-commits-strict-writes.md).
+**Cost.** About 25 bytes and a lookup in a map for each such call, and a second hash at each check of such a token. Players' calls were [covered later](ended-login-commits-strict-writes.md).
