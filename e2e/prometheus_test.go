@@ -20,7 +20,7 @@ type prometheus string
 // startPrometheus uses the packaged files, but for their hosts and their waits.
 func startPrometheus(t *testing.T, c *localtest.Cluster) prometheus {
 	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", reservePorts(t, 1))
-	here := strings.NewReplacer("https://r1.example.net:7480", c.Node("r1").URL, "https://r2.example.net:7480", c.Node("r2").URL, "15s", "1s")
+	here := strings.NewReplacer("https://r1.example.net:7480", c.Node("r1").URL, "https://r2.example.net:7480", c.Node("r2").URL, "15s", "1s", "/etc/prometheus", dir)
 	for name, text := range map[string]string{
 		"prometheus.yml": here.Replace(contentOf(t, "../packaging/monitoring/prometheus.yml")),
 		"alerts.yaml":    regexp.MustCompile(`for: \w+`).ReplaceAllString(contentOf(t, "../docs/alerts.yaml"), "for: 0s"),

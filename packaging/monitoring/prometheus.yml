@@ -5,8 +5,8 @@ global:
 rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: tagalong
-    authorization: {credentials_file: tagalong.token}
-    # Either regional is enough, and a node that both name is scraped once.
+    authorization: {credentials_file: /etc/prometheus/tagalong.token}
+    # Either regional is enough, and a node that both name is scraped once. Discovery has no default for the type.
     http_sd_configs:
-      - {url: "https://r1.example.net:7480/v1/targets", authorization: {credentials_file: tagalong.token}}
-      - {url: "https://r2.example.net:7480/v1/targets", authorization: {credentials_file: tagalong.token}}
+      - {url: "https://r1.example.net:7480/v1/targets", authorization: {type: Bearer, credentials_file: /etc/prometheus/tagalong.token}}
+      - {url: "https://r2.example.net:7480/v1/targets", authorization: {type: Bearer, credentials_file: /etc/prometheus/tagalong.token}}
