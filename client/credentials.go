@@ -30,6 +30,12 @@ func (a *Admin) AddCredential(ctx context.Context, name string) (string, error) 
 	return token.Token, err
 }
 
+// Enrol makes a join token with which one edge can join under a name, once. It ends that name's earlier one.
+func (a *Admin) Enrol(ctx context.Context, node string) (string, error) {
+	token, err := exchange[Token](ctx, a.web, http.MethodPost, join(a.url+"/v1/members", node)+"/enrol", nil)
+	return token.Token, err
+}
+
 // RemoveCredential ends a token that AddCredential made.
 func (a *Admin) RemoveCredential(ctx context.Context, name string) error {
 	return a.do(ctx, http.MethodDelete, join(a.url+"/v1/credentials", name), nil)

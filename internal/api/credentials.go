@@ -10,7 +10,9 @@ import (
 	"tagalong/internal/api/players"
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 const (
@@ -162,6 +164,17 @@ func (s *Server) rotate(x *exchange) (err *call.Error) {
 	if x.names[0] == schema.AdminCredential {
 		x.who.grant = grant{} // this one answer must leave under the token that it ends
 	}
+	return x.send(schema.Token{Token: token}, err)
+}
+
+func (s *Server) enrol(x *exchange) *call.Error {
+	if err := member.CheckName(x.names[0]); err != nil {
+		return call.Errorf(call.BadRequest, "%v", err)
+	}
+	if err := s.needs(x, version.Fourth, "enrolling an edge"); err != nil { // an earlier seed would refuse the token
+		return err
+	}
+	token, err := s.cfg.Host.Enrol(x.Context(), x.names[0])
 	return x.send(schema.Token{Token: token}, err)
 }
 

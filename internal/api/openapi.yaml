@@ -636,6 +636,16 @@ paths:
       responses:
         "200": {description: It is recorded., content: {application/json: {schema: {$ref: "#/components/schemas/NewStanding"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{node}/enrol:
+    post:
+      operationId: enrolEdge
+      tags: [admin]
+      summary: Make a join token with which one edge can join under this name, once.
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/members/{node}/revoke:
     post:
       operationId: revokeNode

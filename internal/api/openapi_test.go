@@ -184,6 +184,8 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	check(lockouts.Closure != nil && len(lockouts.Bans) == 1, err)
 	overview, err := admin.Overview(ctx)
 	check(len(overview.Nodes) == 2, err)
+	joining, err := admin.Enrol(ctx, "c")
+	check(joining != "", err)
 	check(true, admin.Revoke(ctx, "b"))
 	check(true, admin.SetPlayers(ctx, client.Players{CallBurst: 7}))
 	players, err := admin.Players(ctx)

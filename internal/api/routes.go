@@ -101,6 +101,7 @@ func (s *Server) endpoints() []route {
 
 		always("GET /v1/members", s.listMembers),
 		at("PUT /v1/members/{node}/standing", adminOnly, s.atRegional(s.setStanding)),
+		at("POST /v1/members/{node}/enrol", adminOnly, s.atRegional(s.enrol)),
 		at("POST /v1/members/{node}/revoke", adminOnly, s.refuseOwnRevocation(s.atRegional(s.revoke))),
 		always("GET /v1/status", s.status),
 		always("GET /v1/calls", s.listCalls),

@@ -69,6 +69,8 @@ type Host interface {
 	Rotate(ctx context.Context, what, adminToken string) (string, *call.Error)
 	// Withdraw leaves a credential with no token.
 	Withdraw(ctx context.Context, credential, adminToken string) *call.Error
+	// Enrol gives an edge's name a join token that is good once.
+	Enrol(ctx context.Context, node string) (string, *call.Error)
 	// Revoke bans a node's name for good, and removes the node.
 	Revoke(ctx context.Context, node, adminToken string) *call.Error
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func init() {
-	register(tokenCommand, playersCommand, credentialsCommand, rotateCommand, revokeCommand, resetTokenCommand)
+	register(tokenCommand, playersCommand, credentialsCommand, rotateCommand, enrolCommand, revokeCommand, resetTokenCommand)
 }
 
 func tokenCommand() *cobra.Command {
@@ -178,6 +178,27 @@ func rotateCommand() *cobra.Command {
 			return errors.Join(printToken(cmd, token, "rotate admin"), supervised.AdoptToken(cmd.Context(), token))
 		}
 		return printToken(cmd, token, "reset-admin-token")
+	})
+	return cmd
+}
+
+func enrolCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "enrol EDGE",
+		Aliases: []string{"enroll"},
+		GroupID: groupOperate,
+		Short:   "Print a join token that lets one edge in under this name, once",
+		Long: `Print a join token that lets one edge in under this name, once. Start the node with it in $` + joinTokenVariable + `.
+
+It ends the name's earlier token. A box that has lost its disk needs a new one.`,
+		Args: operands(1, 1),
+	}
+	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		token, err := operate.GetOnce(cmd.Context(), cluster, func(a *client.Admin) (string, error) { return a.Enrol(cmd.Context(), args[0]) })
+		if err != nil {
+			return err
+		}
+		return printToken(cmd, token, "enrol "+args[0])
 	})
 	return cmd
 }

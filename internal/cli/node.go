@@ -74,8 +74,8 @@ func nodeCommand() *cobra.Command {
 		Short:   "Run one node, as on a real machine",
 		Long: `Run one node until SIGINT or SIGTERM. It logs JSON lines to standard error.
 
-With an empty folder it joins through a --seed, with the join token for its kind in $` + joinTokenVariable + `.
-A cluster's very first regional gets its folder from "tagalong found" instead.`,
+With an empty folder it joins through a --seed, with a join token in $` + joinTokenVariable + `.
+An edge gets its token from "tagalong enrol". A cluster's very first regional gets its folder from "tagalong found" instead.`,
 		Example: `  ` + joinTokenVariable + `=... tagalong node --name n-e01 --metro north --domain n-hub1 --lat 52.52 --lon 13.40 \
       --data /var/lib/tagalong --seed r1.example.net:7400 --seed r2.example.net:7400 \
       --peer-listen :7400 --peer-address e01.example.net:7400 --client-listen :7480 --client-url https://e01.example.net:7480 \

@@ -2,8 +2,10 @@
 package member
 
 import (
+	"errors"
 	"hash/fnv"
 	"math"
+	"regexp"
 
 	"tagalong/internal/version"
 )
@@ -16,6 +18,17 @@ func IDOf(name string) ID {
 	h := fnv.New32a()
 	_, _ = h.Write([]byte(name))
 	return ID(max(h.Sum32(), 1))
+}
+
+// A name is also a folder, a certificate's subject and an item of a comma-separated list.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// CheckName refuses what can't be a node's name.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return errors.New(`name must be 1 to 63 letters, digits, ".", "_" or "-", and start with a letter or digit`)
+	}
+	return nil
 }
 
 // Kind is a node's role.

@@ -153,26 +153,37 @@ func (l *life) serveJoiner(conn net.Conn) {
 	}
 	var answer joinAnswer
 	var err error
-	if answer.Credentials, err = request.grant(own, members); err != nil {
+	if !own.Trust.Accepts(pki.JoinAs(request.Kind), request.Token) {
+		err = l.spendEnrolment(request)
+	}
+	if errors.Is(err, errCantJudge) {
+		return
+	}
+	if err == nil {
+		answer.Credentials, err = request.grant(own, members)
+	}
+	if err != nil {
 		answer = joinAnswer{Refusal: err.Error()}
 	}
 	l.cfg.Log.Info("a node asked to join", "name", request.Name, "from", conn.RemoteAddr().String(), "refusal", answer.Refusal)
 	_ = json.NewEncoder(conn).Encode(answer) // if it is lost, the joiner asks again
 }
 
+// mayTakeName lets a name be used again, for a box that was replaced.
+func mayTakeName(own *credentials, holder pki.Holder, members []member.Member) error {
+	if i := slices.IndexFunc(members, func(m member.Member) bool { return m.ID == member.IDOf(holder.Name) }); i >= 0 {
+		if m := members[i]; m.Name != holder.Name || m.Kind != holder.Kind {
+			return fmt.Errorf("the name %q clashes with that of the %s %q", holder.Name, m.Kind, m.Name)
+		}
+	}
+	return own.Trust.Admits(holder)
+}
+
+// grant is for a request whose token is good.
 func (r joinRequest) grant(own *credentials, members []member.Member) (credentials, error) {
 	holder := pki.Holder{Name: r.Name, Kind: r.Kind, Serial: own.Trust.Serial, Founding: own.Identity.Founding()}
-	if !own.Trust.Accepts(pki.JoinAs(r.Kind), r.Token) {
-		return credentials{}, errors.New("the join token is wrong, or has been rotated")
-	}
-	if err := own.Trust.Admits(holder); err != nil {
+	if err := mayTakeName(own, holder, members); err != nil {
 		return credentials{}, err
-	}
-	// A name may be used again, for a box that was replaced.
-	if i := slices.IndexFunc(members, func(m member.Member) bool { return m.ID == member.IDOf(r.Name) }); i >= 0 {
-		if m := members[i]; m.Name != r.Name || m.Kind != r.Kind {
-			return credentials{}, fmt.Errorf("the name %q clashes with that of the %s %q", r.Name, m.Kind, m.Name)
-		}
 	}
 	certificate, err := own.Authority.Issue(holder, r.Key)
 	granted := credentials{Identity: pki.Identity{Root: own.Identity.Root, Certificate: certificate}, Trust: own.Trust, Stamp: own.Stamp}

@@ -232,6 +232,10 @@ func (n *Node) KnowsTokens() bool   { return true }
 func (n *Node) Revoked(string) bool { return false }
 func (n *Node) Spared() []string    { return nil }
 
+func (n *Node) Enrol(context.Context, string) (string, *call.Error) {
+	return "edge-join_" + rand.Text(), nil
+}
+
 func (n *Node) Withdraw(_ context.Context, credential, _ string) *call.Error {
 	n.Turn(func() { n.tokens.Delete(credential); n.version++ })
 	return nil

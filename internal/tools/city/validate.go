@@ -3,7 +3,6 @@ package city
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"tagalong/internal/member"
@@ -15,9 +14,6 @@ const (
 	MinMemoryMiB = 128
 	maxDelayMs   = 10_000
 )
-
-// A name is also a folder, a certificate's subject and an item of a comma-separated list.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // DefaultBudget is the size of a node whose row gives none.
 func DefaultBudget(kind member.Kind) (cores, memoryMiB int) {
@@ -71,9 +67,10 @@ func (c *City) Validate() error {
 
 // ValidateNode names the first thing that is wrong with one node's row.
 func ValidateNode(n member.Profile) error {
+	if err := member.CheckName(n.Name); err != nil {
+		return err
+	}
 	switch {
-	case !namePattern.MatchString(n.Name):
-		return errors.New(`name must be 1 to 63 letters, digits, ".", "_" or "-", and start with a letter or digit`)
 	case n.Kind != member.Edge && n.Kind != member.Regional:
 		return fmt.Errorf(`kind is %q: it must be "edge" or "regional"`, n.Kind)
 	case n.Metro == "":
