@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -189,7 +188,11 @@ func (s *Server) unconfirmed(g *grant) *call.Error {
 
 // screen leaves of a reply what a token's holder may see at this moment, and reports whether it was withheld.
 func (s *Server) screen(g *grant, reply *call.Reply) (withheld bool) {
-	if err := cmp.Or(s.lapsed(g), s.unconfirmed(g)); err != nil {
+	err := s.lapsed(g)
+	if err == nil && reply.Err == nil { // any endpoint's error comes this way, and an operator needs it most in a cut
+		err = s.unconfirmed(g)
+	}
+	if err != nil {
 		err.MaybeApplied = maybeApplied(reply)
 		*reply = call.Reply{Err: err}
 		return true

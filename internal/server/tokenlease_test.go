@@ -50,6 +50,9 @@ func TestANodeThatReachesNoRegionalTakesServersTokensOnlyForItsLease(t *testing.
 	expect(c.e1, c.AdminToken, false)
 	expect(c.e1, player, true)
 	must(c.e1.admin(c.AdminToken).Members(t.Context()))
+	if _, err := c.e1.admin(c.AdminToken).Inspect(t.Context(), "score", strings.Repeat("x", call.MaxNameBytes+1)); !hasCode(err, call.BadRequest) {
+		t.Errorf("an operator's mistake is answered with %v", err)
+	}
 
 	c.r1.start()
 	expect(c.e1, server, true)
