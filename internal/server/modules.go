@@ -55,7 +55,7 @@ func (l *life) Upload(ctx context.Context, module []byte, functions []function.D
 func (l *life) checkImports(ctx context.Context, module sandbox.Module) *call.Error {
 	status, failure := api.Look(ctx, l.api, service.Node.Status)
 	if failure == nil && module.Needs > status.Version {
-		return call.Errorf(call.Conflict, "the module's imports, or its long start, need cluster version %d, and this cluster is at %d: run `tagalong upgrade finish`, or build it with the earlier release",
+		return call.Errorf(call.Conflict, "the module needs cluster version %d for its imports or its long start, and this cluster is at %d: run `tagalong upgrade finish`, or build it with the earlier release",
 			module.Needs, status.Version)
 	}
 	return failure
