@@ -12,6 +12,7 @@ import (
 const (
 	newVoterCost   = 0.75 // a voter that exists needs no copy
 	perKmCost      = 0.02 // where round trips are all alike, partners stay the same few
+	standbyGain    = 3    // it saves a hop when the owner is out. Its twins are as near, and noise would choose among them
 	regionalSpread = 1.5
 	smallVoterCost = 0.5
 	fullCost       = 100
@@ -65,6 +66,7 @@ func (s *search) mayOwn(n *node) bool {
 // extend adds the best voter of the pool to l, if it has one.
 func (s *search) extend(l *layout, pool []*node, perDomain int) bool {
 	owner := l.owner()
+	standby := s.atlas().standbyOf(owner)
 	next := cheapest(pool, func(n *node) float64 {
 		if !n.active || l.has(n) {
 			return never
@@ -81,6 +83,9 @@ func (s *search) extend(l *layout, pool []*node, perDomain int) bool {
 				}
 			}
 			cost += perKmCost*owner.at.km(n.at) + smallVoterCost*n.smallness
+			if n == standby {
+				cost -= standbyGain
+			}
 		} else {
 			cost += regionalSpread * regionalOrder(owner, n)
 		}
