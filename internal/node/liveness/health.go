@@ -60,7 +60,7 @@ type liveness struct {
 	busyUntil                   time.Duration
 	heard, restsUntil           time.Duration
 	probedAt, pingedAt, judgeAt time.Duration
-	suspectFrom                 time.Duration
+	answeredAt, suspectFrom     time.Duration
 	changedAt, settledAt        time.Duration
 	downAt                      time.Duration // by listened
 	nextFrame, answer           deadline      // by its pulse, and of a check
@@ -319,7 +319,7 @@ func (d *Detector) onPong(from frames.Sender, reply *pong) {
 		d.noteLateness(p.id, took-d.RoundTrip(p.id))
 		d.Geography.Observe(p.id, took)
 	}
-	p.probed = false
+	p.probed, p.answeredAt = false, now
 	if p.down && !reply.cold {
 		out := now - p.changedAt
 		if out < falseAlarm {
@@ -432,7 +432,8 @@ func (d *Detector) findDown(p *peer, now time.Duration) {
 func (d *Detector) judge(p *peer, now time.Duration) {
 	switch {
 	case p.down:
-		if now-p.pingedAt > recheckEvery {
+		// A quiet peer that is back may speak only once, just after a ping that was lost.
+		if waited := now - p.pingedAt; waited > recheckEvery || waited > turn.Tick && p.heard > max(p.pingedAt, p.answeredAt) {
 			d.ping(p)
 		}
 	case p.probed && now < p.judgeAt:
