@@ -10,7 +10,7 @@ That cost a group's first call 2.6 ms, of the 6 that it has to spare: its median
 
 The search counts the owner's standby as 3 ms nearer when it picks voters. Whole layouts are priced as before. No other option was built.
 
-**It is left out** (`experiments/busy-outage/standby-voter.patch`), since no run below had fewer late calls for it, and some had more.
+**It was left out** at first, since no run below had fewer late calls for it, and some had more. [A crowd](cheap-outages.md#what-we-changed) later brought it in.
 
 ## Measured
 
