@@ -37,7 +37,7 @@ func (n *Node) openLanes(e env.Env) {
 				admin.BlobFunction: admin.RunBlob, feed.Function: feeds.RunShard, feed.VolumeFunction: feed.RunVolume,
 			},
 		}, n.config.laneLimits()))
-		n.laneTurns = append(n.laneTurns, n.newLaneTurn(n.lanes[i]))
+		n.laneTurns = append(n.laneTurns, n.newLaneTurn(n.lanes[i], known))
 	}
 	m := n.mesh
 	m.Links.DeliverAll = n.Deliver

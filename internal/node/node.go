@@ -39,7 +39,7 @@ type Node struct {
 	locator *locate.Locator
 	catalog *catalog.Catalog
 
-	laneTurns []laneTurn
+	laneTurns []*laneTurn
 	threaded  bool
 	parks     uint64 // as of the last turn's end
 

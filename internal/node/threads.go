@@ -1,6 +1,11 @@
 package node
 
-import "tagalong/internal/node/lane"
+import (
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/lane"
+	"tagalong/internal/node/mesh"
+	"tagalong/internal/node/placement"
+)
 
 // A busy node is threaded: each lane with work is detached for one turn of its own, and comes back by itself, so none waits for another.
 // The hub meanwhile sorts what comes, sends what returns, and syncs. For all else it parks the lanes. See journal/decisions/call-cost/lanes-as-actors.md.
@@ -36,30 +41,52 @@ func (n *Node) detachLanes() {
 	n.parks = m.Parks
 	for i, l := range n.lanes {
 		if !l.Detached() && (!m.Rests(i) || l.Overdue(m.Now())) {
-			l.Detach(m)
-			m.Threads.Start(i, n.laneTurns[i].take, n.laneTurns[i].ended)
+			n.laneTurns[i].start()
 		}
 	}
 }
 
-// A laneTurn has the callbacks for Threads.Start, so that it allocates nothing.
-type laneTurn struct{ take, ended func() }
+// A laneTurn is what one lane goes by while it is detached. It is used again, with its bound methods.
+type laneTurn struct {
+	node        *Node
+	lane        *lane.Lane
+	catalog     *catalog.View
+	mesh        mesh.Twin
+	planner     placement.Twin
+	take, ended func()
+}
 
-func (n *Node) newLaneTurn(l *lane.Lane) laneTurn {
-	return laneTurn{
-		take: func() {
-			if n.aroundLane == nil {
-				l.TakeTurn()
-			} else {
-				n.aroundLane(true, l.TakeTurn)
-			}
-		},
-		ended: func() {
-			n.mesh.Arrive()
-			l.Attach(n.mesh)
-			n.runs += l.NewRuns()
-		},
+func (n *Node) newLaneTurn(l *lane.Lane, known *catalog.View) *laneTurn {
+	t := &laneTurn{node: n, lane: l, catalog: known}
+	t.take, t.ended = t.run, t.end
+	return t
+}
+
+func (t *laneTurn) start() {
+	m, l := t.node.mesh, t.lane
+	l.Groups.Planner = t.planner.Detach(t.node.planner, t.mesh.Network())
+	m.Detach(&l.View, &t.mesh, l.Groups.Planner)
+	t.catalog.Detach(&t.mesh.Mesh)
+	m.Threads.Start(l.Lane, t.take, t.ended)
+}
+
+func (t *laneTurn) run() {
+	if around := t.node.aroundLane; around == nil {
+		t.lane.TakeTurn()
+	} else {
+		around(true, t.lane.TakeTurn)
 	}
+}
+
+func (t *laneTurn) end() {
+	n, l := t.node, t.lane
+	n.mesh.Arrive()
+	n.mesh.Attach(&l.View)
+	t.catalog.Attach()
+	l.Groups.Planner = n.planner
+	t.planner.Attach(n.planner, l.Now())
+	l.Return()
+	n.runs += l.NewRuns()
 }
 
 // tell has a lane do something without parking any: in its next turn, or at once if the node isn't threaded.

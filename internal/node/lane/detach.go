@@ -4,20 +4,15 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/node/mesh"
-	"tagalong/internal/node/placement"
 	"tagalong/internal/node/turn"
 )
 
 // detachment is what a lane needs to take a turn beside the hub's.
 type detachment struct {
-	planner     *placement.Planner // the node's
-	plannerTwin placement.Twin
-	twin        mesh.Twin
-	calls       turn.Mailbox[queuedCall]
-	replies     []reply
-	tickDue     bool
-	endedAt     time.Duration // its last turn
+	calls   turn.Mailbox[queuedCall]
+	replies []reply
+	tickDue bool
+	endedAt time.Duration // its last turn
 }
 
 type queuedCall struct {
@@ -62,14 +57,7 @@ func (l *Lane) Overdue(now time.Duration) bool {
 	return now >= l.endedAt+every && (l.Table.MayHedge() || !l.Intake.Empty())
 }
 
-// Detach readies the lane for TakeTurn. The hub may then only Post and Queue for it, until Attach.
-func (l *Lane) Detach(m *mesh.Mesh) {
-	l.Groups.Planner = l.plannerTwin.Detach(l.planner, l.twin.Network())
-	m.Detach(&l.View, &l.twin, l.Groups.Planner)
-	l.catalog.Detach(&l.twin.Mesh)
-}
-
-// TakeTurn may run on any thread.
+// TakeTurn may run on any thread. Until Return, the hub may only Post and Queue for the lane.
 func (l *Lane) TakeTurn() {
 	l.Arrive()
 	if l.Settle(); l.tickDue {
@@ -81,12 +69,8 @@ func (l *Lane) TakeTurn() {
 	l.endedAt = l.Now()
 }
 
-// Attach gives the lane back to the hub, and its answers to their clients. The rest of its output waits in its views.
-func (l *Lane) Attach(m *mesh.Mesh) {
-	m.Attach(&l.View)
-	l.catalog.Attach()
-	l.Groups.Planner = l.planner
-	l.plannerTwin.Attach(l.planner, l.Now())
+// Return follows, once the lane's views are attached again. It gives clients their answers; the rest of its output waits in those views.
+func (l *Lane) Return() {
 	if l.Table.Store.Save(); l.unfinished {
 		l.Stir()
 	}

@@ -96,7 +96,7 @@ func New(n Node, limits Limits) *Lane {
 	if n.Lanes > 1 {
 		n.Disk = &ownDisk{ownKeys{n.Disk, n.Agenda}, n.Disk}
 	}
-	l := &Lane{View: n.View, catalog: n.Catalog, where: n.Places, detachment: detachment{planner: n.Planner}}
+	l := &Lane{View: n.View, catalog: n.Catalog, where: n.Places}
 	l.calls.Open(n.Agenda)
 	l.Router, l.Table = route.New(n.View, n.Part(limits.Routes)), core.NewTable(n.View, limits.ResidentBytes)
 	l.Invoker = &invoke.Invoker{View: n.View, Catalog: n.Catalog, Natives: n.Natives, Indexes: index.New(l.Table.Store, limits.LeastIndexed, limits.IndexBytes)}

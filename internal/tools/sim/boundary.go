@@ -14,7 +14,7 @@ const watchedEvery = 7
 
 // notShared are the types and fields that a lane may change, though the shared parts lead to them.
 var notShared = map[string]bool{
-	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true, "node.Node.views": true, "node.Node.ran": true, "rollback.Guard.views": true, "quota.Sums.all": true, "catalog.View": true,
+	"lane.Lane": true, "frames.Port": true, "turn.Turns.agendas": true, "node.Node.views": true, "node.Node.ran": true, "rollback.Guard.views": true, "quota.Sums.all": true, "catalog.View": true, "node.laneTurn": true,
 	"env.Env": true,
 }
 
