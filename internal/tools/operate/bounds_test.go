@@ -27,7 +27,7 @@ func TestADeployThatHasWaitedUndoesNoLaterOne(t *testing.T) {
 			body = `{"functions":[{"name":"board"}` + strings.Repeat(`,{"name":"board"}`, min(1, int(attempts.Load()))) + `]}`
 		case attempts.Add(1) == 1:
 			status, body = http.StatusServiceUnavailable, `{"applied":"no","code":"no_quorum","retry_after_ms":1}`
-		case r.URL.Query().Get("version") == "2":
+		case slices.Contains(r.URL.Query()["version"], "2"):
 			status, body = http.StatusConflict, `{"applied":"no","code":"conflict"}`
 		}
 		w.Header().Set("Content-Type", "application/problem+json")
@@ -43,12 +43,22 @@ func TestADeployThatHasWaitedUndoesNoLaterOne(t *testing.T) {
 	if _, err := c.Rollback(t.Context(), "board", 1); client.CodeOf(err) != client.Conflict {
 		t.Errorf("the rollback gives %v", err)
 	}
+	attempts.Store(0)
+	if _, err := c.Release(t.Context(), []string{"arena", "board"}, nil, 1); !errors.Is(err, errOvertaken) {
+		t.Errorf("a release whose second function was overtaken gives %v", err)
+	}
 }
 
 // waitingNode has the first change wait, and gives all other requests to serve.
-func waitingNode(t *testing.T, serve func(r *http.Request, waits int) string) *Cluster {
+func waitingNode(t *testing.T, serve func(r *http.Request, waits int) string, unknownPaths ...string) *Cluster {
 	var changes atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.Contains(unknownPaths, r.URL.Path) {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(w, `{"applied":"no","code":"not_found"}`)
+			return
+		}
 		if r.Method != http.MethodGet && changes.Add(1) == 1 {
 			w.Header().Set("Content-Type", "application/problem+json")
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -88,5 +98,14 @@ func TestAModuleThatHasWaitedUndoesNoLaterDeployOfItsNextFunction(t *testing.T) 
 	})
 	if _, err := c.Release(t.Context(), []string{"board", "shop"}, nil, 1); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestBeforeAnUpgradeIsFinishedAModuleThatHasWaitedUndoesNoLaterDeploy(t *testing.T) {
+	old := waitingNode(t, func(_ *http.Request, waits int) string {
+		return `{"functions":[` + strings.Repeat(`{"name":"shop"}`, waits) + `]}`
+	}, "/v1/releases")
+	if deployed, err := old.Release(t.Context(), []string{"board", "shop"}, nil, 1); len(deployed) != 1 || !errors.Is(err, errOvertaken) {
+		t.Errorf("it deploys %d functions, and gives %v", len(deployed), err)
 	}
 }

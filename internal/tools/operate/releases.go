@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -20,9 +21,17 @@ func (c *Cluster) Deploy(ctx context.Context, name string, module []byte, export
 }
 
 // DeployShare is Deploy for a share of the function's groups.
-func (c *Cluster) DeployShare(ctx context.Context, name string, module []byte, export string, share float64) (deployed client.Deployment, err error) {
+func (c *Cluster) DeployShare(ctx context.Context, name string, module []byte, export string, share float64) (client.Deployment, error) {
+	return c.deploy(ctx, name, module, export, share, new(atomic.Int64), 0)
+}
+
+// deploy may make only the given version, unless that is zero.
+func (c *Cluster) deploy(ctx context.Context, name string, module []byte, export string, share float64, waits *atomic.Int64, only uint64) (deployed client.Deployment, err error) {
 	err = c.asNextVersions(ctx, []string{name}, func(next map[string]uint64) error {
-		return c.Change(ctx, c.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
+		if only != 0 && next[name] != only {
+			return fmt.Errorf("version %d was deployed during the wait, so %w", next[name]-1, errOvertaken)
+		}
+		return c.Change(ctx, c.outwaitBound(ctx, waits, func(a *client.Admin) (err error) {
 			if share == 1 {
 				deployed, err = a.DeployVersion(ctx, name, next[name], module, export)
 			} else {
@@ -37,19 +46,26 @@ func (c *Cluster) DeployShare(ctx context.Context, name string, module []byte, e
 // Release is DeployShare for several exports of a module, under their own names. All go live at once, or none does.
 // Until an upgrade to version.Fourth is finished they go one after another, as before it, and an error comes with those that have gone.
 func (c *Cluster) Release(ctx context.Context, names []string, module []byte, share float64) (deployed []client.Deployment, err error) {
+	var waits atomic.Int64
+	var meant map[string]uint64
 	err = c.asNextVersions(ctx, names, func(next map[string]uint64) error {
-		return c.Change(ctx, c.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
+		meant = next
+		return c.Change(ctx, c.outwaitBound(ctx, &waits, func(a *client.Admin) (err error) {
 			deployed, err = a.Release(ctx, module, next, share)
 			return err
 		}))
 	})
-	if code := client.CodeOf(err); share < 1 || code != client.Conflict && code != client.NotFound {
+	if code := client.CodeOf(err); share < 1 || errors.Is(err, errOvertaken) || code != client.Conflict && code != client.NotFound {
 		return deployed, err
 	} else if at, unread := c.clusterVersion(ctx); unread != nil || at >= version.Fourth {
 		return nil, err
 	}
 	for _, name := range names {
-		one, err := c.Deploy(ctx, name, module, name)
+		var only uint64
+		if waits.Load() > 0 {
+			only = meant[name]
+		}
+		one, err := c.deploy(ctx, name, module, name, 1, &waits, only)
 		if err != nil {
 			return deployed, err
 		}
