@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tagalong/internal/version"
-	"tagalong/samples"
 )
 
 // Parsing a large package takes most of a call's fuel, which is all that an older node gives a module to start.
@@ -21,7 +20,7 @@ func TestAStartMayTakeLongerThanACall(t *testing.T) {
 for (let i = 0; i < ` + turns + `; i++);
 define("slow", { consistency: "strict", methods: { get: read("any", () => 1) } })`})))
 	}
-	if m, err := r.Validate(t.Context(), samples.Module()); err != nil || m.Needs >= version.Fourth { // any script does, for its import of config
+	if m, err := start("1"); err != nil || m.Needs >= version.Fourth {
 		t.Errorf("a quick start needs version %d: %v", m.Needs, err)
 	}
 	if m, err := start("15e6"); err != nil || m.Needs != version.Fourth {

@@ -167,7 +167,7 @@ func BenchmarkCall(b *testing.B) {
 func TestACallKeepsToItsBudget(t *testing.T) {
 	g := newGame(t, 100*edges)
 	costs := g.cost(t, actions, callsPerSecond)
-	for unit, limit := range map[string]float64{"allocs": 31, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 880, "reads": 5.5, "seeks": 0.1, "writes": 16.5} {
+	for unit, limit := range map[string]float64{"allocs": 30.6, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 880, "reads": 5.5, "seeks": 0.1, "writes": 16.5} {
 		if costs[unit] > limit {
 			t.Errorf("a call takes %.1f %s, and its budget is %v", costs[unit], unit, limit)
 		}

@@ -9,6 +9,10 @@ func (p *Process) Slow() bool { return p.ReadTime > 0 && p.Chance(0.8) }
 func (p *Process) Prefetch(read func(env.Reader), done func()) {
 	p.mustBeInTurn()
 	p.Stats["prefetches"]++
-	read(p.Snapshot())
-	p.After(p.UpTo(p.ReadTime), func() { p.postExpress(done) })
+	snapshot := p.Snapshot()
+	join := beside(func() { read(snapshot) })
+	p.After(p.UpTo(p.ReadTime), func() {
+		join()
+		p.postExpress(done)
+	})
 }

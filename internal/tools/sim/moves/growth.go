@@ -24,38 +24,41 @@ func shardsAt(m *sim.Machine) (voters, owned int) {
 	return voters, owned
 }
 
-// shareWithAdded bears some shards, adds two regionals to five, and waits for those to have their share.
-func shareWithAdded(s *stage.Stage, meanwhile func(added *sim.Machine)) {
-	s.AddRegional("r4", "hall4", "m0") // up to five, shards grow instead, and that is a repair
-	s.AddRegional("r5", "hall5", "m0")
+// addToLoaded bears some shards, and then adds two regionals.
+func addToLoaded(s *stage.Stage) (shards int, added *sim.Machine) {
 	for n := range 150 {
 		r := s.Put()
 		r.TrackedGroup = s.AddNamed(stage.Named("kv", "loaded"+strconv.Itoa(n)), s.G.Level)
 		stage.Loader(s.World).Attempt(r, s.C, 5*time.Second, func(call.Reply) {})
 	}
 	s.Pass(3 * time.Second)
-	shards, _ := shardsAt(s.ByName["r1"])
-	added := []*sim.Machine{s.AddRegional("r6", "hall6", "m0"), s.AddRegional("r7", "hall7", "m0")}
-	if !s.Within(time.Minute, func() bool { return added[0].Disk.Keys.Len() > 60 }) {
+	shards, _ = shardsAt(s.ByName["r1"])
+	added = s.AddRegional("r6", "hall6", "m0")
+	s.AddRegional("r7", "hall7", "m0")
+	if !s.Within(time.Minute, func() bool { return added.Disk.Keys.Len() > 60 }) {
 		s.Failf("no shard has come")
 	}
-	before, _ := shardsAt(added[0])
-	s.Pass(2 * time.Second)
-	if voters, _ := shardsAt(added[0]); voters-before > 3*5 {
-		s.Failf("%d shards have come in two seconds, from five owners", voters-before)
+	return shards, added
+}
+
+// awaitShares may restart a regional, and then demands that each has its share of the shards: of five voters and one owner among so many.
+func awaitShares(s *stage.Stage, shards int, added *sim.Machine) {
+	if victim := sim.Pick(s.Rand, nil, added, s.ByName["r1"]); victim != nil {
+		s.Restart(victim)
 	}
-	meanwhile(added[0])
 	for range 90 {
 		s.G = s.AddGroup("kv", s.G.Level)
 		s.MustWriteAt(s.C, sim.ProgressWithin)
 		s.Pass(time.Second)
 	}
-	for _, m := range s.AllOf(member.Regional) {
-		if voters, owned := shardsAt(m); voters < shards*5/7 || voters > shards*5/4 || owned < shards/8 {
+	regionals := s.AllOf(member.Regional)
+	for _, m := range regionals {
+		fair := shards * 5 / len(regionals)
+		if voters, owned := shardsAt(m); voters < fair || voters > fair*5/3 || owned < shards/(len(regionals)+1) {
 			s.Failf("%s has %d voters of over %d shards, and owns %d", m.Name, voters, shards, owned)
 		}
 	}
-	settled := func() string { return fmt.Sprint(shardsAt(added[0])) + fmt.Sprint(shardsAt(s.ByName["r1"])) }
+	settled := func() string { return fmt.Sprint(shardsAt(added)) + fmt.Sprint(shardsAt(s.ByName["r1"])) }
 	was := settled()
 	if s.Pass(10 * time.Second); settled() != was {
 		s.Failf("the shards go on moving")
@@ -67,12 +70,21 @@ func shareWithAdded(s *stage.Stage, meanwhile func(added *sim.Machine)) {
 
 var _ = Stories.Tell(
 	stage.Story{Name: "two regionals are added", Kind: stage.Strict, Play: func(s *stage.Stage) {
-		shareWithAdded(s, func(added *sim.Machine) {
-			if victim := sim.Pick(s.Rand, nil, added, s.ByName["r1"]); victim != nil {
-				s.Restart(victim)
-			}
-		})
+		s.AddRegional("r4", "hall4", "m0")
+		s.AddRegional("r5", "hall5", "m0")
+		shards, added := addToLoaded(s)
+		before, _ := shardsAt(added)
+		s.Pass(2 * time.Second)
+		if voters, _ := shardsAt(added); voters-before > 3*5 {
+			s.Failf("%d shards have come in two seconds, from five owners", voters-before)
+		}
+		awaitShares(s, shards, added)
 	}, Catches: []string{"added regionals get no shards"}},
+
+	stage.Story{Name: "three regionals become five", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		shards, added := addToLoaded(s) // which grow to five voters at a repair's pace
+		awaitShares(s, shards, added)
+	}},
 
 	stage.Story{Name: "a disk is lost after its idle group's other voters have restarted", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.Pass(2 * time.Second)
