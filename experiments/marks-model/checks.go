@@ -14,7 +14,7 @@ func (s *state) fault() string {
 			return "an old copy of this disk lacks a write, and the peer can't tell"
 		case l.job == follow && s.logged.writes.has(i) && !s.logged.unconfirmed.has(i):
 			return "a crash can keep a write without its unconfirmed write on the owner"
-		case t.answered && l.vote != 0 && !(s.durable.exposes(i, l) && s.inFlight.exposes(i, l)):
+		case t.answered && l.vote != 0 && (!s.durable.exposes(i, l) || !s.inFlight.exposes(i, l)):
 			return "a commit has counted the peer's vote, and a crash can leave no evidence of it"
 		case s.guard.vouched && l.vote > s.testified:
 			return "a vote counts that the vouch didn't show"
