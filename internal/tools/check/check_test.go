@@ -281,6 +281,9 @@ var scripts = []struct {
 	{"ID forgotten early", "kv/g", 0, ValidRequest, `
 		1 0 1 add {"key":"k","n":1} {"count":1} id=x
 		1 2 «61000|30000» add {"key":"k","n":1} request_expired id=x`},
+	{"ID forgotten early, as another call shows", "kv/g", 0, ValidRequest, `
+		1 0 1 add {"key":"k","n":1} {"count":1} id=x
+		2 «61000 61001|30000 30001» add {"key":"k","n":2} request_expired id=x`},
 	{"result of the wrong shape", "score/g", 0, WellFormed, `
 		1 0 1 get {} {«"total":0|»}`},
 }

@@ -118,7 +118,11 @@ func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 				return violation(ValidRequest, "a request got stale_id, though its ID stamps no key", op)
 			}
 		case call.RequestExpired:
-			if age := op.End - r.attempts[0].Start; age < idsLast-idsLast/50 && r.verb != unmodelled {
+			born := r.attempts[0].Start
+			if r.rival { // an ID is as old as its first use, by any call
+				born = min(born, rivals[0].attempts[0].Start)
+			}
+			if age := op.End - born; age < idsLast-idsLast/50 && r.verb != unmodelled {
 				return violation(ValidRequest, fmt.Sprintf("a request ID expired after only %v", time.Duration(age)), op)
 			}
 		}
