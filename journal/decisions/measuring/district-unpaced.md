@@ -62,3 +62,7 @@ Five cities ran at once, each on its own cores, with data in memory. The release
 | `overload` on six cores, shrunk to 45 s: at 12,000 calls/s | 87.6 | 97.6 |
 | at 18,000 | 68.0 | 65.0 |
 | at 30,000 | 29.1 | **14.6** |
+
+We have not traced the last row, which is worse.
+
+A studio's functions were played only on a machine that other work kept 63 to 89% busy, for 20 s on twelve edges at 3,000 calls/s. The samples were 99.81% on time, Go 99.46% and TypeScript 95.6%. That needs a quiet machine.
