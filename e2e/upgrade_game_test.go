@@ -149,12 +149,14 @@ func (r *gameRun) upgrade() {
 		members[n.Domain] = append(members[n.Domain], n.Name)
 	}
 	fickle := c.Nodes[slices.IndexFunc(c.Nodes, func(n localtest.Node) bool { return n.Kind == "edge" })]
+	r.awaitGate(members[domains[0]]...)
 	for _, domain := range domains {
 		if r.restart(r.next, members[domain]...); domain == fickle.Domain {
 			r.restart(r.old, fickle.Name)
 		}
 	}
 	r.restart(r.next, fickle.Name)
+	r.awaitGate(fickle.Name)
 	c.Must("upgrade", "finish", "--bar-silent")
 	r.t.Logf("%5.1f s: finished", time.Since(r.began).Seconds())
 }
@@ -165,8 +167,12 @@ func (r *gameRun) upgradeAmidGame() {
 	}
 }
 
-func (r *gameRun) restart(release string, nodes ...string) {
+// awaitGate is left out between restarts, which the last release's steps allow as soon as the nodes before are back.
+func (r *gameRun) awaitGate(nodes ...string) {
 	r.c.Must(append([]string{"status", "--wait", localtest.Timeout.String(), "--was-out", r.out, "--can-lose"}, nodes...)...)
+}
+
+func (r *gameRun) restart(release string, nodes ...string) {
 	r.t.Logf("%5.1f s: restarting %v", time.Since(r.began).Seconds(), nodes)
 	r.program.become(r.t, release)
 	if r.inTurn {
