@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -19,9 +20,10 @@ type Sender struct {
 	Run         uint64
 	Pass        uint64 // that the receiver gave to that run
 	Synced      turn.Mark
-	Tag         uint64 // proves to the sender that it has shown this Run and Synced
-	Repeated    bool   // the frame may have been delivered before
-	Ahead       bool   // it knows of a later cluster version than this node does
+	Tag         uint64          // proves to the sender that it has shown this Run and Synced
+	Version     version.Cluster // of the frame
+	Repeated    bool            // the frame may have been delivered before
+	Ahead       bool            // it knows of a later cluster version than this node does
 }
 
 // Mark is how far the sender's disk was synced when the frame left.
@@ -34,9 +36,9 @@ type Inbox struct {
 	// DeliverAll must park the lanes, and have them handle their messages. It comes before any for the hub that isn't express.
 	DeliverAll func()
 
-	heard      func(from member.ID, msg wire.Message) // nil unless the node traces
-	ports      []*Port                                // take the kinds that have no handler here
-	dispatched uint64                                 // frames
+	heard      func(from Sender, msg wire.Message) // nil unless the node traces
+	ports      []*Port                             // take the kinds that have no handler here
+	dispatched uint64                              // frames
 	handlers   [wire.Kinds]func(Sender, wire.Envelope) error
 	bucketed   [wire.Kinds]bool
 	handled    [wire.Kinds]tally
@@ -78,7 +80,7 @@ func HandleInPlace[M any, P Message[M]](in *Inbox, f func(Sender, P)) {
 		}
 		if err == nil && (!kind.Guarded() || in.Admit(from)) {
 			if in.heard != nil {
-				in.heard(from.ID, msg)
+				in.heard(from, msg)
 			}
 			f(from, msg)
 		}

@@ -40,7 +40,7 @@ type posting struct {
 func (l *Links) NewPort(lane *turn.Agenda) *Port {
 	p := &Port{Inbox: new(Inbox), links: l, lane: lane}
 	if p.input.Open(lane); l.tracing {
-		p.heard = func(from member.ID, msg wire.Message) { p.links.traceHeard(from, msg) }
+		p.heard = func(from Sender, msg wire.Message) { p.links.traceHeard(from, msg) }
 	}
 	l.ports = append(l.ports, p)
 	return p

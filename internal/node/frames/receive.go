@@ -38,8 +38,8 @@ func (l *Links) Receive(from string, frame []byte) {
 		return
 	}
 	p.pressed, p.dozes, p.strain = h.pressed, h.dozes, h.strain
-	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Tag: h.tag, Repeated: repeated}
-	sender.Ahead = h.version > l.Version && !mutant.On("a node hears a version that it has yet to take on")
+	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Tag: h.tag, Version: h.version, Repeated: repeated}
+	sender.Ahead = sender.Version > l.Version && !mutant.On("a node hears a version that it has yet to take on")
 	l.gate.Sight(sender)
 	l.watcher.HeardFrom(p.id, h.promise)
 	if h.catalog > l.CatalogVersion {

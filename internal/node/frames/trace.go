@@ -17,9 +17,9 @@ func (l *Links) trace(what string, peer member.ID, msg wire.Message) {
 	}
 }
 
-func (l *Links) traceHeard(from member.ID, msg wire.Message) {
+func (l *Links) traceHeard(from Sender, msg wire.Message) {
 	if l.Trace != nil {
-		l.Trace(from, msg)
+		l.Trace(from.ID, msg)
 	}
-	l.trace("<-", from, msg)
+	l.turns.Log.Log(context.Background(), LevelTrace, "<-", "peer", l.Name(from.ID), "message", msg, "version", from.Version)
 }

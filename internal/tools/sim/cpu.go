@@ -70,7 +70,6 @@ func (p *Process) awaitsCPU() bool {
 
 // endWork ends a turn, and takes the world back to when it began: the other machines have yet to live through that time.
 func (p *Process) endWork(began time.Duration) {
-	clear(p.hearing)
 	p.work(turnCost + time.Duration(p.FramesSent-p.framesPaid)*frameCost)
 	if p.inTurn = false; p.working {
 		p.Cpu.Busy += p.Machine.Now - began

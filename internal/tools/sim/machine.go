@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/tools/history"
-	"tagalong/internal/version"
 )
 
 // Machine is a box with a disk and a clock, on which one process runs at a time.
@@ -55,9 +54,8 @@ type Process struct {
 	Node        *node.Node
 	BootedAt    time.Duration // on its own clock, at the world's time zero
 	known       map[string]bool
-	queued      map[string]kinds           // for each peer's next prompt frame
-	heard, said kinds                      // in this turn
-	hearing     map[string]version.Cluster // the oldest of each peer's frames in this turn
+	queued      map[string]kinds // for each peer's next prompt frame
+	heard, said kinds            // in this turn
 	unsynced    []noted
 	threads     *threads   // nil with one lane
 	early       *earlyTurn // that is running

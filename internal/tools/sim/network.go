@@ -25,11 +25,11 @@ func KindsOf(list ...wire.Kind) (set kinds) {
 }
 
 // noteMessage follows a node's messages into its frames, which the network can't read.
-func (p *Process) noteMessage(way, peer string, kind wire.Kind, named namedCount) {
+func (p *Process) noteMessage(way, peer string, kind wire.Kind, sentAt version.Cluster, named namedCount) {
 	switch way {
 	case "<-":
 		p.heard |= KindsOf(kind)
-		p.checkVersion(p.hearing[peer], kind)
+		p.checkVersion(sentAt, kind)
 	case "->":
 		if p.queued[peer] |= KindsOf(kind); named.count != 0 {
 			p.namedCounts = append(p.namedCounts, named)
@@ -143,7 +143,6 @@ func (p *Process) Send(peer string, priority env.Priority, frame []byte) {
 					reached = r
 					r.postExpress(func() {
 						r.known[p.Name] = true
-						r.noteVersion(p.Name, version.Cluster(frame[0]))
 						r.Node.Receive(p.Name, frame)
 					})
 				}

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -27,11 +28,15 @@ func (s spy) WithGroup(string) slog.Handler          { return s }
 func (s spy) Handle(_ context.Context, record slog.Record) error {
 	var peer string
 	var message wire.Message
+	var sentAt version.Cluster
 	if record.Level == frames.LevelTrace {
 		for a := range record.Attrs {
-			if a.Key == "peer" {
+			switch a.Key {
+			case "peer":
 				peer = a.Value.String()
-			} else {
+			case "version":
+				sentAt = a.Value.Any().(version.Cluster)
+			default:
 				message = a.Value.Any().(wire.Message)
 			}
 		}
@@ -40,7 +45,7 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 		}
 		s.work(messageCost)
 		way, kind, named := record.Message, message.Kind(), countNamedIn(message)
-		s.atReturn(func() { s.noteMessage(way, peer, kind, named) })
+		s.atReturn(func() { s.noteMessage(way, peer, kind, sentAt, named) })
 	}
 	if record.Message == core.DroppedAsDamaged && !s.OldDisk && !s.Spoilt {
 		for a := range record.Attrs {

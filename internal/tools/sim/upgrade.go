@@ -42,16 +42,6 @@ func (m *Machine) Install(release version.Range) {
 	}
 }
 
-// noteVersion lasts for a turn, since a lane takes its messages after their frames have come.
-func (p *Process) noteVersion(peer string, v version.Cluster) {
-	if p.hearing == nil {
-		p.hearing = map[string]version.Cluster{}
-	}
-	if earlier, ok := p.hearing[peer]; !ok || v < earlier {
-		p.hearing[peer] = v
-	}
-}
-
 // checkVersion demands that a disk which the old release would open holds nothing of the next.
 func (p *Process) checkVersion(of version.Cluster, heard wire.Kind) {
 	if of <= p.Versions.Oldest {

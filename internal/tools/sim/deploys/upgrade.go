@@ -1,6 +1,7 @@
 package deploys
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -50,6 +51,18 @@ var _ = Stories.Tell(
 		s.A.Install(next)
 		s.Await(sim.RepairWithin, s.Weakness)
 		stage.LoseOwner(s)
+	}, Catches: []string{"a node hears a version that it has yet to take on"}},
+
+	stage.Story{Name: "messages from before an upgrade's finish wait for slow lanes, and later ones come behind them", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		upgradeAllBut(s, nil)
+		s.Owner.SlowLanes = 100 * ms
+		for i := range 100 {
+			s.After(time.Duration(i)*ms, func() { s.Begin(s.ByName[fmt.Sprint("r", 1+i%3)], s.Put()) })
+		}
+		s.Pass(10 * ms)
+		mustRaiseVersion(s)
+		s.Pass(300 * ms)
+		s.Owner.SlowLanes = 0
 	}, Catches: []string{"a node hears a version that it has yet to take on"}},
 
 	stage.Story{Name: "an upgrade is finished while an owner with the old release is cut off", Kind: stage.Strict, Play: func(s *stage.Stage) {
