@@ -44,6 +44,7 @@ type Node struct {
 	parks     uint64 // as of the last turn's end
 
 	changedMembers   []member.Member // since the last tick
+	plans            bool            // the planner has had the members, and this node among them
 	calls, runs      uint64
 	startedAt        time.Duration
 	unannouncedBytes int // of this turn's frames

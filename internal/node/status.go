@@ -40,7 +40,7 @@ func (n *Node) Status() service.Status {
 	awaiting := append(m.Guard.Awaited(), m.Guard.Summoned()...)
 	slices.Sort(awaiting)
 	s := service.Status{
-		Name: n.config.Self.Name, Ready: n.catalog.Ready() && m.Links.Started() && m.Guard.Introduced() && !m.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && len(n.changedMembers) == 0,
+		Name: n.config.Self.Name, Ready: n.catalog.Ready() && m.Links.Started() && m.Guard.Introduced() && !m.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && (n.plans || len(n.changedMembers) == 0),
 		Isolated: m.Health.Isolated(), Down: slices.DeleteFunc(m.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
 		DrainAwaits: n.DrainAwaits(), Unexcused: m.Guard.Unexcused(), WentBackWith: m.Guard.WentBackWith(), Voters: census.Voters, Owned: census.Owned,
 		Release: n.config.Self.Versions, Version: n.catalog.Version(), Barred: n.catalog.Barred(), Held: n.catalog.Held(), Catalog: n.CatalogVersion(), TimeDoubt: n.lastingDoubt(),

@@ -125,7 +125,7 @@ func (n *Node) nextTick() time.Duration {
 func (n *Node) tick(now time.Duration) {
 	n.Park()
 	n.planner.UpdateMembers(n.changedMembers)
-	n.changedMembers = nil
+	n.changedMembers, n.plans = nil, n.catalog.Ready()
 	n.planner.SetConditions(n.catalog.Conditions())
 	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
 	detour := n.mesh.Health.Detour()

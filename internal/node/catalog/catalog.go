@@ -235,7 +235,7 @@ func (k *Catalog) addFunction(value []byte) {
 		k.heldBounds[d.Name] = d.Held
 	}
 	k.functions[d.Name] = function.Append(k.functions[d.Name], d.Deployment)
-	k.loadedAll = false
+	k.loadedAll = k.loadedAll && !slices.ContainsFunc(d.Modules(), func(module string) bool { return !k.Runner.Loaded(module) }) // a deploy loads them beforehand
 }
 
 // refresh awaits the end of a numbered read of the root.

@@ -2,11 +2,14 @@ package moves
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
@@ -69,6 +72,28 @@ func awaitShares(s *stage.Stage, shards int, added *sim.Machine) {
 }
 
 var _ = Stories.Tell(
+	stage.Story{Name: "the nodes stay ready through a join and a deploy", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		others, profile, deployed := slices.Clone(s.Machines), s.Owner.Profile, false
+		profile.Name = "newcomer"
+		s.AddMachine(profile).Start()
+		s.Owner.Operate(func(at *node.Node, done func(*call.Error)) {
+			next := at.Functions()[0].Stable()
+			next.Name = "newcomer"
+			at.DeployVersion(next, func(_ function.Deployment, err *call.Error) { done(err) })
+		}, func(err *call.Error) { deployed = err == nil })
+		for range 400 {
+			s.Pass(5 * time.Millisecond)
+			for _, m := range others {
+				if !stage.Status(m).Ready {
+					s.Failf("%s would fail a health check", m.Name)
+				}
+			}
+		}
+		if !s.Within(sim.ProgressWithin, func() bool { return deployed }) {
+			s.Failf("the deploy fails")
+		}
+	}},
+
 	stage.Story{Name: "two regionals are added", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.AddRegional("r4", "hall4", "m0")
 		s.AddRegional("r5", "hall5", "m0")
