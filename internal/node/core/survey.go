@@ -149,7 +149,7 @@ func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config
 		}
 		switch {
 		// An empty disk answers no poll until the root has retired the last, so the root can't wait for that.
-		case t.Retired(voter), group == directory.Root && t.Guard.Lost(voter.Node, voter.Incarnation):
+		case t.Retired(voter), group == directory.Root && t.Guard.Empty(voter.Node) && !mutant.On("the root's survey awaits an empty disk"):
 			lost = true
 			s.gap = s.gap || !slices.Contains(s.answered, voter.Node)
 		case voter.Node != t.Self && !slices.Contains(s.answered, voter.Node) && !slices.Contains(silent, voter.Node):

@@ -146,6 +146,9 @@ func (g *Guard) Lost(id member.ID, incarnation uint32) bool {
 	return id != g.self && !spoke && (p.vouched || incarnation < p.firstLive)
 }
 
+// Empty reports whether a node was last heard on a disk that has yet to join.
+func (g *Guard) Empty(id member.ID) bool { return g.peers.Peek(id).empty }
+
 // Losses rises whenever a disk may have become Lost.
 func (g *Guard) Losses() uint64 { return g.losses }
 

@@ -43,7 +43,7 @@ func (g *Guard) openSeenCounts() {
 // Sight notes what a frame shows. It lets a new run replace what an earlier one has shown only once that has been put to it, as its pass proves.
 func (g *Guard) Sight(from frames.Sender) {
 	p := g.peer(from.ID)
-	if !p.vouched {
+	if p.empty = from.Incarnation == 0; !p.vouched {
 		g.VouchedBy(p.id) // it may be a fellow voter one day, or be one that an old disk has forgotten
 	}
 	if p.vouchedBy == (presence{run: from.Run}) { // it had yet to join

@@ -61,6 +61,7 @@ type peer struct {
 	challengeAt, heedAt       time.Duration
 	disbelieved               bool // and that has been logged
 	wentBack, distrusted      bool // by its last vouch (wentback.go)
+	empty                     bool // by its last frame
 
 	vouched, asked    bool // the peer, for us
 	askedAt, neededAt time.Duration

@@ -15,6 +15,7 @@ import (
 type knowledge interface {
 	Retired(id member.ID, incarnation uint32) bool
 	Lost(id member.ID, incarnation uint32) bool
+	Empty(member.ID) bool
 	Losses() uint64
 	SharesWith(member.ID) bool
 	Awaited() []string

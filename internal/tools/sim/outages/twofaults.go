@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
 )
 
 func growToFiveRegionals(s *stage.Stage) {
@@ -101,6 +102,32 @@ var _ = Stories.Tell(
 		s.Heal()
 		mustBear(s)
 	}, Catches: []string{"the root waits for its own directory"}},
+
+	// So it goes with disks that prove to be old: they vouch for their peers before they are exposed.
+	stage.Story{Name: "the power is cut, and two of five regionals vouch and then lose their disks", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		growToFiveRegionals(s)
+		awaitDirectoryOf(s, 5)
+		a, b := twoRegionals(s)
+		s.KeepsMemory = false
+		for _, m := range s.Machines {
+			m.CrashKeeping(0)
+		}
+		liftA, liftB := s.Drop(a, stage.Anyone, wire.Polled), s.Drop(b, stage.Anyone, wire.Polled)
+		for _, m := range s.Machines {
+			m.Start()
+		}
+		s.Pass(2 * time.Second)
+		for _, m := range []*sim.Machine{a, b} {
+			m.Crash()
+			m.ReplaceDisk(sim.NewDisk())
+		}
+		liftA()
+		liftB()
+		for _, m := range []*sim.Machine{a, b} {
+			m.Start()
+		}
+		s.Demand("a write of the root", func(at *node.Node, done func(*call.Error)) { at.SwapSetting("probe", nil, []byte("1"), done) })
+	}, Catches: []string{"the root's survey awaits an empty disk"}},
 
 	stage.Story{Name: "one of five regionals is drained", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		growToFiveRegionals(s)
