@@ -18,3 +18,10 @@ var _ = Stories.Tell(stage.Story{Name: "a voter's machine crashes, and the surve
 		s.Failf("the node says that all is well")
 	}
 }, Catches: []string{"one lane ends the survey of all"}})
+
+// The simulator ends a turn that the hub waits for. So the write is answered only if no tick, and so no beat, passes a lane that is out.
+var _ = Stories.Tell(stage.Story{Name: "an owner's lanes return only when they are waited for", Kind: stage.Strict, Play: func(s *stage.Stage) {
+	s.Owner.SlowLanes = time.Hour
+	s.MustWriteAt(s.Owner, 500*ms)
+	s.Owner.SlowLanes = 0
+}})
