@@ -287,3 +287,19 @@ func TestAnEndedTokenIsToldOfNoDiversion(t *testing.T) {
 		t.Errorf("the withheld diversion came as %+v", r.Diverted)
 	}
 }
+
+// An owner knows only a token's signer, which changes when the same keys move to a URL.
+func TestOnlyTheEntryTellsAPlayerThatATokenIsRefused(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	bob := mint(t, n, "bob")
+	n.Script(func(_ call.Request, done func(call.Reply)) {
+		done(call.Reply{Err: &call.Error{Code: call.Unauthenticated, Detail: "ended", MaybeApplied: true}})
+	})
+	callAs(t, n, bob).want(t, 503)
+	callAs(t, n, apitest.ServerToken).want(t, 401)
+	k := login(t, n, bob)
+	k.send(onGroup(record.Call, 1, "bob", "get"))
+	if err := k.next(record.Error).Reply.Err; err.Code != call.NoQuorum || !err.MaybeApplied {
+		t.Errorf("a token that is good at the entry got %+v", err)
+	}
+}
