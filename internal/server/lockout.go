@@ -5,7 +5,7 @@ import (
 	"tagalong/internal/service"
 )
 
-const lockedOut = "its peers refuse this node's certificate: if it has missed a rotation, start it with a join token"
+const lockedOut = "its peers refuse this node's certificate: if it has missed a rotation, start it with a join token, such as a new one from `tagalong enrol`"
 
 // watchCertificate is for a node that has missed a rotation, perhaps with others that it still hears. With a join token it joins again.
 // Otherwise it sends its clients away: unlike a cut this never heals, and it would hear of no token's end.
