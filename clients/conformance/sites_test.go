@@ -68,7 +68,8 @@ func watchFindsTheSiteOfAnAddedSession(s *stage) {
 }
 
 // Each entry holds a call, and then answers it from its own side. Neither has the state that the other's answer rests on.
-func answersFromBothSides(s *stage) {
+// On a busy machine a call may be hedged at the other entry meanwhile, so one telling waits until both are.
+func answersFromBothSides(s *stage, hedged bool) {
 	for _, first := range []string{"inside", "outside"} {
 		inside, outside := s.newEntry("a"), s.newEntry("b")
 		p := s.attach(inside)
@@ -77,6 +78,10 @@ func answersFromBothSides(s *stage) {
 		s.moveTo(p, outside, inside)
 		calls["outside"] = p.start(g, "get", "out")
 		outside.gets("the read", with("out"))
+		if hedged {
+			outside.gets("the write", with("in"))
+			inside.gets("the read", with("out"))
+		}
 		site := func(a *attempt) {
 			if strings.HasPrefix(a.Session, "b") || strings.Contains(a.Session, ",b") {
 				a.refuse(call.SessionBehind)
@@ -102,7 +107,8 @@ func answersFromBothSides(s *stage) {
 			inside.plays(site)
 		} else {
 			inside.plays(site)
-			await(s, "the write is made again", func() bool { return calls["inside"].ended() || len(outside.got(carrying("bout"))) > 0 })
+			again := func(a *attempt) bool { return a.is("in") && a.carries("bout") } // at either, since outside may still hold its hedge
+			await(s, "the write is made again", func() bool { return calls["inside"].ended() || len(outside.got(again))+len(inside.got(again)) > 0 })
 			outside.plays(beyondTheCut)
 		}
 		calls["inside"].must()
