@@ -66,6 +66,21 @@ func TestASliceOfHostWorkCountsInFull(t *testing.T) {
 	}
 }
 
+func TestWaitingForAProcessorIsNotTheGuestsWork(t *testing.T) {
+	const waits = 1000
+	r := run{shift: &shift{until: time.Duration(1 << 62)}}
+	r.cpu.start()
+	defer r.cpu.stop()
+	time.Sleep(maxSliceTime)
+	for range waits {
+		r.sliceStart = 1 // as the process began
+		r.checkpoint(0)
+	}
+	if used := r.cpu.read(); r.elapsed > used {
+		t.Errorf("%v of work and %d waits count as %v", used, waits, r.elapsed)
+	}
+}
+
 func TestAPauseOfTheMachineIsNotTheGuestsWork(t *testing.T) {
 	r := run{shift: &shift{until: time.Duration(1 << 62)}}
 	r.cpu.start()

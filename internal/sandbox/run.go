@@ -142,10 +142,10 @@ func (r *run) pace() {
 	if r.sliceStart > 0 {
 		r.elapsed += min(now-r.sliceStart, maxSliceTime)
 	}
-	// A long slice was either descheduled, or spent on host work that costs too little fuel.
+	// A long slice was either descheduled, or spent on host work that costs too little fuel. The thread's clock tells which.
 	if r.shift != nil && now-r.sliceStart > maxSliceTime {
 		r.cpu.used -= max(r.cpu.read()-r.elapsed-maxSliceWork, 0)
-		r.elapsed = max(r.elapsed, r.cpu.read())
+		r.elapsed = r.cpu.read()
 	}
 	r.sliceStart = now
 	switch {
