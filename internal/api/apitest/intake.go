@@ -12,6 +12,7 @@ import (
 // An intake stands in for a real node's loop.
 type intake struct {
 	stopped atomic.Bool
+	due     atomic.Bool // a flush waits for its turn
 	mu      sync.Mutex
 	queued  []func(service.Node)
 }
@@ -25,9 +26,13 @@ func (n *Node) Bind(f func(service.Node)) (queue func()) {
 	}
 }
 
-// Flush implements api.Host.
+// Flush implements api.Host. Flushes share a turn, as at a real loop, or they could queue faster than turns end.
 func (n *Node) Flush() {
+	if n.intake.due.Swap(true) {
+		return
+	}
 	n.Do(func(node service.Node) {
+		n.intake.due.Store(false)
 		n.intake.mu.Lock()
 		queued := n.intake.queued
 		n.intake.queued = nil
