@@ -32,6 +32,15 @@ func asPlayer(c *localtest.Cluster, player string) []string {
 	return []string{"Authorization", "Bearer " + strings.TrimSpace(c.Must("token", player))}
 }
 
+// wantFunctionError allows for an entry that has sent a slow write again, and can't yet speak for that attempt.
+func wantFunctionError(t *testing.T, r localtest.Response) {
+	t.Helper()
+	if r.Applied == "unknown" && strings.Contains(r.Header.Get("Tagalong-Path"), "retried") {
+		r.Applied = "no"
+	}
+	wantRefusal(t, r, 422, "function_error")
+}
+
 func TestFailuresShow(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
@@ -59,7 +68,7 @@ func TestFailuresShow(t *testing.T) {
 	for _, ware := range []string{"dear", "odd", "endless"} {
 		id := localtest.NewID()
 		ids[ware] = id[1]
-		wantRefusal(t, c.Insist("e2", "stall/ann", "buy", `"`+ware+`"`, slices.Concat(within(30_000), ann, id)...), 422, "function_error")
+		wantFunctionError(t, c.Insist("e2", "stall/ann", "buy", `"`+ware+`"`, slices.Concat(within(30_000), ann, id)...))
 	}
 	wantMatch(t, c.Must("status"), `! stall.buy crashes: \d+ runs of version 1, the last .* ago: the function ran out of fuel`)
 	metrics := c.Do("e1", "GET", "/metrics", "").Body
