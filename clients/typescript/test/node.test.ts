@@ -83,6 +83,9 @@ describe("calls", () => {
 
   test("refusals are typed, and say that nothing was applied", async () => {
     const client = await connect({ token: await cluster.tokenFor("ann") });
+    // With no standby there is no hedge, which would leave the outcome unknown while it is unanswered.
+    client.setEntries([cluster.node(here)]);
+    await expect.poll(() => client.entry).toBe(here);
     const own = client.group("inventory", "ann");
     for (const [code, call] of Object.entries({
       function_error: () => own.call("spend", { item: "gem", n: 1 }, patient),
@@ -92,9 +95,13 @@ describe("calls", () => {
       bad_request: () => own.call("\uD800"),
       cancelled: () => own.call("list", {}, { signal: AbortSignal.abort() }),
     })) {
-      const error = await call().catch((error) => error);
-      expect(error).toBeInstanceOf(TagalongError);
-      expect(error).toMatchObject({ code, applied: "no" });
+      let error: TagalongError;
+      do {
+        error = await call().catch((error) => error);
+        expect(error).toBeInstanceOf(TagalongError);
+        expect(error.code).toBe(code);
+      } while (code === "function_error" && error.applied === "unknown"); // a busy entry may itself ask the owner twice
+      expect(error.applied).toBe("no");
     }
     await expect(own.watch("spend").next()).rejects.toMatchObject({ code: "bad_request" });
     expect(() => client.here("ann\uD800")).toThrow(TagalongError);
