@@ -29,7 +29,7 @@ A `Migrate` hook runs at every deploy, so a function that has one can't be stage
 
 In a district of 12 edges at 6,000 calls/s, with all nodes on ten cores, a step returned in about 0.4 s. In three runs, a five-second window with a step was 89 to 96% on time, and the others 99.5% or more. The host stole 11 to 13%.
 A plain deploy or rollback of the build before dipped as far. The cause is that every node then searches its replicas' headers for failures whose owner is out (`searchOrphans`): 2.25 s of the 9.8 s in a profile around one step.
-It runs beside the turns, but here all nodes share their cores. It grows with a node's replicas, and an index of the failing ones at each voter would end it. That is not built.
+It runs beside the turns, but here all nodes share their cores. [A set of the failing voters](../deploys/failing-voters-in-memory.md) has since ended it.
 
 The replay is not told of such deploys. So its check failed in one run of the build before, on a `session_lost` that a deploy allows. It also failed in one of four runs with stages, whose history was not kept. [A later run](../../bugs/tools/replay-overlooks-outside-deploys.md) failed for that reason too.
 
