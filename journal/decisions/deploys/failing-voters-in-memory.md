@@ -34,7 +34,7 @@ Keys that all nodes read in the 5 s after a deploy, in `TestAChangeOfCodeOrConfi
 | after | 99.84% | 3, 7, 4, 1 | 5.6% |
 
 Other work shared the cores, and more of it in the runs before: they were 58 and 70% busy, and 21 to 35% after. So the totals flatter the change. The late calls of the runs before fall in the seconds of the steps, and those after don't.
-A third pair was swamped by other work, and says nothing.
+A third pair was swamped by other work (83 and 96% busy), and failed the check of its generator: 85.3% before, and 71.1% after. One more run before was cut short.
 
 ## What else a change of the catalog starts
 
