@@ -137,25 +137,31 @@ func (rec *recorder) close() error {
 }
 
 // recordFunctions tells the checker which of the functions that the run plays on have no local writes.
-// It gives what tells it, at the end, of those that someone else has deployed meanwhile: a deploy may drop a cut-off site's writes.
-func (r *run) recordFunctions() (recordDeploys func(), _ error) {
-	began := r.recorder.clock.Now()
+func (r *run) recordFunctions() error {
 	deployed, err := r.admins[0].Functions(r.ctx)
 	if err != nil {
-		return nil, fmt.Errorf("list the functions: %w", err)
+		return fmt.Errorf("list the functions: %w", err)
 	}
 	for _, d := range deployed {
 		if sample := sampleOf(d.Name); d.Name == r.function(sample) && d.Manifest.LocalKeys == "" {
 			r.recorder.out.Function(history.Function{Name: sample, NoLocalWrites: true})
 		}
 	}
+	return nil
+}
+
+// watchDeploys gives what tells the checker of the functions that have since had a new version, which may drop a cut-off site's writes.
+// It is for when the run's own deploys are over. If either list can't be had, the check is only stricter.
+func (r *run) watchDeploys() (record func()) {
+	began := r.recorder.clock.Now()
+	before, _ := r.admins[0].Functions(r.ctx)
 	return func() {
-		all, _ := r.admins[0].Functions(r.ctx) // without them the check is only stricter
-		for _, d := range all {
-			known := slices.ContainsFunc(deployed, func(was client.Deployment) bool { return was.Name == d.Name && was.Version == d.Version })
-			if sample := sampleOf(d.Name); !known && d.Name == r.function(sample) {
+		after, _ := r.admins[0].Functions(r.ctx)
+		for _, d := range after {
+			replaced := slices.ContainsFunc(before, func(was client.Deployment) bool { return was.Name == d.Name && was.Version < d.Version })
+			if sample := sampleOf(d.Name); replaced && d.Name == r.function(sample) {
 				r.recorder.out.NewEra(history.NewEra{Function: sample, Start: began})
 			}
 		}
-	}, nil
+	}
 }

@@ -281,11 +281,9 @@ func (r *run) perform() error {
 			return err
 		}
 	}
-	recordDeploys, err := r.recordFunctions()
-	if err != nil {
+	if err := r.recordFunctions(); err != nil {
 		return err
 	}
-	defer recordDeploys()
 	if p, ok := r.work.(preparer); ok {
 		if err := p.prepare(); err != nil {
 			return err
@@ -304,10 +302,11 @@ func (r *run) perform() error {
 		unquiet()
 		return err
 	}
+	defer r.watchDeploys()()
 	following, stop := context.WithCancel(r.ctx)
 	defer stop()
 	finish := r.followStrength(following)
-	err = r.playTimed()
+	err := r.playTimed()
 	if unquiet(); err == nil {
 		err = r.readFinally()
 	}
