@@ -78,7 +78,7 @@ func (s *Service) startQueries() {
 		case unmark(relianceMark, q.Body, &asked):
 			answer(marked(relianceMark, s.answerReliance(from.ID, asked)))
 		case unmark(rootConfigMark, q.Body, new(uint64)):
-			answer(marked(rootConfigMark, s.firstRootConfig()))
+			answer(marked(rootConfigMark, s.answerRootConfig()))
 		case unmark(claimMark, q.Body, &join):
 			answer(marked(claimMark, s.answerClaim(from.ID, join)))
 		case unmark(holdingsMark, q.Body, &groups):

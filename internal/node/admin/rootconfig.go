@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
 )
 
 // After an unclean start, a voter among five may have to ask the directory whether its group has moved on. The root is its own directory,
@@ -14,10 +15,15 @@ import (
 
 const rootConfigMark = "root config:"
 
+type rootConfig struct {
+	First   uint64 // that may still stand
+	Catalog uint64 // a later one than the asker's may name regionals that it hasn't asked
+}
+
 // AskRootConfigs gives the first config of the root that may still stand, or zero unless every regional has answered.
 func (s *Service) AskRootConfigs(done func(number uint64)) {
 	regionals := slices.DeleteFunc(s.roll(), func(m member.Member) bool { return m.Kind != member.Regional })
-	first := uint64(1)
+	first, catalog := uint64(1), s.mesh.Links.CatalogVersion
 	each := all(len(regionals)+1, func(err *call.Error) {
 		if err != nil {
 			first = 0
@@ -26,23 +32,26 @@ func (s *Service) AskRootConfigs(done func(number uint64)) {
 	})
 	for _, m := range regionals {
 		s.Query(m.Name, marked(rootConfigMark, 0), func(answer []byte, err *call.Error) {
-			var number uint64
-			if err == nil && !unmark(rootConfigMark, answer, &number) {
+			var said rootConfig
+			if err == nil && (!unmark(rootConfigMark, answer, &said) || said.Catalog > catalog && !mutant.On("an old disk asks only the regionals that it knows")) {
 				err = call.Errorf(call.Conflict, "%s can't say", m.Name)
 			}
-			first = max(first, number)
+			first = max(first, said.First)
 			each(err)
 		})
 	}
 	each(nil)
 }
 
-// firstRootConfig leaves the joint config before this node's own standing: that one has committed, and this one may never.
-func (s *Service) firstRootConfig() (number uint64) {
+// answerRootConfig leaves the config before this node's last plain one standing: that one has committed, and the next may never.
+func (s *Service) answerRootConfig() rootConfig {
+	said := rootConfig{Catalog: s.mesh.Links.CatalogVersion}
 	s.lanes.Peek(directory.Root, func(root *core.Voter) {
-		if config := &root.Header.Config; config.Number > 0 && !config.Joint() {
-			number = config.Number - 1
+		plain := root.Header.Config.Number
+		if root.Header.Config.Joint() {
+			plain = mutant.Zero("a joint config of the root ends no earlier one", plain-1)
 		}
+		said.First = max(plain, 1) - 1
 	})
-	return number
+	return said
 }

@@ -1,0 +1,144 @@
+package outages
+
+import (
+	"slices"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node"
+	"tagalong/internal/node/directory"
+	"tagalong/internal/node/state"
+	"tagalong/internal/tools/sim"
+	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
+)
+
+func addRegionals(s *stage.Stage, names ...string) (added []*sim.Machine) {
+	for _, name := range names {
+		added = append(added, s.AddRegional(name, name, s.Owner.Metro))
+	}
+	return added
+}
+
+func rootAt(m *sim.Machine) (header state.Header) {
+	if voter := m.Disk.VoterOf(directory.Root.Public()); voter != nil {
+		header = voter.Header
+	}
+	return header
+}
+
+func moveRoot(s *stage.Stage, voters ...*sim.Machine) {
+	s.Voter(&sim.TrackedGroup{Group: directory.Root.Public()}, voters...)
+}
+
+// oldRoot is the root's five voters, as two of them are about to miss a write and a move.
+type oldRoot struct {
+	*stage.Stage
+	owner, follower, holder *sim.Machine
+	lagging                 []*sim.Machine
+	copied                  *sim.Disk // the follower's
+}
+
+func copyRootFollower(s *stage.Stage) oldRoot {
+	awaitDirectoryOf(s, 5)
+	s.Pass(2 * time.Second)
+	var voters []*sim.Machine
+	for _, voter := range rootAt(s.ByName["r1"]).Config.Voters {
+		voters = append(voters, s.Machines[slices.IndexFunc(s.Machines, func(m *sim.Machine) bool { return stage.ID(m) == voter.Node })])
+	}
+	s.Blind = true
+	for _, m := range voters[3:] {
+		s.Drop(stage.Anyone, m, wire.Update, wire.Release, wire.Changes)
+		s.Drop(m, stage.Anyone, wire.Consultation, wire.Call)
+	}
+	return oldRoot{s, voters[0], voters[1], voters[2], voters[3:], voters[1].Disk.AfterCrash(0)}
+}
+
+// writeAndLeave moves the root to its owner and two newcomers, and waits until the third holder of the write has deleted its replica.
+func (s oldRoot) writeAndLeave(next ...*sim.Machine) {
+	for _, m := range s.Machines { // so that the owner is the follower's only witness
+		if m != s.owner {
+			s.Drop(s.follower, m, wire.Ack, wire.Promise, wire.Update, wire.Prepare)
+		}
+	}
+	s.MustWork(s.swapAt(s.owner, "1"))
+	for _, m := range append([]*sim.Machine{s.owner, s.follower, s.holder}, s.lagging...) {
+		s.Drop(stage.Anyone, m, wire.Enlist)
+	}
+	s.Await(sim.RepairWithin, func() string {
+		moveRoot(s.Stage, s.owner, next[0], next[1])
+		if s.Pass(300 * ms); s.holder.Disk.VoterOf(directory.Root.Public()) != nil {
+			return s.holder.Name + " keeps its voter of the root"
+		}
+		return ""
+	})
+}
+
+func (s oldRoot) swapAt(m *sim.Machine, value string) *call.Error {
+	return sim.Outcome(s.World, func(done func(*call.Error)) {
+		m.Operate(func(n *node.Node, done func(*call.Error)) { n.SwapSetting("probe", nil, []byte(value), done) }, done)
+	})
+}
+
+// goBack loses the owner's disk and puts the follower's back. The old voters get no news of the move but by asking.
+func (s oldRoot) goBack(newcomers []*sim.Machine, lost ...wire.Kind) {
+	s.owner.ReplaceDisk(sim.NewDisk())
+	s.follower.ReplaceDisk(s.copied)
+	s.follower.Watermark.Run = 0
+	s.Heal()
+	for _, m := range newcomers {
+		s.Drop(m, stage.Anyone, wire.Update, wire.Prepare, wire.Release, wire.Hint, wire.Consulted, wire.Answer)
+	}
+	for _, m := range append([]*sim.Machine{s.follower, s.holder}, s.lagging...) {
+		s.Drop(stage.Anyone, m, append(lost, wire.Hint, wire.Release)...)
+	}
+	for range 3 {
+		s.Pass(time.Second)
+		s.lagging[0].Campaign(&sim.TrackedGroup{Group: directory.Root.Public()})
+		if s.swapAt(s.lagging[0], "2") == nil {
+			s.Failf("%s: the root has gone on under its old config", stage.IsLost)
+		}
+	}
+}
+
+var _ = Stories.Tell(
+	stage.Story{Name: "the root moves and is amid its next move, and then its owner's disk is lost and a follower's goes back", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		growToFiveRegionals(s)
+		awaitDirectoryOf(s, 5)
+		next := addRegionals(s, "r6", "r7", "r8", "r9")
+		root := copyRootFollower(s)
+		root.writeAndLeave(next...)
+		s.Await(sim.ProgressWithin, func() string {
+			moveRoot(s, root.owner, next[2], next[3])
+			if !s.Within(300*ms, func() bool { return rootAt(root.owner).Config.Next != nil }) {
+				return "the move has no joint config"
+			}
+			return ""
+		})
+		s.Drop(next[3], stage.Anyone, wire.Ack)
+		s.Drop(next[2], stage.Anyone, wire.Ack)
+		s.Pass(500 * ms)
+		for _, m := range next {
+			if h := rootAt(m); !h.Config.Joint() {
+				s.Failf("%s has %v", m.Name, h.Config)
+			}
+		}
+		root.goBack(next)
+	}, Catches: []string{"a joint config of the root ends no earlier one"}},
+
+	stage.Story{Name: "the root moves to new regionals, and then its owner's disk is lost and a follower's goes back to before they joined", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		growToFiveRegionals(s)
+		root := copyRootFollower(s)
+		var next []*sim.Machine
+		for _, name := range []string{"r6", "r7"} {
+			profile := s.Machines[0].Profile
+			profile.Name, profile.Domain, profile.Metro = name, name, s.Owner.Metro
+			m := s.AddMachine(profile)
+			m.Start()
+			next = append(next, m)
+		}
+		s.Pass(3 * time.Second)
+		root.writeAndLeave(next...)
+		root.goBack(next, wire.Changes)
+	}, Catches: []string{"an old disk asks only the regionals that it knows"}},
+)
