@@ -93,12 +93,17 @@ func TestARequestBesideCallsOutlastsItsToken(t *testing.T) {
 }
 
 func TestAWriteInDoubtOverHTTPDoesNotEndAsUnauthenticated(t *testing.T) {
-	r, _ := loggingIn(t, time.Hour)
-	r.a.Script(func(req call.Request, done func(call.Reply)) {
-		if len(r.a.Calls) == 1 {
-			refuse(call.Unauthenticated, false)(req, done)
+	var admin *client.Admin
+	var logins atomic.Int32
+	r := start(t, client.Config{HTTP: true, TokenSource: func(ctx context.Context) (string, error) {
+		if logins.Add(1) == 1 {
+			return "one that the entry refuses", nil
 		}
-	})
+		token, err := admin.MintToken(ctx, "alice", time.Hour)
+		return token.Token, err
+	}})
+	admin = client.NewAdmin(r.a.URL, client.Config{Token: apitest.AdminToken})
+	r.a.Script(func(call.Request, func(call.Reply)) {})
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	ended := make(chan client.Reply, 1)
@@ -106,7 +111,7 @@ func TestAWriteInDoubtOverHTTPDoesNotEndAsUnauthenticated(t *testing.T) {
 		reply, _ := r.player(r.a).Call(ctx, put("1"))
 		ended <- reply
 	}()
-	apitest.Await(t, "the write is sent again", func() bool { return len(r.a.Received()) > 1 })
+	apitest.Await(t, "the write is sent again", func() bool { return len(r.a.Received()) > 0 })
 	giveUp()
 	if err := (<-ended).Err; err == nil || err.Code != call.Timeout || !err.MaybeApplied {
 		t.Errorf("it ended with %+v", err)
