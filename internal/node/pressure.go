@@ -9,13 +9,11 @@ import (
 func (n *Node) feelPressure(now time.Duration) {
 	m, voters := n.mesh, n.census().Voters
 	wait, overloaded := time.Duration(0), false
-	if !n.threaded {
-		queues := make([]*intake.Queue, 0, 4)
-		for _, l := range n.lanes {
-			queues = append(queues, l.Intake)
-		}
-		intake.Agree(queues)
+	queues := make([]*intake.Queue, 0, 4)
+	for _, l := range n.lanes {
+		queues = append(queues, l.Intake)
 	}
+	intake.Agree(queues)
 	for _, l := range n.lanes {
 		if m.Health.Upset() && !l.Intake.Overloaded() {
 			l.Intake.TolerateGrowth()

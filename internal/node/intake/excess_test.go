@@ -72,3 +72,58 @@ func TestQueuesOfOneNodeShareAnOverloadAndDoNotProlongIt(t *testing.T) {
 		other.trend.noteRefusal(c.now)
 	}
 }
+
+func TestOnlyANodeThatStaysFarShortIsSwampedBeforeItsProof(t *testing.T) {
+	for name, c := range map[string]struct {
+		waiting           []int // while 1,000 start in each interval
+		tolerated, wanted bool
+	}{
+		"far short":         {waiting: []int{300, 600, 900}, wanted: true},
+		"just short":        {waiting: []int{200, 400, 600, 800, 1000}},
+		"a stall":           {waiting: []int{2000, 4000, 3900, 4300}},
+		"a neighbour's end": {waiting: []int{300, 600, 900}, tolerated: true},
+	} {
+		var tr trend
+		if c.tolerated {
+			tr.toleratedUntil = time.Hour
+		}
+		for _, waiting := range c.waiting {
+			tr.started = 1000
+			tr.note(tr.notedAt+interval, waiting, false)
+		}
+		if now := tr.notedAt; tr.swamped(now) != c.wanted || tr.overloaded(now) || tr.swamped(now+pressureLasts) {
+			t.Errorf("%s: %+v", name, tr)
+		}
+	}
+}
+
+func TestALineThatRefusalsHaveEmptiedStillStands(t *testing.T) {
+	now := time.Hour
+	l := line{shedAt: now}
+	for _, wanted := range []bool{true, false} {
+		l.push(&Job{Arrived: now}, now)
+		if l.stands(now+2*shedAfter) != wanted {
+			t.Errorf("%v after a refusal it stands: %v", now-time.Hour, !wanted)
+		}
+		l.jobs.PopFront()
+		now += 2 * interval
+	}
+}
+
+// A client's write waits for its earlier ones to the group, so to start the newest first would leave no caller in time.
+func TestAStrainedNodeKeepsEachCallersOrderAndServesTheOthersFirst(t *testing.T) {
+	c := &clock{now: time.Hour}
+	q := New(c, "n", 1<<30)
+	q.trend.outrunUntil, q.trend.pressedUntil = 2*time.Hour, 2*time.Hour
+	var order []string
+	for _, name := range []string{"x1", "a1", "a2", "b1", "a3"} { // the first finds the node idle
+		q.Add(&Job{Source: Client, Group: call.Group{Name: "shared"}, Player: name[:1], Arrived: c.now, Deadline: 2 * time.Hour,
+			Work: work(func() { order, c.now = append(order, name), c.now+dearCall })})
+	}
+	for q.Serve(); q.EndTurn(); {
+		q.Serve()
+	}
+	if want := []string{"x1", "b1", "a1", "a2", "a3"}; !slices.Equal(order, want) || len(q.byCaller) > 0 {
+		t.Errorf("they started in the order %v, and %d callers are still counted", order, len(q.byCaller))
+	}
+}

@@ -19,12 +19,14 @@ const (
 type line struct {
 	jobs    deque.Deque[*Job]
 	inOrder bool          // most are of a few groups, whose writes would be refused out of turn
-	since   time.Duration // when it was last empty
+	since   time.Duration // when it last had time to spare
+	shedAt  time.Duration
 	pause
 }
 
 func (l *line) push(j *Job, now time.Duration) {
-	if l.jobs.Len() == 0 {
+	// Refusals empty a line too. If that counted they would come in bursts, and hold up the answers among them.
+	if l.jobs.Len() == 0 && now-l.shedAt > interval {
 		l.since = now
 	}
 	l.jobs.PushBack(j)

@@ -1,7 +1,7 @@
 // Package intake decides which calls a node starts next, and which it refuses. It holds the node's one rule for overload.
 //
 // Whatever else a turn brings (beats, votes, syncs) is done first. Calls are then started for a slice of time, and those left over
-// wait in lines: the modest ahead of the greedy (shares.go). Only a long queue that keeps growing is overload (trend.go). Until then
+// wait in lines: the modest ahead of the greedy, and a caller's first call ahead of its later ones (shares.go). Only a long queue that keeps growing is overload (trend.go). Until then
 // nothing is refused; from then on, a line that stands serves its newest calls and refuses its oldest (line.go),
 // refused callers are told to stay away (pause.go), and calls start no faster than they can be in time (pace.go).
 // journal/decisions/overload/overload.md has the designs that lost.
@@ -81,7 +81,8 @@ type Queue struct {
 
 	fresh           []*Job // have come in this turn, and are in no line
 	lines           [2*ranks + 1]line
-	waiting, bytes  int // in the lines
+	waiting, bytes  int            // in the lines
+	byCaller        map[uint32]int // the same jobs
 	starts          uint64
 	spent           time.Duration // of this turn's slice
 	mayShed         int           // in this turn
@@ -96,7 +97,7 @@ type Queue struct {
 
 // New makes the queue of the named node.
 func New(node Node, name string, maxBytes int) *Queue {
-	return &Queue{node: node, name: name, maxBytes: maxBytes, Slice: func(whole time.Duration) time.Duration { return whole }}
+	return &Queue{node: node, name: name, maxBytes: maxBytes, byCaller: map[uint32]int{}, Slice: func(whole time.Duration) time.Duration { return whole }}
 }
 
 // Add keeps a job until Serve starts it or refuses it.
@@ -238,18 +239,25 @@ func (q *Queue) enqueue(j *Job) {
 		l.inOrder = true
 	} else {
 		rank := q.shares.rank(j.accounts, now)
+		if q.byCaller[j.accounts.caller] > 0 && q.trend.strained(now) {
+			rank += follower
+		}
 		l = &q.lines[2*rank+int(j.Source)]
-		l.inOrder = rank >= greedyCaller
+		l.inOrder = rank&(follower|greedyCaller) != 0
 	}
 	if q.calls() == 0 {
 		q.trend.begin(now)
 	}
 	l.push(j, now)
+	q.byCaller[j.accounts.caller]++
 	q.waiting, q.bytes = q.waiting+1, q.bytes+j.Bytes
 }
 
 func (q *Queue) left(j *Job) *Job {
 	q.waiting, q.bytes = q.waiting-1, q.bytes-j.Bytes
+	if q.byCaller[j.accounts.caller]--; q.byCaller[j.accounts.caller] == 0 {
+		delete(q.byCaller, j.accounts.caller)
+	}
 	return j
 }
 
@@ -277,6 +285,7 @@ func (q *Queue) shed() bool {
 				q.expire(q.left(l.jobs.PopFront()))
 			} else if q.bytes > q.maxBytes || l != q.messages() && q.trend.overloaded(now) && l.stands(now) {
 				q.trend.noteRefusal(now)
+				l.shedAt = now
 				q.left(l.jobs.PopFront()).Refuse(l.refusal(now, "%s has more calls than it can run", q.name))
 			} else {
 				break

@@ -7,9 +7,10 @@ import (
 
 // A job's rank is the sum of these. Lower ranks go first, and as their use grows they rank lower in turn, so none starves.
 const (
-	greedyFunction = 1 // its function has had more time than the mean of those in use, or all of it
-	greedyCaller   = 2 // its group or its player has had more than callerShare
-	ranks          = 4
+	follower       = 1 // on a strained node, its player has an earlier call to its group waiting, which a write could not pass
+	greedyFunction = 2 // its function has had more time than the mean of those in use, or all of it
+	greedyCaller   = 4 // its group or its player has had more than callerShare
+	ranks          = 8
 )
 
 const (
@@ -20,12 +21,15 @@ const (
 )
 
 // accounts are the buckets of a job's function, group and player. Those that share one share a rank, which is rare and costs only time.
-type accounts struct{ function, group, player uint16 }
+type accounts struct {
+	function, group, player uint16
+	caller                  uint32 // the last two together, which are too many for buckets
+}
 
 const nobody = buckets
 
 func accountsOf(j *Job) accounts {
-	return accounts{bucket(j.Group.Function, ""), bucket(j.Group.Function, j.Group.Name), playerBucket(j.Player)}
+	return accounts{bucket(j.Group.Function, ""), bucket(j.Group.Function, j.Group.Name), playerBucket(j.Player), hash(j.Group.Function, j.Group.Name, j.Player)}
 }
 
 func playerBucket(player string) uint16 {
@@ -35,12 +39,15 @@ func playerBucket(player string) uint16 {
 	return bucket("", player)
 }
 
-// bucket is the same in every run, which a simulation needs.
-func bucket(kind, name string) uint16 {
+func bucket(kind, name string) uint16 { return uint16(hash(kind, name) % buckets) }
+
+// hash is the same in every run, which a simulation needs.
+func hash(names ...string) uint32 {
 	h := fnv.New32a()
-	_, _ = h.Write([]byte(kind))
-	_, _ = h.Write([]byte(name))
-	return uint16(h.Sum32() % buckets)
+	for _, name := range names {
+		_, _ = h.Write([]byte(name))
+	}
+	return h.Sum32()
 }
 
 // shares is who has lately had the node's time while others waited. It halves every interval.

@@ -8,6 +8,8 @@ const (
 	bearable = time.Second
 	// risesToOverload is how many intervals in a row a queue must grow. After a stall it grows once, and then shrinks.
 	risesToOverload = 3
+	// A leap is a rise by one call for so many that start. Fuller turns would not make up for that.
+	startsPerLeap = 4
 	// risesAfterRefusals outlasts the return of refused callers, which is spread over their pause.
 	risesAfterRefusals = 3 * risesToOverload
 	// overloadLasts outlasts the longest pause, so that callers who come back together find the node ready.
@@ -19,17 +21,18 @@ const (
 
 // trend tells overload from a burst, a stall or a closed loop, which all make long queues too.
 type trend struct {
-	overloadedUntil, pressedUntil, provenUntil, toleratedUntil time.Duration
+	overloadedUntil, outrunUntil, pressedUntil, provenUntil, toleratedUntil time.Duration
 
 	notedAt          time.Duration
 	highest, rises   int
+	leaps            int     // in a row
 	started, refused int     // since the last note
 	quickest         float64 // starts a second, which fades with each note
 }
 
 // begin follows an empty queue.
 func (t *trend) begin(now time.Duration) {
-	if t.highest, t.rises = 0, 0; !t.overloaded(now) {
+	if t.highest, t.rises, t.leaps = 0, 0, 0; !t.overloaded(now) {
 		t.notedAt, t.started, t.refused, t.quickest = now, 0, 0, 0
 	}
 }
@@ -43,6 +46,12 @@ func (t *trend) note(now time.Duration, waiting int, long bool) {
 		t.rises = min(t.rises+1, risesAfterRefusals)
 	} else {
 		t.rises = max(t.rises-2, 0)
+	}
+	if t.leaps++; waiting <= t.highest+t.started/startsPerLeap || now < t.toleratedUntil {
+		t.leaps = 0
+	}
+	if t.leaps >= risesToOverload || t.leaps > 0 && t.outrun(now) {
+		t.outrunUntil = now + pressureLasts
 	}
 	// A few refusals may be the pace's own doing, and must not keep it going.
 	if t.rises >= risesToOverload || t.refused > t.started/3 {
@@ -77,11 +86,14 @@ func (t *trend) noteRefusal(now time.Duration) {
 // pressed reports whether calls come faster than they start, be the queue long enough for overload or not.
 func (t *trend) pressed(now time.Duration) bool { return now < t.pressedUntil }
 
+// outrun reports whether they come so much faster that the node won't catch up while it lasts.
+func (t *trend) outrun(now time.Duration) bool { return now < t.outrunUntil }
+
 func (t *trend) overloaded(now time.Duration) bool { return now < t.overloadedUntil }
 
-// swamped also covers the time in which an overload proves itself again. The queue grows then, and the newest calls can still be in time.
+// swamped also covers the time in which an overload proves itself, first or again. The queue grows then, and the newest calls can still be in time.
 func (t *trend) swamped(now time.Duration) bool {
-	return t.overloaded(now) || t.pressed(now) && t.refilling(now)
+	return t.overloaded(now) || t.outrun(now) || t.pressed(now) && t.refilling(now)
 }
 
 func (t *trend) refilling(now time.Duration) bool {

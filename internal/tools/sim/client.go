@@ -330,6 +330,7 @@ func (w *World) Send(entry *Machine, req call.Request, then func(call.Reply)) {
 					w.Failf("%s answered %s of %s twice", entry.Name, req.Method, req.Group)
 				}
 				answered = true
+				p.workToAnswer()
 				reply.Result = slices.Clone(reply.Result)
 				w.After(radio(), func() { finish(reply) })
 				if reply.Err == nil {

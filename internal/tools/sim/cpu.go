@@ -17,11 +17,13 @@ const (
 
 // A cpu makes work take time, so that a node can be overloaded. Machines that share one take whole turns on it.
 type Cpu struct {
-	Slowness float64
-	Runs     func(*function.Invocation) time.Duration // if set, what a function takes beyond runCost
-	PerByte  time.Duration                            // that is stored
-	freeAt   time.Duration
-	Busy     time.Duration // in all
+	Slowness  float64
+	Runs      func(*function.Invocation) time.Duration // if set, what a function takes beyond runCost
+	PerByte   time.Duration                            // that is stored
+	PerAnswer time.Duration                            // to a client, a refusal too
+	Threaded  bool                                     // lanes take their own turns, which share the processor with the hub's
+	freeAt    time.Duration
+	Busy      time.Duration // in all
 }
 
 func (c *Cpu) costOf(inv *function.Invocation) time.Duration {
@@ -43,6 +45,12 @@ func (p *Process) work(cost time.Duration) {
 func (p *Process) workToStore(bytes int) {
 	if p.Cpu != nil {
 		p.work(time.Duration(bytes) * p.Cpu.PerByte)
+	}
+}
+
+func (p *Process) workToAnswer() {
+	if p.Cpu != nil {
+		p.work(p.Cpu.PerAnswer)
 	}
 }
 

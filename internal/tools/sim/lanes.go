@@ -56,12 +56,14 @@ func (t *threads) Lanes() int                      { return len(t.lanes) }
 func (t *threads) Disk(lane int) env.Disk          { return t.lanes[lane] }
 func (t *threads) Runner(lane int) function.Runner { return t.lanes[lane] }
 
-// Wanted is false on a machine whose one processor is simulated.
 func (t *threads) Wanted() bool {
 	if now := t.Machine.Now; now >= t.drawAt {
 		t.wanted, t.drawAt = t.Chance(t.share), now+t.UpTo(200*time.Millisecond)
 	}
-	return (t.wanted || t.SlowLanes > 0 || racing) && t.Cpu == nil
+	if t.Cpu != nil {
+		return t.Cpu.Threaded
+	}
+	return t.wanted || t.SlowLanes > 0 || racing
 }
 
 func (t *threads) Start(lane int, turn, ended func()) {

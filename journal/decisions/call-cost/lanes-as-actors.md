@@ -70,7 +70,7 @@ A quiet node detaches nothing. It still pays for mailboxes, and for noting which
 ## Wrong guesses
 
 - **That the hub's messages could overtake the lanes'.** It is safe, since the network may reorder them too. But a story of a roll call rests on the order, and such messages are rare. So they still have all lanes' mail delivered first. Only those of liveness don't.
-- **That the lanes' verdicts on overload need no longer agree.** A node that has no core to spare runs them on one thread, where they must.
+- **That the lanes' verdicts on overload need no longer agree.** A node that has no core to spare runs them on one thread, where they must. So must they [on threads](../overload/excess-on-threads.md).
 - **That pacing would win back the CPU.** A gap of 0.4 ms saved 5%, and was no more on time.
 - **That a hub past half a core needs its work moved.** It takes 0.55 to 0.63 at a hot edge, but in 7,000 turns a second, for which an event waits 50 µs. Its turns grow with the load, and at the peak all four cores are full.
 - **That forks had shown all the races.** Two methods of the catalog changed it from within a lane, on rare paths. They now do so outside.

@@ -27,4 +27,4 @@ The peak in time has risen from about 23 to 36 thousand. At twice that, which is
 **From 1.5 on it has no more in time than 4ac7e012, and at 1.5 a quarter fewer.** It answers a third more.
 
 The dip is deepest just past the capacity. That fits [what was left before](excess-at-one-edge.md#what-remains): few calls are in time until the queue holds a second of work, and that takes longest when the excess is small. Steps of 6 s are mostly that onset.
-We did not confirm it second by second, and changed nothing.
+We then [traced it, and mended most of it](excess-on-threads.md).

@@ -68,8 +68,12 @@ func newCrush(tb testing.TB, seed uint64, slowness float64, cpus int, scene func
 }
 
 func tryCrush(seed uint64, slowness float64, cpus int, scene func(*crush)) (failure string) {
+	return tryCrushOnLanes(1, seed, slowness, cpus, scene)
+}
+
+func tryCrushOnLanes(lanes int, seed uint64, slowness float64, cpus int, scene func(*crush)) (failure string) {
 	p := sim.Calm(sim.SmallCity(city.Near, 1, 3, 3, 1))
-	p.MaxSteps = 1e9
+	p.MaxSteps, p.Lanes = 1e9, lanes
 	c := &crush{Town: &stage.Town{World: sim.NewWorld(p, rand.New(rand.NewPCG(seed, 3)), stage.TraceOf(seed))}, manners: polite, others: 8}
 	return c.Try(func() {
 		c.Open()
