@@ -56,6 +56,16 @@ func copyRootFollower(s *stage.Stage) oldRoot {
 
 // writeAndLeave moves the root to its owner and two newcomers, and waits until the third holder of the write has deleted its replica.
 func (s oldRoot) writeAndLeave(next ...*sim.Machine) {
+	s.write()
+	s.Await(sim.RepairWithin, func() string {
+		if !s.leave(next) {
+			return s.holder.Name + " keeps its voter of the root"
+		}
+		return ""
+	})
+}
+
+func (s oldRoot) write() {
 	for _, m := range s.Machines { // so that the owner is the follower's only witness
 		if m != s.owner {
 			s.Drop(s.follower, m, wire.Ack, wire.Promise, wire.Update, wire.Prepare)
@@ -65,13 +75,26 @@ func (s oldRoot) writeAndLeave(next ...*sim.Machine) {
 	for _, m := range append([]*sim.Machine{s.owner, s.follower, s.holder}, s.lagging...) {
 		s.Drop(stage.Anyone, m, wire.Enlist)
 	}
-	s.Await(sim.RepairWithin, func() string {
-		moveRoot(s.Stage, s.owner, next[0], next[1])
-		if s.Pass(300 * ms); s.holder.Disk.VoterOf(directory.Root.Public()) != nil {
-			return s.holder.Name + " keeps its voter of the root"
-		}
-		return ""
-	})
+}
+
+// leave asks for the move, and reports whether the holder has deleted its replica.
+func (s oldRoot) leave(next []*sim.Machine) bool {
+	moveRoot(s.Stage, s.owner, next[0], next[1])
+	s.Pass(300 * ms)
+	return s.holder.Disk.VoterOf(directory.Root.Public()) == nil
+}
+
+// joinUnheard adds two regionals, and doesn't wait for the others to hear of them.
+func joinUnheard(s *stage.Stage) (added []*sim.Machine) {
+	for _, name := range []string{"r6", "r7"} {
+		profile := s.Machines[0].Profile
+		profile.Name, profile.Domain, profile.Metro = name, name, s.Owner.Metro
+		m := s.AddMachine(profile)
+		m.Start()
+		added = append(added, m)
+	}
+	s.Pass(3 * time.Second)
+	return added
 }
 
 func (s oldRoot) swapAt(m *sim.Machine, value string) *call.Error {
@@ -91,6 +114,11 @@ func (s oldRoot) goBack(newcomers []*sim.Machine, lost ...wire.Kind) {
 	}
 	for _, m := range append([]*sim.Machine{s.follower, s.holder}, s.lagging...) {
 		s.Drop(stage.Anyone, m, append(lost, wire.Hint, wire.Release)...)
+	}
+	for _, m := range s.Machines { // so the empty owner gets no later catalog either
+		if m != s.owner && m != s.follower && m != s.holder && !slices.Contains(s.lagging, m) && len(lost) > 0 {
+			s.Drop(m, s.owner, lost...)
+		}
 	}
 	for range 3 {
 		s.Pass(time.Second)
@@ -129,16 +157,24 @@ var _ = Stories.Tell(
 	stage.Story{Name: "the root moves to new regionals, and then its owner's disk is lost and a follower's goes back to before they joined", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		growToFiveRegionals(s)
 		root := copyRootFollower(s)
-		var next []*sim.Machine
-		for _, name := range []string{"r6", "r7"} {
-			profile := s.Machines[0].Profile
-			profile.Name, profile.Domain, profile.Metro = name, name, s.Owner.Metro
-			m := s.AddMachine(profile)
-			m.Start()
-			next = append(next, m)
-		}
-		s.Pass(3 * time.Second)
+		next := joinUnheard(s)
 		root.writeAndLeave(next...)
 		root.goBack(next, wire.Changes)
 	}, Catches: []string{"an old disk asks only the regionals that it knows"}},
+
+	stage.Story{Name: "the root leaves a holder that lacks the catalog, and then its owner's disk is lost and a follower's goes back", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		growToFiveRegionals(s)
+		root := copyRootFollower(s)
+		s.Drop(stage.Anyone, root.holder, wire.Changes)
+		s.Drop(root.holder, stage.Anyone, wire.Call)
+		next := joinUnheard(s)
+		root.write()
+		for tries := 0; tries < 40 && !root.leave(next); {
+			tries++
+		}
+		if config := rootAt(root.owner).Config; config.Joint() || len(config.Voters) != 3 {
+			s.Failf("the root has not moved: %v", config)
+		}
+		root.goBack(next, wire.Changes)
+	}, Catches: []string{"a voter leaves the root for regionals that it doesn't know"}},
 )
