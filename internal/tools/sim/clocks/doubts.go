@@ -87,7 +87,19 @@ var _ = Stories.Tell(
 		loseProbes(s, 30*time.Second, frozen...)
 		s.FreezeTogether(frozen)
 		startsForGood(a, s.Owner, sent)
-	}, Catches: []string{"corroborators of one kind will do", "two corroborators outweigh a caller that is ahead"}},
+	}, Catches: []string{"corroborators of one kind will do"}},
+
+	stage.Story{Name: "an owner sets a key as it wakes from a freeze along with a regional, and the other regionals are slow to speak", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		a, regional := stage.NewAuction(s), sim.Pick(s.Rand, s.AllOf(member.Regional)...)
+		frozen := append(s.AllOf(member.Edge), regional)
+		for _, m := range s.AllOf(member.Regional) {
+			if m != regional {
+				s.After(30*time.Second+sim.Between(s.Rand, 50*ms, 150*ms), s.Hold(m, stage.Anyone))
+			}
+		}
+		s.FreezeTogether(frozen)
+		startsForGood(a, s.Owner, time.Time{})
+	}, Catches: []string{"two corroborators outweigh a caller that is ahead"}},
 
 	stage.Story{Name: "an owner wakes from a freeze, is probed, and sets a key for a caller that lags by as much", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		a := stage.NewAuction(s)
