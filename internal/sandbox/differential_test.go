@@ -107,7 +107,11 @@ func sandboxAnswers(t *testing.T, module []byte, arguments [][]byte) (got []stri
 	r := newRig(t, Config{CacheDir: string(images)})
 	hash, failures := r.load(module), 0
 	for _, argument := range arguments {
-		if outcome := r.call(r.invocation(hash, "random.run", string(argument))); outcome.Err != nil {
+		outcome := r.call(r.invocation(hash, "random.run", string(argument)))
+		if outcome.Err != nil && strings.Contains(outcome.Err.Detail, "are waiting on this node") { // it has not run, as this process was starved
+			outcome = r.call(r.invocation(hash, "random.run", string(argument)))
+		}
+		if outcome.Err != nil {
 			got, failures = append(got, outcome.Err.Detail), failures+1
 		} else {
 			got = append(got, hashOf(outcome.Result))

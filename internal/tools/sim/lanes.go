@@ -40,6 +40,8 @@ type earlyTurn struct {
 	disk      *Disk // a copy
 	runner    runner
 	slowReads bool
+	slowCalls float64
+	fed       bool
 	held      []func() // what it has done to the world
 }
 
@@ -71,7 +73,7 @@ func (t *threads) Start(lane int, turn, ended func()) {
 	l := t.lanes[lane]
 	l.turn, l.ended, l.turns = turn, ended, l.turns+1
 	if t.Chance(0.25) || t.SlowLanes > 0 || racing {
-		l.early = &earlyTurn{disk: &Disk{Reader: Reader{Keys: t.Keys.Copy()}}, runner: *l.runner, slowReads: t.Slow()}
+		l.early = &earlyTurn{disk: &Disk{Reader: Reader{Keys: t.Keys.Copy()}}, runner: *l.runner, slowReads: t.Slow(), slowCalls: l.SlowCalls, fed: l.Fed}
 		t.setEarly(l.early)
 		l.joined = beside(turn)
 		t.setEarly(nil)
@@ -195,8 +197,8 @@ func (l *laneWorld) Try(inv *function.Invocation) (function.Outcome, bool) {
 	if l.early == nil {
 		return l.runner.Try(inv)
 	}
-	keepsAccounts := inv.Code.Export != "kv" || l.Fed // in the world
-	return l.early.runner.try(inv, l.luck.Float64() < l.SlowCalls || racing && keepsAccounts)
+	keepsAccounts := inv.Code.Export != "kv" || l.early.fed // in the world
+	return l.early.runner.try(inv, l.luck.Float64() < l.early.slowCalls || racing && keepsAccounts)
 }
 
 func (l *laneWorld) Run(inv *function.Invocation, done func(function.Outcome)) {
