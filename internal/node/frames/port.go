@@ -81,7 +81,7 @@ func (p *Port) Ring(to member.ID) { p.rung = append(p.rung, to) }
 
 func (p *Port) add(o posting, msg wire.Message) {
 	p.lane.Stir()
-	way := "->"
+	way := arrow(o.lazy)
 	if o.bulk {
 		way = "=>"
 	}

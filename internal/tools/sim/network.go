@@ -30,7 +30,7 @@ func (p *Process) noteMessage(way, peer string, kind wire.Kind, sentAt version.C
 	case "<-":
 		p.heard |= KindsOf(kind)
 		p.checkVersion(sentAt, kind)
-	case "->":
+	case "->", "~>":
 		if p.queued[peer] |= KindsOf(kind); named.count != 0 {
 			p.namedCounts = append(p.namedCounts, named)
 		}
@@ -58,8 +58,9 @@ type network struct {
 	Lossy   bool     // nodes are told that packets are being lost
 	Full    bool     // nodes are told that no link has room for a large frame
 	cuts    []*Cut
-	Tap     func(from, to *Machine, frame []byte) // if set, sees each frame that leaves
-	Loses   func(to *Machine, frame []byte) bool  // if set, picks frames that are lost
+	Tap     func(from, to *Machine, frame []byte)              // if set, sees each frame that leaves
+	Posted  func(from, to *Machine, m wire.Message, lazy bool) // if set, sees each message that will leave in a prompt frame
+	Loses   func(to *Machine, frame []byte) bool               // if set, picks frames that are lost
 	// crowded, if set, has no room for the frames over fullFrameBytes that it is sent.
 	Crowded    *Machine
 	passedOver []string // their senders

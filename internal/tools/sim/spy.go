@@ -43,6 +43,9 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 		if Overhear != nil && record.Message == "<-" {
 			Overhear(message)
 		}
+		if s.Net.Posted != nil && (record.Message == "->" || record.Message == "~>") {
+			s.Net.Posted(s.Machine, s.ByName[peer], message, record.Message == "~>")
+		}
 		s.work(messageCost)
 		way, kind, named := record.Message, message.Kind(), countNamedIn(message)
 		s.atReturn(func() { s.noteMessage(way, peer, kind, sentAt, named) })

@@ -1,0 +1,214 @@
+package placement
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"iter"
+	"strconv"
+	"testing"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/tools/replay/game"
+	"tagalong/internal/tools/sim"
+	"tagalong/internal/tools/sim/stage"
+)
+
+var (
+	rushCity    = flag.String("rush.city", "far-400-dense-2ms", "the city, of which the first metro is played")
+	rushLength  = flag.Duration("rush.length", 5*time.Minute, "of the commute")
+	rushSpeedup = flag.Float64("rush.speedup", 3, "of all travel")
+	rushOutages = flag.Float64("rush.outages", 0.02, "the share of edges that are out")
+	rushThin    = flag.Int("rush.thin", 1, "play one in so many players")
+	rushNoisy   = flag.Bool("rush.noisy", false, "hosts steal time")
+)
+
+// A rush is the replay's commute, with phones that announce their groups as the clients do.
+type rush struct {
+	*stage.District
+	game     *game.World
+	phones   []phone
+	zero     time.Duration
+	reminded map[reminder]bool
+}
+
+type phone struct {
+	at, shown  game.Fix
+	own        []*stage.Player // its inventory first. A traveller has three more
+	team, tile stage.Player
+}
+
+type reminder struct {
+	cell  int32
+	group call.Group
+}
+
+func newRush(d *stage.District) *rush {
+	world, err := game.NewWorld(game.Config{
+		Seed: d.Callers.Uint64(), Players: playersPerEdge * len(d.Edges) / *rushThin, Rate: float64(callsPerEdge * len(d.Edges) / *rushThin),
+		Duration: *rushLength, Commuters: 0.05, Speedup: *rushSpeedup,
+	}, d.City)
+	if err != nil {
+		d.Failf("%v", err)
+	}
+	r := &rush{District: d, game: world, phones: make([]phone, world.Players), reminded: map[reminder]bool{}}
+	bear := func(p *stage.Player, cell int, method string) {
+		d.Call(p, d.Machines[cell], method, func(time.Duration) {})
+		d.Pass(20 * ms / time.Duration(len(d.Edges)))
+	}
+	for number := range world.Teams {
+		bear(team(number), int(world.Locate(world.Members(number)[0], 0).Cell), "add")
+	}
+	for number := range world.Tiles {
+		bear(tile(int32(number)), world.TileCell(number), "nearby")
+	}
+	for number := range r.phones {
+		p := &r.phones[number]
+		p.at = world.Locate(number, 0)
+		p.shown, p.team, p.tile = p.at, *team(world.Team(number)), *tile(p.at.Tile)
+		for i := range 4 {
+			if world.Travels(number) || i == 0 {
+				p.own = append(p.own, &stage.Player{Group: stage.Named("kv", "p"+strconv.Itoa(number)+"/"+strconv.Itoa(i))})
+				bear(p.own[i], int(p.at.Cell), "add")
+			}
+		}
+	}
+	for number := range r.phones {
+		r.announce(&r.phones[number], false)
+		d.Pass(stage.WarmUp / time.Duration(len(r.phones)))
+	}
+	return r
+}
+
+func (r *rush) cellOf(p *phone) *stage.Cell { return r.CellOf(r.Machines[p.at.Cell]) }
+
+func (r *rush) announce(p *phone, arriving bool) {
+	for _, group := range append([]*stage.Player{&p.team, &p.tile}, p.own...) {
+		r.approach(p, group, arriving)
+	}
+}
+
+func (r *rush) approach(p *phone, group *stage.Player, arriving bool) {
+	c, said := r.cellOf(p), reminder{p.at.Cell, group.Group}
+	if (arriving || !r.reminded[said]) && (arriving || !c.Out()) {
+		at := r.Entry(c, 0).Process
+		at.Post(func() { at.Node.Approach(group.Group, group.Session, call.Caller{}) })
+		r.reminded[said] = true
+	}
+}
+
+// travel has each phone look at its position once a second.
+func (r *rush) travel(shift int) {
+	const shifts = 100
+	if shift%(30*shifts) == 0 {
+		clear(r.reminded)
+	}
+	for number := shift % shifts; number < len(r.phones); number += shifts {
+		p := &r.phones[number]
+		was := p.at
+		if p.at = r.game.Locate(number, r.Now-r.zero); p.at.Tile != was.Tile {
+			p.tile = *tile(p.at.Tile)
+			r.approach(p, &p.tile, true)
+		}
+		if arriving := p.at.Cell != was.Cell; arriving || (shift/shifts+number/shifts)%60 == 0 {
+			r.announce(p, arriving)
+		}
+	}
+	r.After(time.Second/shifts, func() { r.travel(shift + 1) })
+}
+
+func (r *rush) act(a game.Arrival) {
+	p := &r.phones[a.Player]
+	c, who := r.cellOf(p), ""
+	own := p.own[0]
+	if r.game.Travels(a.Player) {
+		who = ", travellers'"
+	}
+	switch a.Action {
+	case game.AddScore:
+		r.CallFrom(c, "bounded-write"+who, &p.team, "add")
+	case game.ReadScore:
+		r.CallFrom(c, "bounded-read"+who, &p.team, "get")
+	case game.UpdatePresence:
+		if p.shown.Tile != p.at.Tile {
+			r.CallFrom(c, "causal-leave"+who, tile(p.shown.Tile), "update")
+			p.shown = p.at
+		}
+		r.CallFrom(c, "causal-write"+who, &p.tile, "update")
+	case game.ReadPresence:
+		r.CallFrom(c, "causal-read"+who, &p.tile, "nearby")
+	case game.ReadInventory:
+		r.CallFrom(c, "strict-read"+who, own, "count")
+	default:
+		r.CallFrom(c, "strict-write"+who, own, "add")
+	}
+}
+
+// keepOneOut has one edge after another out, for a share of the time.
+func (r *rush) keepOneOut(share float64) {
+	c := sim.Pick(r.Hosts, r.Cells...)
+	if c.OutSince != 0 {
+		r.keepOneOut(share)
+		return
+	}
+	back := stage.CutOff(r.Town, c.Edge)
+	c.OutSince = r.Now
+	length := game.LogUniform(r.Hosts, 1, 30) * 1e9
+	r.After(time.Duration(length), func() { back(); c.OutSince = 0 })
+	r.After(time.Duration(length/share), func() { r.keepOneOut(share) })
+}
+
+// begin starts the players. They go on as time passes, until stop.
+func (r *rush) begin() (stop func()) {
+	everyone := make([]int, len(r.phones))
+	for number := range everyone {
+		everyone[number] = number
+	}
+	r.zero = r.Now
+	next, stop := iter.Pull(r.game.Traffic(everyone).Arrivals(r.Callers, r.game.Rate, 0, r.game.Duration))
+	var await func()
+	await = func() {
+		if a, more := next(); more {
+			r.After(r.zero+a.At-r.Now, func() { r.act(a); await() })
+		}
+	}
+	await()
+	r.travel(0)
+	return stop
+}
+
+// BenchmarkRush says what a metro's frames are for, in each tenth of its commute. All its times are simulated.
+func BenchmarkRush(b *testing.B) {
+	d := stage.NewDistrict(*rushCity, 1, firstMetro)
+	d.Lanes = 1
+	d.Must(b, func() {
+		r := newRush(d)
+		if *rushNoisy {
+			d.SharedHosts()
+		}
+		for _, m := range d.Machines {
+			m.Cpu.Slowness = 1.5
+		}
+		defer r.begin()()
+		for out := *rushOutages * float64(len(d.Edges)); out > 0; out-- {
+			r.keepOneOut(min(out, 1))
+		}
+		traffic := stage.CountTraffic(d.World)
+		for range 10 {
+			before := d.Counts()
+			d.Score = map[string]*stage.Share{}
+			d.Pass(*rushLength / 10)
+			after, all := d.Counts(), cmp.Or(d.Score["all"], &stage.Share{})
+			var copies int64
+			var moves uint64
+			for _, m := range d.Edges {
+				copies, moves = copies+stage.Status(m).Copies, moves+stage.Status(m).Counters.Moves
+			}
+			fmt.Printf("to %v: %.3f%% on time, %.2f frames and %.2f messages a call, %d copies an edge, %d verdicts, %d takeovers, %d moves so far\n", d.Now-r.zero, all.Percent(),
+				float64(after.Frames-before.Frames)/float64(all.Calls), float64(after.Messages-before.Messages)/float64(all.Calls), copies/int64(len(d.Edges)), after.Verdicts-before.Verdicts, after.Takeovers-before.Takeovers, moves)
+			traffic.Print(all.Calls)
+			stage.PrintScores(d.Score)
+		}
+	})
+}
