@@ -11,10 +11,17 @@ import (
 // votersPerSearch keeps a snapshot open for some tens of milliseconds.
 const votersPerSearch = 16 << 10
 
-// Search is Scan for a pass that wants few of the voters. It reads them beside the node, and gives done the names of
-// up to limit, and the group to go on from. A pass begins at "". Wanted is called on another goroutine, so it may share nothing with the node.
-func (t *Table) Search(from state.Group, limit int, wanted func(*Voter) bool, done func(found []state.Group, next state.Group)) {
-	var found, failing []state.Group
+// Found is a voter that a search wanted. Voter is nil if its record is damaged.
+type Found struct {
+	Name  state.Group
+	Voter *Voter
+}
+
+// Search is Scan for a pass that wants few of the voters. It reads them beside the node, and gives done
+// up to limit of them as they then were, and the group to go on from. A pass begins at "". Wanted is called on another goroutine, so it may share nothing with the node.
+func (t *Table) Search(from state.Group, limit int, wanted func(*Voter) bool, done func(found []Found, next state.Group)) {
+	var found []Found
+	var failing []state.Group
 	var next state.Group
 	var met fellows
 	left := votersPerSearch
@@ -26,8 +33,10 @@ func (t *Table) Search(from state.Group, limit int, wanted func(*Voter) bool, do
 			}
 			// A damaged record is for the node itself to meet.
 			voter := new(Voter)
-			if wire.Decode(value, voter) != nil || wanted(voter) {
-				found = append(found, state.Group(key[1:]))
+			if wire.Decode(value, voter) != nil {
+				found = append(found, Found{Name: state.Group(key[1:])})
+			} else if wanted(voter) {
+				found = append(found, Found{state.Group(key[1:]), voter})
 			}
 			if met.add(&voter.Header.Config); voter.Header.Failing && !mutant.On("a search notes no failing voters") {
 				failing = append(failing, state.Group(key[1:]))

@@ -57,6 +57,7 @@ type Group struct {
 
 	Deadline time.Duration // its function's; zero is the default
 	Diverted bool          // one of its voters has lately sent clients away
+	Patient  bool          // its missing voter will be replaced in its turn, and is until then only down
 }
 
 // Plan is where a group should live. A node named both here and in Group.Dead needs a new voter.

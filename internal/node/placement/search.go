@@ -51,7 +51,7 @@ func (s *search) begin(g Group) {
 	}
 	for _, id := range g.Voters {
 		n := a.byID[id]
-		if n != nil && n.active && s.held.size < maxVoters && !s.held.has(n) && !slices.Contains(g.Dead, id) && !s.health.Lost(id) {
+		if n != nil && n.active && s.held.size < maxVoters && !s.held.has(n) && (g.Patient || !slices.Contains(g.Dead, id) && !s.health.Lost(id)) {
 			s.held.add(n)
 		}
 	}

@@ -301,6 +301,11 @@ func (e *pendingCall) finish(a *Answer) {
 	a = &e.answer
 	delete(e.router.pendingCalls, e.call.Number)
 	a.Path, a.Created = e.call.Path, e.created
+	if r := e.router; e.options.Due != 0 {
+		if r.CalledAt = r.Now(); r.CalledAt > e.options.Due {
+			r.LateAt = r.CalledAt
+		}
+	}
 	if e.call.Timed {
 		a.Timing.Forwarding = max(e.router.Now()-e.began-a.Timing.Total(), 0)
 	}

@@ -45,6 +45,7 @@ type Group struct {
 	*core.Replica
 	tally          placement.Tally
 	putOff         [2]bool
+	itsTurn        bool // see Repair
 	lastEntry      member.ID
 	cameFrom       member.ID
 	lender         member.ID // the owner that it was placed at, if an outage has brought it here

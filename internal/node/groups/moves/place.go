@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -125,6 +126,12 @@ func (mv *Mover) situation(g *Group) placement.Group {
 // Place moves or repairs the group if the planner sees cause.
 func (mv *Mover) Place(g *Group) { mv.placeFor(g, false) }
 
+// Repair is Place for a group whose turn has come, if it could have waited for that.
+func (mv *Mover) Repair(g *Group) {
+	g.itsTurn = true
+	mv.Place(g)
+}
+
 // placeFor is place, in a hurry if a caller has just turned up.
 func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 	if !g.Owns() || g.Reconfiguring() || !g.Header.Config.Has(g.ID) || !g.QuorumInReach() {
@@ -135,7 +142,8 @@ func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 		return
 	}
 	g.planAt = mv.Now() + planEvery
-	situation := mv.situation(g)
+	situation, mayWait := mv.situation(g), mv.MayWait(g.Group, &g.Header.Config, mv.Self)
+	situation.Patient, g.itsTurn = mayWait && !g.itsTurn, false
 	plan, ok := mv.Planner.Decide(situation, mv.Now())
 	if !ok {
 		plan, ok = mv.Planner.Escort(situation, mv.Now())
@@ -148,7 +156,8 @@ func (mv *Mover) placeFor(g *Group, turnedUp bool) {
 		return
 	}
 	// A move ahead of a traveller can share the calls' frames and syncs. But it then takes a second, in which calls have no short cut.
-	urgent := plan.Reason == placement.ReasonRepair || plan.Reason == placement.ReasonShed || g.tally.Hot() || turnedUp ||
+	// So can a repair, for as long as lazy ones keep up.
+	urgent := plan.Reason == placement.ReasonRepair && (!mayWait || mv.Table.Changes() > parts.MaxChanges/4) || plan.Reason == placement.ReasonShed || g.tally.Hot() || turnedUp ||
 		g.tally.Called() && mv.Health.RoundTrip(plan.Voters[0]) > leap
 	wereDown := mv.countDown(plan.Voters)
 	g.Reconfigure(plan.Voters, plan.Reason, urgent, func(ok bool) {

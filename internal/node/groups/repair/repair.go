@@ -48,7 +48,7 @@ func (rp *Repairer) CheckDomains() {
 }
 
 func (rp *Repairer) hurryRepair() {
-	rp.passAt, rp.pause = min(rp.passAt, rp.Now()+repairPause), repairPause
+	rp.passAt, rp.pause, rp.backlog.recountAt = min(rp.passAt, rp.Now()+repairPause), repairPause, 0
 }
 
 func (rp *Repairer) repairing() bool { return (rp.due || rp.passing) && !rp.stalled }
@@ -114,13 +114,15 @@ func (rp *Repairer) recheckStranded() {
 
 func (rp *Repairer) tickRepair() {
 	rp.recheckStranded()
-	if !rp.due || rp.passing || rp.Now() < rp.passAt {
+	if !rp.due || rp.passing || rp.Now() < rp.passAt || rp.Now() < rp.backlog.recountAt && rp.HasCallers() {
 		return
 	}
 	rp.due, rp.passing, rp.departed = false, true, nil
 	rp.Table.ForgetFellows()
 	suspect := rp.mayNeedRepair()
-	var found, mine int64
+	var found, mine, waiting int64
+	var backlog []state.Group
+	rp.backlog.recountAt = -1
 	var remnants strandedGroups
 	isRemnant := map[state.Group]bool{}
 	rp.sweeper.Begin(&sweep.Pass{
@@ -131,17 +133,25 @@ func (rp *Repairer) tickRepair() {
 			}
 			if found++; rp.seemsStranded(name, voter) {
 				return true
-			} else if rp.responsible(voter) {
+			}
+			responsible := rp.responsible(voter)
+			if responsible {
 				mine++
 				rp.mine = max(rp.mine, mine)
-				return true
 			}
 			// When nothing improves, this voter's idea of the owner may be what is wrong.
-			return rp.stalled
+			wanted := responsible || rp.stalled
+			if !rp.MayWait(name, &voter.Header.Config, voter.Promised.Owner) {
+				return wanted
+			}
+			if waiting++; wanted {
+				backlog = append(backlog, name)
+			}
+			return false
 		},
 		Start: func(g *core.Replica, done func()) {
 			name, counted := g.Group, !rp.seemsStranded(g.Group, &g.Voter) && rp.responsible(&g.Voter)
-			rp.repair(g, func(stranded bool) {
+			rp.repair(g, false, func(stranded bool) {
 				if stranded {
 					found, isRemnant[name] = found-1, true
 					if remnants.add(name); counted {
@@ -157,6 +167,7 @@ func (rp *Repairer) tickRepair() {
 				rp.pause = min(2*rp.pause, maxRepairPause)
 			}
 			rp.due, rp.passAt = rp.due || found > 0, rp.Now()+rp.pause
+			rp.backlog.refill(backlog, waiting, rp.Now())
 		},
 	})
 }
@@ -167,13 +178,13 @@ func (rp *Repairer) seemsStranded(name state.Group, voter *core.Voter) bool {
 }
 
 // repair wakes a group. Other nodes are asked whether it is stranded, since this voter may be out of date either way.
-func (rp *Repairer) repair(g *core.Replica, done func(stranded bool)) {
+func (rp *Repairer) repair(g *core.Replica, lazy bool, done func(stranded bool)) {
 	name := g.Group
 	touch := func(then func(*route.Answer)) {
 		if rp.stalled {
 			rp.audit(g, nil)
 		}
-		rp.Router.Send(&route.Call{Group: name, Op: route.Touch}, route.Options{}, then)
+		rp.Router.Send(&route.Call{Group: name, Op: route.Touch, Lazy: lazy}, route.Options{}, then)
 	}
 	if !rp.seemsStranded(name, &g.Voter) {
 		touch(func(a *route.Answer) {

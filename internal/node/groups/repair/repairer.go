@@ -28,14 +28,16 @@ type Repairer struct {
 
 	search
 	spreader
-	entries   entrySearch
-	replicaGC replicaGC
-	sharer    sharer
-	awaited   awaitedSearch
-	departed  []state.VoterID // disks that have left since the last search began
-	auditing  bool
-	lost      []member.ID // nodes that have been down for long
-	inspectAt time.Duration
+	backlog    backlog
+	entries    entrySearch
+	replicaGC  replicaGC
+	sharer     sharer
+	awaited    awaitedSearch
+	departed   []state.VoterID // disks that have left since the last search began
+	auditing   bool
+	lost       []member.ID // nodes that have been down for long
+	recounting bool
+	inspectAt  time.Duration
 }
 
 // Audit asks the directory whether a voter is still wanted, and deletes it or has the owner see to it. Done may be nil.
@@ -58,6 +60,12 @@ func New(node *parts.Node, sweeper *sweep.Sweeper, mover *moves.Mover, auditVote
 func (rp *Repairer) Tick() {
 	if now := rp.Now(); now >= rp.inspectAt {
 		rp.inspectAt = now + time.Second
+		// An outage of this node's own starts their seconds afresh, and a pass may have found nothing meanwhile.
+		recounting := slices.ContainsFunc(rp.lost, func(node member.ID) bool { return !rp.Health.Lost(node) })
+		if rp.recounting && !recounting {
+			rp.CheckDomains()
+		}
+		rp.recounting = recounting
 		for _, name := range rp.Health.Down() {
 			if node := member.IDOf(name); rp.Health.Lost(node) && rp.Guard.SharesWith(node) && !slices.Contains(rp.lost, node) {
 				rp.lost = append(rp.lost, node)
@@ -67,6 +75,7 @@ func (rp *Repairer) Tick() {
 	}
 	rp.tickDepartures()
 	rp.tickRepair()
+	rp.tickBacklog()
 	rp.tickEntries()
 	rp.tickAwaited()
 	rp.tickReplicaGC()

@@ -96,9 +96,13 @@ func (s *Sweeper) scanSlice(w *Pass) {
 		return
 	}
 	w.searching = true
-	s.Table.Search(w.cursor, foundPerSlice, w.Sieve(), func(found []state.Group, next state.Group) {
-		for _, name := range found {
-			s.Table.Peek(name, func(voter *core.Voter) { offer(name, voter) })
+	s.Table.Search(w.cursor, foundPerSlice, w.Sieve(), func(found []core.Found, next state.Group) {
+		for _, f := range found {
+			if f.Voter != nil {
+				offer(f.Name, f.Voter)
+			} else {
+				s.Table.Peek(f.Name, func(voter *core.Voter) { offer(f.Name, voter) })
+			}
 		}
 		w.searching = false
 		advance(next)
