@@ -227,6 +227,7 @@ func planCommand() *cobra.Command {
 	flags.IntVar(&fleet.Cores, "cores", 4, "the `number` of cores in each machine")
 	flags.IntVar(&fleet.Machines, "machines", 0, "the `number` of machines for edges (default: the fewest that will do)")
 	flags.Float64Var(&fleet.Overhead, "overhead", 1, "multiply the costs by this `factor`, for what the machines' network and host take besides")
+	flags.BoolVar(&fleet.Together, "neighbours-together", false, togetherHelp)
 	costsPath := flags.String("costs", "", "take the cost of a call from this JSON `report`")
 	loadsPath := flags.String("loads", "", "save the `file` for 'tagalong up --loads'")
 	_ = cmd.MarkFlagRequired("costs") // fails only for an unknown flag

@@ -19,10 +19,13 @@ func init() { register(upCommand, attachCommand) }
 
 const placementHelp = "the placement `policy`: follow, or a baseline: static, regional or greedy"
 
+const togetherHelp = "with --loads: give each machine a patch of neighbours, which saves packets, but has them stall together"
+
 // cityFlags say which cluster to run, and where.
 type cityFlags struct {
 	dir, city, secrets, loads string
 	machines                  []string
+	together                  bool
 }
 
 func addCityFlags(cmd *cobra.Command) *cityFlags {
@@ -37,7 +40,8 @@ func addMachineFlags(cmd *cobra.Command) *cityFlags {
 	f, flags := addCityFlags(cmd), cmd.Flags()
 	flags.StringSliceVar(&f.machines, "machines", nil, fmt.Sprintf("spread the city over these `HOST[:PORT][=KIND],...`; each uses PORT (%d) and two more ports per node", local.DefaultPort))
 	flags.StringVar(&f.secrets, "secrets", "", "with --machines: the `file` that 'tagalong secrets' made")
-	flags.StringVar(&f.loads, "loads", "", "with --machines: give each an equally busy patch of edges, by this `file` of 'tagalong replay loads'")
+	flags.StringVar(&f.loads, "loads", "", "with --machines: give each equally busy edges, and no neighbours, by this `file` of 'tagalong replay loads'")
+	flags.BoolVar(&f.together, "neighbours-together", false, togetherHelp)
 	cmd.MarkFlagsRequiredTogether("machines", "secrets")
 	return f
 }
@@ -52,7 +56,7 @@ func (f *cityFlags) options() (opts local.Options, err error) {
 	if len(f.machines) == 0 {
 		return opts, nil
 	}
-	opts.Share = &local.Share{}
+	opts.Share = &local.Share{Packing: local.Packing{Together: f.together}}
 	for _, text := range f.machines {
 		machine, err := local.ParseMachine(text)
 		if err != nil {
@@ -65,7 +69,7 @@ func (f *cityFlags) options() (opts local.Options, err error) {
 		if err != nil {
 			return opts, err
 		}
-		if err := strictjson.Decode(text, &opts.Share.Loads); err != nil {
+		if err := strictjson.Decode(text, &opts.Share.Packing.Loads); err != nil {
 			return opts, fmt.Errorf("%s is not a file of `tagalong replay loads`: %w", f.loads, err)
 		}
 	}

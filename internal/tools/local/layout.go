@@ -51,8 +51,8 @@ type slot struct {
 }
 
 // layOut gives each node a machine and ports. Every machine works out the same answer.
-func layOut(c *city.City, machines []Machine, loads Loads) ([]slot, error) {
-	assigned, err := assign(c, machines, loads)
+func layOut(c *city.City, machines []Machine, packing Packing) ([]slot, error) {
+	assigned, err := assign(c, machines, packing)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func portsFor(nodes int) int { return 1 + 2*nodes }
 // assign gives each metro its own run of machines if there are enough, and deals whole domains to the
 // least loaded of them, regionals first. Losing a machine is then like losing some domains of one metro.
 // Loads, if there are any, decide where the edges go.
-func assign(c *city.City, machines []Machine, loads Loads) ([]int, error) {
+func assign(c *city.City, machines []Machine, packing Packing) ([]int, error) {
 	var metros []string
 	for _, n := range c.Nodes {
 		if !slices.Contains(metros, n.Metro) {
@@ -88,11 +88,11 @@ func assign(c *city.City, machines []Machine, loads Loads) ([]int, error) {
 				open = append(open, m)
 			}
 		}
-		if kind == member.Edge && loads != nil {
-			patches, err := loads.balance(c, open)
+		if kind == member.Edge && packing.Loads != nil {
+			homes, err := packing.balance(c, open)
 			for i, n := range c.Nodes {
 				if n.Kind == kind {
-					assigned[i] = patches[n.Name]
+					assigned[i] = homes[n.Name]
 				}
 			}
 			return assigned, err

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ func TestLayoutKeepsDomainsAndMetrosTogether(t *testing.T) {
 		machines = append(machines, Machine{Host: strings.Repeat("h", i+1), Port: DefaultPort})
 	}
 	addresses, domains, metros, regionals, nodes := map[string]bool{}, map[string]int{}, map[int]string{}, map[int]int{}, map[int]int{}
-	slots, err := layOut(c, machines, nil)
+	slots, err := layOut(c, machines, Packing{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,11 +52,11 @@ func TestAMachineMayRunOneKindOnly(t *testing.T) {
 		t.Fatal(err)
 	}
 	machines := []Machine{{Only: member.Edge}, {Only: member.Regional}, {Only: member.Edge}}
-	slots, err := layOut(c, machines, nil)
+	slots, err := layOut(c, machines, Packing{})
 	if err != nil || slices.ContainsFunc(slots, func(s slot) bool { return machines[s.machine].Only != s.Kind }) {
 		t.Errorf("got %v, %v", slots, err)
 	}
-	if _, err := layOut(c, machines[:1], nil); err == nil {
+	if _, err := layOut(c, machines[:1], Packing{}); err == nil {
 		t.Error("the regionals were given no machine")
 	}
 }
@@ -130,7 +131,7 @@ func TestLoadsAreSharedEvenlyAmongPatchesOfOneMetro(t *testing.T) {
 			loads[e.Name] = 4
 		}
 	}
-	slots, err := layOut(c, machines, loads)
+	slots, err := layOut(c, machines, Packing{loads, true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -149,7 +150,41 @@ func TestLoadsAreSharedEvenlyAmongPatchesOfOneMetro(t *testing.T) {
 		}
 	}
 	delete(loads, edges[0].Name)
-	if _, err := layOut(c, machines, loads); err == nil {
+	if _, err := layOut(c, machines, Packing{loads, true}); err == nil {
 		t.Error("loads of another city were taken")
+	}
+}
+
+func TestNeighboursAreKeptApartOnEquallyBusyMachines(t *testing.T) {
+	c, err := city.Load("far-400-dense")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const count = 66
+	loads, edges := Loads{}, c.OfKind(member.Edge)
+	for i, e := range edges {
+		loads[e.Name] = 0.3 + 12/float64(i*7%len(edges)+1)
+	}
+	slots, err := layOut(c, append(slices.Repeat([]Machine{{Only: member.Edge}}, count), Machine{Only: member.Regional}), Packing{Loads: loads})
+	if err != nil {
+		t.Fatal(err)
+	}
+	slots = slices.DeleteFunc(slots, func(s slot) bool { return s.Kind != member.Edge })
+	held := make([][]member.Profile, count)
+	for _, s := range slots {
+		held[s.machine] = append(held[s.machine], s.Profile)
+		km := func(to slot) float64 { return member.Kilometres(s.Lat, s.Lon, to.Lat, to.Lon) }
+		left := map[bool]int{true: 1, false: 2} // a standby, and voters
+		for _, other := range slices.SortedFunc(slices.Values(slots), func(a, b slot) int { return cmp.Compare(km(a), km(b)) })[1:] {
+			same := other.Domain == s.Domain
+			if left[same]--; left[same] >= 0 && other.machine == s.machine {
+				t.Errorf("%s shares a machine with %s", s.Name, other.Name)
+			}
+		}
+	}
+	for m, own := range held {
+		if share := loads.sum(own) * count / loads.sum(edges); len(own) == 0 || share > 1.15 && len(own) > 1 {
+			t.Errorf("machine %d has %d edges, and %.2f times the mean load", m, len(own), share)
+		}
 	}
 }

@@ -42,10 +42,10 @@ type Options struct {
 	TLS        bool         // the nodes serve HTTPS; only on loopback
 }
 
-// Share says which part of a city that spans machines is this one's. All machines need the same City, Machines, Loads and Secrets.
+// Share says which part of a city that spans machines is this one's. All machines need the same City, Machines, Packing and Secrets.
 type Share struct {
 	Machines []Machine
-	Loads    Loads // if set, edges are dealt to machines by these
+	Packing  Packing
 	Index    int
 	Listen   string // the host to listen on; empty means the machine's own
 	Secrets  server.Secrets
@@ -139,7 +139,7 @@ func (s *Supervisor) claim(ctx context.Context) (err error) {
 	}
 	s.listen = share.Machines[share.Index]
 	s.listen.Host = cmp.Or(share.Listen, s.listen.Host)
-	if s.slots, err = layOut(c, share.Machines, share.Loads); err != nil {
+	if s.slots, err = layOut(c, share.Machines, share.Packing); err != nil {
 		return err
 	}
 	for i, slot := range s.slots {
@@ -180,7 +180,7 @@ func describe(c *city.City, slots []slot, machines []Machine, token, placement s
 
 // Attach writes a folder through which this machine can use a cluster that runs on others.
 func Attach(dir string, c *city.City, share Share) error {
-	slots, err := layOut(c, share.Machines, share.Loads)
+	slots, err := layOut(c, share.Machines, share.Packing)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ type Fleet struct {
 	Cores    int     // of each
 	Machines int     // for edges; zero is the fewest that will do
 	Overhead float64 // multiplies the measured costs, for what a machine's network and host take besides
+	Together bool    // see local.Packing
 }
 
 // Plan says which machines a run needs. Each regional has its own.
@@ -64,7 +65,7 @@ func NewPlan(c *city.City, cfg Config, costs report.Costs, fleet Fleet) (*Plan, 
 	}
 	fewest := min(max(len(metros), int(edges/mostBusy)), len(loads))
 	for p.EdgeMachines = cmp.Or(fleet.Machines, fewest); ; p.EdgeMachines++ {
-		shares, err := loads.Shares(c, p.EdgeMachines)
+		shares, err := local.Packing{Loads: loads, Together: fleet.Together}.Shares(c, p.EdgeMachines)
 		if err != nil {
 			return nil, err
 		}
