@@ -150,14 +150,16 @@ type meter struct {
 	what        string
 	began       time.Time
 	done, shown atomic.Int64
+	all         *atomic.Int64 // of the run
 }
 
 func (r *run) newMeter(what string) *meter {
 	r.Progress(what)
-	return &meter{show: r.Progress, what: what, began: time.Now()}
+	return &meter{show: r.Progress, what: what, began: time.Now(), all: &r.untimed}
 }
 
 func (m *meter) tick() {
+	m.all.Add(1)
 	done, seconds := m.done.Add(1), time.Since(m.began).Seconds()
 	if shown := m.shown.Load(); int64(seconds) > shown && m.shown.CompareAndSwap(shown, int64(seconds)) {
 		m.show(fmt.Sprintf("%s: %d done, %.0f a second", m.what, done, float64(done)/seconds))

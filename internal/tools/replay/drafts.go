@@ -21,9 +21,10 @@ const (
 )
 
 // saveDrafts keeps a part's report and history on disk as the run goes, so that its death loses only the last seconds.
-func (r *run) saveDrafts() error {
+func (r *run) saveDrafts(notePlay func()) error {
 	var drafter report.Drafter
 	for at := time.Duration(0); r.Draft != "" && at < r.Duration && r.waitUntil(at); at += draftEvery {
+		notePlay()
 		if err := r.saveDraft(&drafter); err != nil {
 			return fmt.Errorf("save the record so far: %w", err)
 		}

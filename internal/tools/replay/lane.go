@@ -73,7 +73,7 @@ func (r *run) send(at time.Duration, s *step) {
 	p.calling.Store(res)
 	end := func(reply client.Reply, err error) {
 		res.latency, res.lag = p.now(l.air.Load())-at, time.Duration(res.late.Load())
-		res.reply, res.err = reply, refusal(err)
+		res.reply, res.err, res.held = reply, refusal(err), time.Duration(p.held.Load())
 		r.ledger.results <- res
 		app.calls.Add(-1)
 		p.busy.Add(-1)

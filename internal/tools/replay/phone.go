@@ -26,6 +26,7 @@ type phone struct {
 	inbox   []*message             // what came while it had none; under its air's lock
 	last    []lastSent             // by way; under its air's lock
 	called  atomic.Int64           // when it last made one
+	held    atomic.Int64           // how long after its call began the last answered attempt was sent
 	acting  atomic.Int64           // one more than the time as of which it is acting, or zero
 	calling atomic.Pointer[result] // the call that it is starting
 }
@@ -99,10 +100,13 @@ func (p *phone) newClient(pool *client.Pool, d *dialer) *client.Client {
 	// Parts count their sessions apart, as a history's must be unique.
 	session := r.sessions.Add(1)*uint64(r.Part.Of) + uint64(r.Part.Index)
 	return pool.NewClient(client.Options{
-		Entries:   r.net.entries[p.cell.Load()],
-		Carry:     func(entry string, toEntry bool, arrive func()) { p.carry(d, way{r.net.index[entry], toEntry}, arrive) },
-		Reached:   p.reached,
-		OnAttempt: func(a client.Attempt) { r.recorder.attempt(session, a) },
+		Entries: r.net.entries[p.cell.Load()],
+		Carry:   func(entry string, toEntry bool, arrive func()) { p.carry(d, way{r.net.index[entry], toEntry}, arrive) },
+		Reached: p.reached,
+		OnAttempt: func(a client.Attempt) {
+			p.held.Store(int64(a.Sent.Sub(a.Began)))
+			r.recorder.attempt(session, a)
+		},
 	})
 }
 

@@ -68,6 +68,7 @@ type run struct {
 	quitting      sync.WaitGroup // apps
 	sessions      atomic.Uint64
 	seededAt      atomic.Int64 // when a call of the setup last succeeded, in Unix milliseconds
+	untimed       atomic.Int64 // calls made
 	hasCredential bool
 	wrongOnce     sync.Once // one wrong answer of a studio's function fails the run
 
@@ -276,6 +277,7 @@ func (r *run) random(stream uint64) *rand.Rand {
 func (r *run) leads() bool { return r.Part.Index == 0 }
 
 func (r *run) perform() error {
+	noteStage := r.beginStage(report.Preparing)
 	if r.Functions != "" {
 		if err := r.deployStudio(); err != nil {
 			return err
@@ -289,11 +291,15 @@ func (r *run) perform() error {
 			return err
 		}
 	}
-	for _, stage := range r.work.setup() {
+	setup := r.work.setup()
+	noteStage()
+	noteStage = r.beginStage(report.Seeding)
+	for _, stage := range setup {
 		if err := r.seed(stage); err != nil {
 			return err
 		}
 	}
+	noteStage()
 	if r.game != nil && (r.game.world.Movement == game.Daily || r.game.raids != nil) {
 		r.night()
 	}
@@ -308,7 +314,9 @@ func (r *run) perform() error {
 	finish := r.followStrength(following)
 	err := r.playTimed()
 	if unquiet(); err == nil {
+		noteStage = r.beginStage(report.Reading)
 		err = r.readFinally()
+		noteStage()
 	}
 	if err != nil {
 		stop()
@@ -350,9 +358,11 @@ func (r *run) playTimed() error {
 		launch(func() (err error) { faults, err = r.injectFaults(); return err })
 	}
 	cpu, dials, counted := processCPU(), r.dials.Load(), r.ledger.keep()
+	go r.followSyncs(playing)
+	notePlay := r.beginStage(report.Playing)
 	launch(r.forceMoves)
 	launch(r.giveUpIfBad)
-	launch(r.saveDrafts)
+	launch(func() error { return r.saveDrafts(notePlay) })
 	r.work.play()
 	if r.playUntil(r.Duration) {
 		r.Progress("waiting for the last answers")
@@ -362,6 +372,7 @@ func (r *run) playTimed() error {
 	r.eachLane((*lane).finish)
 	r.quitting.Wait()
 	counted()
+	notePlay()
 	tasks.Wait()
 	if r.leads() && outer.Err() == nil {
 		r.ctx = outer

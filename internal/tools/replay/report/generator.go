@@ -18,6 +18,12 @@ type Generator struct {
 	Busy    float64 `json:"machine_busy"` // shares of all its cores' time
 	Stolen  float64 `json:"machine_stolen"`
 	Packets uint64  `json:"machine_packets,omitempty"` // sent to other machines
+
+	BusiestCell int64   `json:"calls_in_busiest_cell"`
+	CellOut     int64   `json:"calls_in_cells_out"`
+	Sync        Millis  `json:"sync_ms"` // of its edges, lately
+	LongestWait string  `json:"late_calls_longest_wait,omitempty"`
+	Stages      []Stint `json:"stages,omitempty"`
 }
 
 func packetsPerCall(all []Generator) float64 {

@@ -127,6 +127,8 @@ type Report struct {
 	Sweep               *Sweep        `json:"sweep,omitempty"`
 	Minutes             []Minute      `json:"minutes,omitempty"`
 	Loads               []Load        `json:"by_cell_load,omitempty"`
+	Breakdowns          []Breakdown   `json:"where_the_time_goes,omitempty"`
+	Stages              []Course      `json:"stages,omitempty"`
 	Seconds             []Row         `json:"seconds"`
 	Strength            []Strength    `json:"strength,omitempty"`
 
@@ -162,6 +164,7 @@ func New(t *Tally, verdict *check.Report) *Report {
 		r.Timings[TimeToAnswer] = answers.Spread(answers.Count)
 	}
 	r.Worst, r.Minutes, r.Loads = worst(t.Seconds), t.minutes(), t.loads()
+	r.Breakdowns, r.Stages = t.breakdowns(), courses(t.Generators)
 	if t.Cluster != nil && t.Strength != nil {
 		t.Cluster.FullStrength = t.fullStrength()
 	}

@@ -71,6 +71,7 @@ type Outcome struct {
 	Cause     Cause  // empty if on time
 	Method    string // FUNCTION.METHOD
 	Rows      []string
+	Passage   Passage // of an answered call
 }
 
 // Counts sum up some calls.
@@ -123,6 +124,7 @@ type Tally struct {
 	Run      Run                   `json:"run"`
 	Rows     map[string]*Counts    `json:"rows"`
 	Methods  map[string]*Counts    `json:"methods"`
+	Profiles map[string]*Profile   `json:"profiles"`
 	Cells    map[string]*Cell      `json:"cells"`
 	Seconds  []*Counts             `json:"seconds"`
 	Refusals map[string]int64      `json:"refusals"`
@@ -154,7 +156,7 @@ type Tally struct {
 func NewTally(run Run) *Tally {
 	return &Tally{
 		Run: run, Rows: map[string]*Counts{All: NewCounts()}, Methods: map[string]*Counts{}, Cells: map[string]*Cell{}, Refusals: map[string]int64{},
-		Timings: map[string]*Histogram{}, Events: map[string]int64{}, Totals: map[string]*Total{}, FirstAnswers: map[time.Duration]time.Duration{},
+		Profiles: map[string]*Profile{}, Timings: map[string]*Histogram{}, Events: map[string]int64{}, Totals: map[string]*Total{}, FirstAnswers: map[time.Duration]time.Duration{},
 	}
 }
 
@@ -171,6 +173,8 @@ func (t *Tally) Add(o *Outcome) {
 	}
 	if o.Refusal != "" {
 		t.Refusals[o.Refusal]++
+	} else if o.Passage.Kind != "" {
+		entry(t.Profiles, o.Passage.Kind, newProfile).add(o)
 	}
 }
 
@@ -229,6 +233,9 @@ func (t *Tally) merge(other *Tally) {
 	}
 	for name, counts := range other.Methods {
 		entry(t.Methods, name, NewCounts).Merge(counts)
+	}
+	for kind, profile := range other.Profiles {
+		entry(t.Profiles, kind, newProfile).merge(profile)
 	}
 	for name, cell := range other.Cells {
 		t.cell(name).add(*cell)
