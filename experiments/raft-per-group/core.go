@@ -45,7 +45,6 @@ func (*node) Now() time.Duration                             { return time.Hour 
 func (*node) Wall() time.Time                                { return time.UnixMilli(1 << 40) }
 func (*node) Learn(string, string)                           {}
 func (*node) Stored(*core.Replica)                           {}
-func (*node) KnowsDisks([]state.VoterID) bool                { return true }
 func (*node) MayBearUnlisted(state.Group) bool               { return true }
 func (*node) MintedBeforeThisRun(state.Group) bool           { return false }
 func (*node) Dropped(*core.Replica, state.Config)            {}

@@ -137,6 +137,8 @@ func (a adminLanes) OwnsResidentRoot() bool {
 
 func (a adminLanes) HasLeftRoot() bool { return a.table(directory.Root).HasLeftRoot() }
 
+func (a adminLanes) LeftRootAt() uint64 { return a.table(directory.Root).LeftRootAt() }
+
 func (a adminLanes) Peek(group state.Group, visit func(*core.Voter)) {
 	a.table(group).Peek(group, visit)
 }

@@ -37,12 +37,13 @@ type pathFaults interface {
 // Status implements service.Node.
 func (n *Node) Status() service.Status {
 	m, census := n.mesh, n.census()
-	awaiting := append(m.Guard.Awaited(), m.Guard.Summoned()...)
+	awaiting, unexcused := append(m.Guard.Awaited(), m.Guard.Summoned()...), append(m.Guard.Unexcused(), n.RootAwaits()...)
 	slices.Sort(awaiting)
+	slices.Sort(unexcused)
 	s := service.Status{
 		Name: n.config.Self.Name, Ready: n.catalog.Ready() && m.Links.Started() && m.Guard.Introduced() && !m.Guard.Leaving && !n.condemned && n.catalog.Barred() == "" && (n.plans || len(n.changedMembers) == 0),
 		Isolated: m.Health.Isolated(), Down: slices.DeleteFunc(m.Health.Down(), n.removed), Awaiting: slices.DeleteFunc(slices.Compact(awaiting), n.removed),
-		DrainAwaits: n.DrainAwaits(), Unexcused: m.Guard.Unexcused(), WentBackWith: m.Guard.WentBackWith(), Voters: census.Voters, Owned: census.Owned,
+		DrainAwaits: n.DrainAwaits(), Unexcused: slices.Compact(unexcused), WentBackWith: m.Guard.WentBackWith(), Voters: census.Voters, Owned: census.Owned,
 		Release: n.config.Self.Versions, Version: n.catalog.Version(), Barred: n.catalog.Barred(), Held: n.catalog.Held(), Catalog: n.CatalogVersion(), TimeDoubt: n.lastingDoubt(),
 		DiskHung: m.Health.DiskStall() > 0, Unloadable: n.catalog.LoadFailures(), ClockAheadMs: m.Time.ClockAhead().Milliseconds(), LagMs: n.Lag().Milliseconds(),
 		SyncMicros: max(m.SyncTime, m.SlowSync(), m.Health.DiskStall()).Microseconds(),

@@ -43,6 +43,8 @@ type Service struct {
 	vacancy vacancy
 	gate    gate
 	homes   homes
+
+	rootAwaits []string // see RootAwaits
 }
 
 // New starts to answer other nodes' queries. It doesn't use the Lanes yet.

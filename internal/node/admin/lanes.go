@@ -75,6 +75,7 @@ type Replicas interface {
 
 	// These are core.Table's.
 	HasLeftRoot() bool
+	LeftRootAt() (config uint64)
 	Peek(group state.Group, visit func(*core.Voter))
 	Holding(state.Group) *core.Holding
 	HoldBlank(group state.Group, last state.Header)

@@ -24,8 +24,9 @@ type rootConfig struct {
 func (s *Service) AskRootConfigs(done func(number uint64)) {
 	regionals := slices.DeleteFunc(s.roll(), func(m member.Member) bool { return m.Kind != member.Regional })
 	first, catalog := uint64(1), s.mesh.Links.CatalogVersion
+	var silent []string
 	each := all(len(regionals)+1, func(err *call.Error) {
-		if err != nil {
+		if s.rootAwaits = silent; err != nil {
 			first = 0
 		}
 		done(first)
@@ -33,7 +34,9 @@ func (s *Service) AskRootConfigs(done func(number uint64)) {
 	for _, m := range regionals {
 		s.Query(m.Name, marked(rootConfigMark, 0), func(answer []byte, err *call.Error) {
 			var said rootConfig
-			if err == nil && (!unmark(rootConfigMark, answer, &said) || said.Catalog > catalog && !mutant.On("an old disk asks only the regionals that it knows")) {
+			if err != nil {
+				silent, err = append(silent, m.Name), mutant.Zero("an old disk does without a regional that is out", err)
+			} else if !unmark(rootConfigMark, answer, &said) || said.Catalog > catalog && !mutant.On("an old disk asks only the regionals that it knows") {
 				err = call.Errorf(call.Conflict, "%s can't say", m.Name)
 			}
 			first = max(first, said.First)
@@ -43,15 +46,23 @@ func (s *Service) AskRootConfigs(done func(number uint64)) {
 	each(nil)
 }
 
+// RootAwaits names the regionals that didn't answer the last such question, while this node's survey lasts.
+func (s *Service) RootAwaits() []string {
+	if !s.mesh.Guard.SurveyDue() {
+		return nil
+	}
+	return s.rootAwaits
+}
+
 // answerRootConfig leaves the config before this node's last plain one standing: that one has committed, and the next may never.
 func (s *Service) answerRootConfig() rootConfig {
-	said := rootConfig{Catalog: s.mesh.Links.CatalogVersion}
+	said := rootConfig{First: mutant.Zero("a regional forgets that the root has left it", s.lanes.LeftRootAt()), Catalog: s.mesh.Links.CatalogVersion}
 	s.lanes.Peek(directory.Root, func(root *core.Voter) {
 		plain := root.Header.Config.Number
 		if root.Header.Config.Joint() {
 			plain = mutant.Zero("a joint config of the root ends no earlier one", plain-1)
 		}
-		said.First = max(plain, 1) - 1
+		said.First = max(said.First, max(plain, 1)-1)
 	})
 	return said
 }

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -32,6 +31,3 @@ func (r *Replica) rehash(hash uint32) {
 	r.table.Store.Records += hash - r.hash
 	r.hash = hash
 }
-
-// HasLeftRoot reports whether this disk has had a voter of the root, and given it up.
-func (t *Table) HasLeftRoot() bool { return t.buried(directory.Root, 0) }

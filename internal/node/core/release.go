@@ -1,11 +1,9 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
@@ -51,12 +49,6 @@ func (t *Table) tickReleases() {
 		return
 	}
 	t.releaseAt = now + releaseEvery
-	if listed := t.leftRoot; listed != nil {
-		t.leftRoot = nil
-		if r := t.Get(directory.Root); r != nil {
-			r.Obey(*listed)
-		}
-	}
 	for from := uint64(0); ; {
 		var node uint64
 		var owed []*release
@@ -82,11 +74,6 @@ func (t *Table) tickReleases() {
 }
 
 func (t *Table) onRelease(from frames.Sender, m *release) {
-	if !t.mayLeave(m.Group, &m.Config) {
-		later := m.Config
-		t.leftRoot = &later
-		return // so it is told again, even after a restart
-	}
 	generation := m.Config.Generation()
 	if r := t.Get(m.Group); r != nil && r.isHeirOf(&m.Config) {
 		r.inherit(m.Config)
@@ -105,25 +92,14 @@ func (t *Table) onReleased(from frames.Sender, m *released) {
 }
 
 // Obey deletes the voter if the directory's config shows that it is needless, and reports whether it did.
-func (r *Replica) Obey(listed state.Config) bool {
-	if r.isHeirOf(&listed) {
-		r.inherit(listed)
+func (r *Replica) Obey(directory state.Config) bool {
+	if r.isHeirOf(&directory) {
+		r.inherit(directory)
 		return false
 	}
-	if listed.Has(r.ID) || state.Rank(listed.Number) <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
+	if directory.Has(r.ID) || state.Rank(directory.Number) <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
 		return false
 	}
-	if !r.table.mayLeave(r.Group, &listed) {
-		later := listed
-		r.table.leftRoot = &later
-		return false
-	}
-	r.drop(listed)
+	r.drop(directory)
 	return true
-}
-
-// mayLeave holds a voter of the root until its node's catalog names those that follow it. The root has no directory,
-// so that catalog is then all that can lead an old disk to them.
-func (t *Table) mayLeave(group state.Group, next *state.Config) bool {
-	return group != directory.Root || t.Listener.KnowsDisks(slices.Concat(next.Voters, next.Next)) || mutant.On("a voter leaves the root for regionals that it doesn't know")
 }

@@ -272,7 +272,9 @@ func (r *Replica) drop(config state.Config) {
 	t.Store.Voters--
 	t.Disk.Delete(keyspace.Voter.Key(string(r.Group)))
 	r.rehash(0)
-	if _, first := r.ID.Begins(); first || r.Group == directory.Root {
+	if _, first := r.ID.Begins(); r.Group == directory.Root {
+		t.buryRoot(config.Number)
+	} else if first {
 		t.bury(r.Group, r.generation())
 	}
 	t.forget(r)

@@ -16,7 +16,6 @@ type deaf struct{ Listener }
 func (deaf) RoleChanged(*Replica)                 {}
 func (deaf) Reconfigured(*Replica)                {}
 func (deaf) Stored(*Replica)                      {}
-func (deaf) KnowsDisks([]state.VoterID) bool      { return true }
 func (deaf) MayBearUnlisted(state.Group) bool     { return true }
 func (deaf) MustList(state.Group) bool            { return false }
 func (deaf) MintedBeforeThisRun(state.Group) bool { return false }

@@ -51,8 +51,6 @@ type Listener interface {
 	MustList(group state.Group) bool
 	// MayBearUnlisted is true of a minted name only until this node could have said that it is unused.
 	MayBearUnlisted(group state.Group) bool
-	// KnowsDisks reports whether this node's catalog is as late as the joining of each voter's disk.
-	KnowsDisks(voters []state.VoterID) bool
 	// EverFed reports whether any version of the group's function has a feed.
 	EverFed(group state.Group) bool
 	// Vet asks the directory whether the voter's group has moved on.
@@ -110,7 +108,6 @@ type Table struct {
 	ownWrites          ownWrites
 	shortcutWrites     notes[inFlight, *inFlight]
 	releaseAt          time.Duration
-	leftRoot           *state.Config // a config of the root that awaits the catalog: see mayLeave
 	lastAsk            uint64
 	nextWake, lastWake int64
 	lookahead          []byte // the key in the wake index to go on from

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/minted"
 	"tagalong/internal/node/state"
@@ -16,12 +17,34 @@ func (t *Table) bury(group state.Group, generation state.Generation) {
 	if t.buried(group, generation) {
 		return
 	}
-	key, value := keyspace.Tombstone.Key(string(group)), []byte(nil)
+	var value []byte
 	if generation > 0 {
 		value = binary.AppendUvarint(nil, uint64(generation))
-		if old, found := t.Disk.Get(key); found {
-			t.Store.Records -= state.Hash(key, old)
-		}
+	}
+	t.setTombstone(group, value)
+}
+
+// buryRoot keeps the config that has released this disk's voter. The root has no directory, so this is what tells an old disk that it has moved on.
+// The number follows the generation, which is all that earlier releases read.
+func (t *Table) buryRoot(config uint64) {
+	t.setTombstone(directory.Root, binary.AppendUvarint([]byte{0}, max(config, t.LeftRootAt())))
+}
+
+// LeftRootAt gives the last config of the root that has released a voter on this disk, if any. That config has committed.
+func (t *Table) LeftRootAt() (config uint64) {
+	if value, _ := t.Disk.Get(keyspace.Tombstone.Key(string(directory.Root))); len(value) > 1 {
+		config, _ = binary.Uvarint(value[1:])
+	}
+	return config
+}
+
+// HasLeftRoot reports whether this disk has had a voter of the root, and given it up.
+func (t *Table) HasLeftRoot() bool { return t.buried(directory.Root, 0) }
+
+func (t *Table) setTombstone(group state.Group, value []byte) {
+	key := keyspace.Tombstone.Key(string(group))
+	if old, found := t.Disk.Get(key); found {
+		t.Store.Records -= state.Hash(key, old)
 	}
 	t.Disk.Set(key, value)
 	t.Store.Records += state.Hash(key, value)

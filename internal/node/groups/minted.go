@@ -1,7 +1,6 @@
 package groups
 
 import (
-	"slices"
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
@@ -40,14 +39,6 @@ func (s *Server) lookUp(name state.Group, done func(*directory.Entry, *call.Erro
 // MayBearUnlisted implements core.Listener.
 func (s *Server) MayBearUnlisted(name state.Group) bool {
 	return s.Catalog.MayBearUnlisted(name) || mutant.On("voter takes the entry's word for a minted name")
-}
-
-// KnowsDisks implements core.Listener.
-func (s *Server) KnowsDisks(voters []state.VoterID) bool {
-	return !slices.ContainsFunc(voters, func(voter state.VoterID) bool {
-		m := s.Catalog.Member(voter.Node)
-		return m == nil || m.Incarnation < voter.Incarnation
-	})
 }
 
 // Vet implements core.Listener. It shares the audit's turn, since both ask whether the voter is wanted.

@@ -14,8 +14,11 @@ The follower and the two that lag elect an owner under the old config, and the w
 Each answer also names the version of its catalog, and the follower takes none that is later than the one that it asked by. Catalogs spread with no quorum, so it can soon ask again.
 
 **A third way,** found by a second reviewer. The holder deletes its replica while its own catalog is still old. All five old regionals then answer with that catalog, and nobody asks the new ones.
-So a voter of the root now stays until its node's catalog names the voters that follow it. Either it holds the write, or its catalog leads to a disk that holds the later config.
+So a regional now keeps the number of the config that released its voter, in the root's tombstone, and answers with that. A good disk among the write's holders either has the write, or knows that the config is over.
 
-Our first try only declined to delete. An old disk that heard of the move before it had the catalog then never heard again, and drew the root's calls to itself for good. It now keeps that config, and deletes the voter once the catalog has come.
+**What we tried first.** The holder kept its voter until its catalog named the next ones. That took a config in memory, a retry each second and a question to the catalog, and an older release could overwrite that config.
+An independent tester (a model) then lost the write again: the voter that was kept is found damaged and emptied, and so forgets both the write and the move. The number needs no voter, so all of that is deleted.
+
+**What is left.** A holder that is emptied, or loses its disk, before it hears of the move knows nothing. Beside a lost owner and an old follower, that is three bad disks of five.
 
 **Tests.** The stories that begin "the root moves" and "the root leaves", each with a mutant.

@@ -21,7 +21,8 @@ We first mended only the former, which left 7 of the 8. With both, 600 of 600 pa
 
 **Not chosen:** skipping the question for the root, as a root of three does. Two old disks and a voter that lagged could then go on under a config that had ended.
 
-**What is left.** The question needs every regional, voter or not. So after a power cut that also costs a voter of the root its disk, the root waits for any other regional that is out, until that is back or started empty.
+**What is left.** The question needs every regional, voter or not. So after a power cut that also costs a voter of the root its disk, the root waits for any other regional that is out, until that is back or started empty. `status` names it, and that cure.
+The voters' own word would do against two bad disks at once, since [each recalls a move](../../bugs/disks/root-goes-on-under-an-old-config.md). But disks are also replaced one after another, and then only the root's new voters know. The story "the root moves to regionals that then go out" loses a write without them.
 And a move of the root that was taken back in a write that never committed could make a surveying voter refuse the standing config, until its next start. No seed has shown that.
 
 **Tests.** The stories in `internal/tools/sim/outages/twofaults.go`, and `TestSeedsWithFiveRegionals`.

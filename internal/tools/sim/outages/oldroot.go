@@ -1,10 +1,12 @@
 package outages
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/state"
@@ -36,7 +38,8 @@ type oldRoot struct {
 	*stage.Stage
 	owner, follower, holder *sim.Machine
 	lagging                 []*sim.Machine
-	copied                  *sim.Disk // the follower's
+	copied                  *sim.Disk      // the follower's
+	out                     []*sim.Machine // once the disks have gone back
 }
 
 func copyRootFollower(s *stage.Stage) oldRoot {
@@ -51,10 +54,10 @@ func copyRootFollower(s *stage.Stage) oldRoot {
 		s.Drop(stage.Anyone, m, wire.Update, wire.Release, wire.Changes)
 		s.Drop(m, stage.Anyone, wire.Consultation, wire.Call)
 	}
-	return oldRoot{s, voters[0], voters[1], voters[2], voters[3:], voters[1].Disk.AfterCrash(0)}
+	return oldRoot{s, voters[0], voters[1], voters[2], voters[3:], voters[1].Disk.AfterCrash(0), nil}
 }
 
-// writeAndLeave moves the root to its owner and two newcomers, and waits until the third holder of the write has deleted its replica.
+// writeAndLeave moves the root to its owner and two newcomers. The third holder of the write deletes its replica, and then gets a new disk, which knows nothing of the move.
 func (s oldRoot) writeAndLeave(next ...*sim.Machine) {
 	s.write()
 	s.Await(sim.RepairWithin, func() string {
@@ -63,6 +66,9 @@ func (s oldRoot) writeAndLeave(next ...*sim.Machine) {
 		}
 		return ""
 	})
+	s.holder.ReplaceDisk(sim.NewDisk())
+	s.holder.Start()
+	s.Pass(5 * time.Second)
 }
 
 func (s oldRoot) write() {
@@ -82,6 +88,23 @@ func (s oldRoot) leave(next []*sim.Machine) bool {
 	moveRoot(s.Stage, s.owner, next[0], next[1])
 	s.Pass(300 * ms)
 	return s.holder.Disk.VoterOf(directory.Root.Public()) == nil
+}
+
+// leaveHolderWithoutCatalog has the root move to regionals of which the third holder of the write never hears.
+func leaveHolderWithoutCatalog(s *stage.Stage) (root oldRoot, next []*sim.Machine) {
+	growToFiveRegionals(s)
+	root = copyRootFollower(s)
+	s.Drop(stage.Anyone, root.holder, wire.Changes)
+	s.Drop(root.holder, stage.Anyone, wire.Call)
+	next = joinUnheard(s)
+	root.write()
+	for tries := 0; tries < 40 && !root.leave(next); {
+		tries++
+	}
+	if config := rootAt(root.owner).Config; config.Joint() || len(config.Voters) != 3 {
+		s.Failf("the root has not moved: %v", config)
+	}
+	return root, next
 }
 
 // joinUnheard adds two regionals, and doesn't wait for the others to hear of them.
@@ -109,6 +132,9 @@ func (s oldRoot) goBack(newcomers []*sim.Machine, lost ...wire.Kind) {
 	s.follower.ReplaceDisk(s.copied)
 	s.follower.Watermark.Run = 0
 	s.Heal()
+	for _, m := range s.out {
+		s.Isolate(m)
+	}
 	for _, m := range newcomers {
 		s.Drop(m, stage.Anyone, wire.Update, wire.Prepare, wire.Release, wire.Hint, wire.Consulted, wire.Answer)
 	}
@@ -162,19 +188,58 @@ var _ = Stories.Tell(
 		root.goBack(next, wire.Changes)
 	}, Catches: []string{"an old disk asks only the regionals that it knows"}},
 
-	stage.Story{Name: "the root leaves a holder that lacks the catalog, and then its owner's disk is lost and a follower's goes back", Kind: stage.Strict, Play: func(s *stage.Stage) {
+	stage.Story{Name: "the root moves to regionals that then go out, and its owner's disk is lost and a follower's goes back", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		growToFiveRegionals(s)
+		awaitDirectoryOf(s, 5)
+		next := addRegionals(s, "r6", "r7")
 		root := copyRootFollower(s)
-		s.Drop(stage.Anyone, root.holder, wire.Changes)
-		s.Drop(root.holder, stage.Anyone, wire.Call)
-		next := joinUnheard(s)
-		root.write()
-		for tries := 0; tries < 40 && !root.leave(next); {
-			tries++
-		}
-		if config := rootAt(root.owner).Config; config.Joint() || len(config.Voters) != 3 {
-			s.Failf("the root has not moved: %v", config)
-		}
+		root.writeAndLeave(next...)
+		root.out = next
+		root.goBack(next)
+	}, Catches: []string{"an old disk does without a regional that is out"}},
+
+	stage.Story{Name: "the root leaves a holder that lacks the catalog, and then its owner's disk is lost and a follower's goes back", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		root, next := leaveHolderWithoutCatalog(s)
 		root.goBack(next, wire.Changes)
-	}, Catches: []string{"a voter leaves the root for regionals that it doesn't know"}},
+	}, Catches: []string{"a regional forgets that the root has left it"}},
+
+	stage.Story{Name: "the root leaves a holder that lacks the catalog, and any replica that this keeps is damaged", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		root, next := leaveHolderWithoutCatalog(s)
+		s.Isolate(root.follower)
+		s.KeepsMemory = true
+		root.holder.Crash()
+		if voter := root.holder.Disk.VoterOf(directory.Root.Public()); voter != nil {
+			root.holder.Disk.Keys.Delete(root.holder.Disk.KeysUnder(sim.SlotPrefix(voter.Slot))[0])
+			root.holder.Spoilt = true
+		}
+		root.holder.Start()
+		s.Pass(3 * time.Second)
+		root.goBack(next, wire.Changes)
+	}, Catches: []string{"a regional forgets that the root has left it"}},
+
+	stage.Story{Name: "a power cut costs the root a disk, and a regional that holds nothing stays out", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		growToFiveRegionals(s)
+		awaitDirectoryOf(s, 5)
+		voters := s.AllOf(member.Regional)
+		out := addRegionals(s, "r6")[0]
+		s.KeepsMemory, s.Blind = false, false
+		for _, m := range s.Machines {
+			m.CrashKeeping(0)
+		}
+		voters[0].ReplaceDisk(sim.NewDisk())
+		for _, m := range s.Machines {
+			if m != out {
+				m.Start()
+			}
+		}
+		s.Await(sim.ProgressWithin, func() string {
+			if said := stage.Status(voters[1]).Unexcused; !slices.Contains(said, out.Name) {
+				return fmt.Sprintf("%s doesn't say that it awaits %s, but only %v", voters[1].Name, out.Name, said)
+			}
+			return ""
+		})
+		out.ReplaceDisk(sim.NewDisk()) // as status advises
+		out.Start()
+		s.Demand("a write of the root", func(at *node.Node, done func(*call.Error)) { at.SwapSetting("probe", nil, []byte("1"), done) })
+	}},
 )
