@@ -12,7 +12,9 @@ import (
 const (
 	// Each part says this often how it fares, and a run is given up after so many bad stretches in a row.
 	pulseEvery, badPulses = 5 * time.Second, 4
-	pulseGroup            = "pulse"
+	pulseGroup, overKey   = "pulse", "over"
+	// A part that can't hear the others may be the only one that is ill, so it holds on for so many times as long.
+	patienceAlone = 4
 )
 
 var errGivenUp = errors.New("the run was given up")
@@ -20,7 +22,7 @@ var errGivenUp = errors.New("the run was given up")
 // pulse is how many of a part's calls ended in one stretch, and how many of them on time.
 type pulse struct{ Stretch, Calls, OnTime int64 }
 
-// giveUpIfBad ends a run whose share on time stays below Config.GiveUpBelow. Every part judges the sum of all, so they stop together.
+// giveUpIfBad ends a run whose share on time stays below Config.GiveUpBelow. Every part judges the sum of all, and the first to give up tells the others.
 func (r *run) giveUpIfBad() error {
 	var last pulse
 	for stretch, bad := int64(1), 0; r.GiveUpBelow > 0 && time.Duration(stretch)*pulseEvery < r.Duration; stretch++ {
@@ -32,12 +34,20 @@ func (r *run) giveUpIfBad() error {
 		r.ledger.update(func(t *report.Tally) {
 			now = pulse{Calls: t.Rows[report.All].Calls, OnTime: t.Rows[report.All].OnTime()}
 		})
-		sum := r.addPulses(pulse{stretch, now.Calls - last.Calls, now.OnTime - last.OnTime})
+		sum, heard, over := r.addPulses(pulse{stretch, now.Calls - last.Calls, now.OnTime - last.OnTime})
 		share := float64(sum.OnTime) / float64(max(sum.Calls, 1))
-		if last, bad = now, bad+1; share >= r.GiveUpBelow {
+		switch last = now; {
+		case share >= r.GiveUpBelow:
 			bad = 0
+		case heard:
+			bad += patienceAlone
+		default:
+			bad++
 		}
-		if bad == badPulses {
+		if over || bad >= badPulses*patienceAlone {
+			if r.Part.Of > 1 && heard && !over {
+				_, _ = r.callParts(pulseGroup, "put", `{"key":"`+overKey+`","value":"yes"}`) // or they judge for themselves
+			}
 			return fmt.Errorf("%w: under %g%% of calls were on time for %v, and lately %.1f%%", errGivenUp, 100*r.GiveUpBelow, badPulses*pulseEvery, 100*share)
 		}
 		if r.Part.Of > 1 && r.leads() {
@@ -48,21 +58,21 @@ func (r *run) giveUpIfBad() error {
 }
 
 // addPulses tells the other parts of one, and adds their latest. If the cluster is too ill for that, it stands alone.
-func (r *run) addPulses(own pulse) pulse {
+func (r *run) addPulses(own pulse) (sum pulse, heard, over bool) {
 	if r.Part.Of == 1 {
-		return own
+		return own, true, false
 	}
 	var got struct{ Values map[string]string }
 	_, _ = r.callParts(pulseGroup, "put", fmt.Sprintf(`{"key":"%d","value":"%d %d %d"}`, r.Part.Index, own.Stretch, own.Calls, own.OnTime))
 	all, _ := r.callParts(pulseGroup, "dump", `{}`)
-	_ = json.Unmarshal(all, &got)
+	heard = json.Unmarshal(all, &got) == nil
 	delete(got.Values, fmt.Sprint(r.Part.Index))
-	sum := own
+	sum = own
 	for _, text := range got.Values {
 		var other pulse
 		if _, err := fmt.Sscan(text, &other.Stretch, &other.Calls, &other.OnTime); err == nil && other.Stretch >= own.Stretch-1 {
 			sum.Calls, sum.OnTime = sum.Calls+other.Calls, sum.OnTime+other.OnTime
 		}
 	}
-	return sum
+	return sum, heard, got.Values[overKey] != ""
 }
