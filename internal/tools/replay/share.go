@@ -63,8 +63,8 @@ func estimate(c *city.City, cfg *Config) (local.Loads, error) {
 	}
 	work := make([]float64, len(c.Nodes))
 	for moment := range time.Duration(moments) {
-		for player := range world.Players {
-			cell := world.Locate(player, r.Duration*(2*moment+1)/(2*moments)).Cell
+		for player, place := range world.Places(r.Duration * (2*moment + 1) / (2 * moments)) {
+			cell := place.Cell
 			calls := world.AllCalls(player) * float64(len(r.net.edges)) / moments
 			work[cell] += (1 - idle - replicas) * calls
 			for _, partner := range r.net.partners[cell] {

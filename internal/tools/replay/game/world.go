@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"tagalong/internal/tools/city"
@@ -261,6 +262,26 @@ func (w *World) Locate(player int, t time.Duration) Fix {
 	at := p.route.at(t.Seconds()).plus(noise(w.Seed, player, int64(t/time.Second)))
 	lat, lon := m.LatLon(at)
 	return Fix{Cell: int32(w.cells.Nearest(lat, lon)), Tile: int32(m.firstTile + m.tiles.square(at)), Lat: lat, Lon: lon}
+}
+
+// Place is the part of a Fix that says who serves a player.
+type Place struct{ Cell, Tile int32 }
+
+// Places gives every player's at a time. It uses all cores, as each generator of a run must locate millions before it can begin.
+func (w *World) Places(t time.Duration) []Place {
+	const batch = 1 << 16
+	places := make([]Place, w.Players)
+	var batches sync.WaitGroup
+	for first := 0; first < w.Players; first += batch {
+		batches.Go(func() {
+			for player := first; player < min(first+batch, w.Players); player++ {
+				fix := w.Locate(player, t)
+				places[player] = Place{fix.Cell, fix.Tile}
+			}
+		})
+	}
+	batches.Wait()
+	return places
 }
 
 // HasLeft reports whether a player who dithered has gone away for good.

@@ -22,7 +22,9 @@ func (r *Report) Save(path string) error {
 		return errors.Join(r.WriteHTML(file), file.Close())
 	}
 	out := json.NewEncoder(file)
-	out.SetIndent("", " ")
+	if r.Tally == nil { // a part's is for Merge, and would be several times as large
+		out.SetIndent("", " ")
+	}
 	return errors.Join(out.Encode(r), file.Close())
 }
 

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -39,7 +40,7 @@ type Histogram struct {
 	Max     time.Duration `json:"max_ns"`
 }
 
-// buckets are counts by index. JSON has only those that aren't zero.
+// buckets are counts by index. In JSON, -N stands for N that are zero.
 type buckets []int64
 
 func (b *buckets) add(bucket int, count int64) {
@@ -50,20 +51,32 @@ func (b *buckets) add(bucket int, count int64) {
 }
 
 func (b buckets) MarshalJSON() ([]byte, error) {
-	filled := map[int]int64{}
-	for bucket, count := range b {
-		if count != 0 {
-			filled[bucket] = count
+	runs := []int64{}
+	for _, count := range b {
+		switch end := len(runs) - 1; {
+		case count > 0:
+			runs = append(runs, count)
+		case end >= 0 && runs[end] < 0:
+			runs[end]--
+		default:
+			runs = append(runs, -1)
 		}
 	}
-	return json.Marshal(filled)
+	return json.Marshal(runs)
 }
 
 func (b *buckets) UnmarshalJSON(data []byte) error {
-	var filled map[uint16]int64
-	err := json.Unmarshal(data, &filled)
-	for bucket, count := range filled {
-		b.add(int(bucket), count)
+	var runs []int64
+	err := json.Unmarshal(data, &runs)
+	for _, run := range runs {
+		switch {
+		case run >= 0:
+			*b = append(*b, run)
+		case run < -math.MaxUint16 || len(*b) > math.MaxUint16:
+			return errors.New("a histogram has too many buckets")
+		default:
+			*b = append(*b, make(buckets, -run)...)
+		}
 	}
 	return err
 }
