@@ -24,13 +24,14 @@ const (
 
 // A connection is one WebSocket. It ends with the entry's process, so what the entry held when it opened, it holds still.
 type connection struct {
-	ws     *websocket.Conn
-	drop   context.CancelFunc
-	dead   atomic.Bool // it was dropped though its entry answers
-	heard  func()
-	reader io.Reader    // of the message that is coming
-	buffer bytes.Buffer // the reader's
-	last   record.Type  // that it has read
+	ws      *websocket.Conn
+	drop    context.CancelFunc
+	dead    atomic.Bool // it was dropped though its entry answers
+	lookout bool        // as the entry was last told; under the link's lock
+	heard   func()
+	reader  io.Reader    // of the message that is coming
+	buffer  bytes.Buffer // the reader's
+	last    record.Type  // that it has read
 }
 
 // backoff is the pause before another try: random, so that clients that failed together don't return together.
@@ -40,7 +41,10 @@ func backoff(failures int, first, longest time.Duration) time.Duration {
 }
 
 func (l *link) stayConnected() {
-	for failures := 0; l.alive.Err() == nil; failures++ {
+	for failures, lookouts := 0, 0; l.alive.Err() == nil; failures++ {
+		if l.waitAsLookout(lookouts) {
+			lookouts++
+		}
 		began := time.Now()
 		if dead := l.fail(l.converse()); dead {
 			failures = 0
@@ -149,6 +153,7 @@ func (l *link) open(ctx context.Context, c *connection, node string) {
 	l.publish("", func(n *news) {
 		n.node, n.connection, n.failure, n.silent = node, c, nil, nil
 		l.news, l.opened, l.heard, l.pinged = n, time.Now(), time.Now(), time.Now()
+		l.declare()
 		for _, other := range l.observed {
 			l.queue(&record.Record{Type: record.Observe, Node: other})
 		}

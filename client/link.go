@@ -34,7 +34,9 @@ type link struct {
 
 	mu       sync.Mutex
 	news     *news
-	clients  map[*Client]struct{}
+	clients  map[*Client]bool // true for those that hold it as a lookout
+	users    int              // the others
+	used     chan struct{}    // ends a lookout's wait to dial
 	pending  map[uint64]*attempt
 	lastTag  uint64
 	lastPost chan struct{} // closed when the last plain call has its connection, or has given up
@@ -49,7 +51,6 @@ type link struct {
 	pinged   time.Time
 	lifeline lifeline
 	guarded  bool // a sentinel stands
-	spare    bool // it was last attached as an entry after the standby
 }
 
 // news is what a link knows at one moment. It never changes, so a Client knows only the last that has reached it.
@@ -68,12 +69,9 @@ type news struct {
 func newLink(p *Pool, at address) *link {
 	l := &link{
 		address: at, pool: p, news: &news{node: at.name}, needed: time.Now(), posts: make(chan struct{}, maxPosts),
-		clients: map[*Client]struct{}{}, pending: map[uint64]*attempt{}, wake: make(chan struct{}, 1),
+		clients: map[*Client]bool{}, used: make(chan struct{}, 1), pending: map[uint64]*attempt{}, wake: make(chan struct{}, 1),
 	}
 	l.alive, l.stop = context.WithCancel(p.alive)
-	if !p.plain {
-		go l.stayConnected()
-	}
 	return l
 }
 
@@ -88,7 +86,8 @@ func (l *link) node() string {
 func (l *link) detach(c *Client) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.clients, c)
+	l.forget(c)
+	l.declare()
 }
 
 // observe asks the entry for notices about other nodes, and gives the news so far.
@@ -206,7 +205,7 @@ func (l *link) tend(now time.Time) bool {
 	defer l.mu.Unlock()
 	if len(l.clients) > 0 || len(l.pending) > 0 {
 		l.needed = now
-	} else if idle := now.Sub(l.needed); idle > idleSpare || idle > idleSocket && (!l.spare || l.news.connection == nil) {
+	} else if now.Sub(l.needed) > idleSocket {
 		l.stop()
 		return false
 	}

@@ -83,7 +83,7 @@ func (p *Pool) waiting() (callers, watchers []*Client) {
 func (c *Client) offer(l *link, n *news, about string) {
 	c.mu.Lock()
 	defer c.unlock()
-	if c.routeTo(l) != nil && (about == "" || about == n.node || slices.ContainsFunc(c.routes, func(r *route) bool { return r.link != nil && r.node() == about })) {
+	if c.routeTo(l) != nil && (about == "" || about == n.node || slices.ContainsFunc(c.routes, func(r *route) bool { return r.inUse() && r.node() == about })) {
 		c.convey(l, n)
 	}
 }

@@ -11,7 +11,6 @@ import (
 const (
 	remindEvery = time.Minute // a Client tells its entry which groups it uses
 	idleSocket  = 15 * time.Second
-	idleSpare   = 5 * time.Minute // an entry after the standby, which the next outage may need again
 )
 
 // A Pool holds one socket to each entry in use, for any number of Clients with the same credentials.
@@ -54,17 +53,17 @@ func (p *Pool) allLinks() []*link {
 }
 
 // attach gives the link to an entry, and has it tell the Client its news.
-func (p *Pool) attach(c *Client, entry *address, spare bool) *link {
+func (p *Pool) attach(c *Client, entry *address, lookout bool) *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := p.links[entry.url]
-	if l == nil {
+	l, known := p.links[entry.url]
+	if !known {
 		l = newLink(p, *entry)
 		p.links[entry.url] = l
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.clients[c], l.spare = struct{}{}, spare
+	if l.hold(c, lookout); !known && !p.plain {
+		go l.stayConnected()
+	}
 	return l
 }
 

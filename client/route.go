@@ -21,6 +21,7 @@ type route struct {
 	link    *link // nil unless attached
 	news    *news // nil until the first arrives
 	lot     uint8 // from 0 to 99: the entry diverts the lowest first
+	lookout bool  // it is attached, but only to hear of the first two
 	leaving bool  // no longer listed, and kept only while needed
 	// On the Pool's monotonic clock:
 	heard, suspectUntil time.Duration
@@ -41,6 +42,8 @@ const (
 )
 
 func (c *Client) elapsed() time.Duration { return time.Since(c.pool.web.clock.start) }
+
+func (r *route) inUse() bool { return r.link != nil && !r.lookout }
 
 func (r *route) node() string {
 	if r.news != nil {
@@ -85,11 +88,11 @@ func (c *Client) noteServed(r *route, now time.Time) {
 
 func (c *Client) condition(r *route) condition {
 	switch {
-	case r.link == nil || r.news != nil && r.news.failure != nil:
+	case !r.inUse() || r.news != nil && r.news.failure != nil:
 		return unreached
 	case r.reports(r.node()):
 		return cutOff
-	case slices.ContainsFunc(c.routes, func(witness *route) bool { return witness.accuses(r) }):
+	case slices.ContainsFunc(c.routes, func(witness *route) bool { return witness.accuses(r) && c.believes(witness) }):
 		return silent
 	case r.connection() == nil && !c.pool.plain && r != c.home && c.home != nil:
 		return connecting
@@ -173,7 +176,7 @@ func (c *Client) needs(r *route) bool {
 func (c *Client) detach(r *route) {
 	if r.link != nil {
 		r.link.detach(c)
-		r.link, r.news = nil, nil
+		r.link, r.news, r.lookout = nil, nil, false
 	}
 }
 
@@ -214,18 +217,22 @@ func (c *Client) steer() {
 	c.searchIfLost()
 }
 
-// attachEnough holds links to the entry and the standby, and to each later entry while none before it will do.
+// attachEnough holds links to the entry, the standby and a lookout, and uses each later entry while none before it will do.
 // One that is out is not replaced until that has lasted, or a whole cell would open connections as its calls move.
 // But a new Client needs a second node for the time.
 func (c *Client) attachEnough() {
 	now, held, usable, willDo, attached := c.elapsed(), 0, 0, false, false
 	for i, r := range c.routes {
-		if (held >= 2 && willDo || usable >= 3) && !c.needs(r) {
+		lookout := (held >= 2 && willDo || usable >= 3) && !c.needs(r)
+		if lookout && (i != lookoutPlace || r.leaving || c.pool.plain) {
 			c.detach(r)
 			continue
 		}
-		if r.link == nil {
-			r.link, r.outSince, attached = c.pool.attach(c, &r.address, i >= 2), 0, true
+		if r.link == nil || r.lookout != lookout {
+			r.link, r.lookout, r.outSince, attached = c.pool.attach(c, &r.address, lookout), lookout, 0, true
+		}
+		if lookout {
+			continue
 		}
 		if state := c.condition(r); state <= connecting {
 			usable, r.outSince = usable+1, 0
@@ -253,7 +260,7 @@ func (c *Client) suspectIfLast(l *link) {
 func (c *Client) observe() {
 	var nodes []string
 	for _, r := range c.routes {
-		if r.link != nil {
+		if r.inUse() {
 			nodes = append(nodes, r.node())
 		}
 	}
@@ -276,7 +283,7 @@ func (c *Client) pick(g *group, failedAt *link, skip func(*link) bool) (best *ro
 	const away, justFailed, suspect, avoided = 1, 2, 4, 32
 	now, lowest := c.elapsed(), condition(0)
 	for _, r := range c.routes {
-		if r.link == nil || skip != nil && skip(r.link) {
+		if !r.inUse() || skip != nil && skip(r.link) {
 			continue
 		}
 		state := c.condition(r)

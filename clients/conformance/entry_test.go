@@ -41,6 +41,8 @@ type entry struct {
 	paused     chan struct{}
 	skew       time.Duration // of its time
 	approaches []record.Record
+	observed   []string
+	lookout    bool // as the last socket has said
 	sockets    []*websocket.Conn
 	notices    []record.Record // for each new socket
 }
@@ -147,11 +149,15 @@ func (e *entry) hear(socket *websocket.Conn, r record.Record) {
 	now := e.now()
 	switch r.Type {
 	case record.Auth:
-		e.sockets = append(e.sockets, socket)
+		e.sockets, e.lookout = append(e.sockets, socket), false
 		e.send(socket, append([]record.Record{{Type: record.Welcome, Node: e.name, Time: now}}, e.notices...)...)
 	case record.Ping:
 		e.pings++
 		e.send(socket, record.Record{Type: record.Pong, Tag: r.Tag, Time: now})
+	case record.Observe:
+		e.observed = append(e.observed, r.Node)
+	case record.Lookout:
+		e.lookout = r.IsLookout
 	case record.Approach:
 		e.approaches = append(e.approaches, r)
 	case record.Call, record.Watch:

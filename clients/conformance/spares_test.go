@@ -1,6 +1,10 @@
 package conformance
 
-import "time"
+import (
+	"fmt"
+	"slices"
+	"time"
+)
 
 // attachToThree gives a client that holds a and b, and has heard the time from both.
 func attachToThree(s *stage) *phone {
@@ -25,25 +29,73 @@ func (p *phone) awaitAnswerFrom(e *entry) {
 	await(p.t, e.name+" answers", func() bool { return p.call(g, "get", "").entry == e.name })
 }
 
-// A busy machine may leave a call unanswered for long enough to need the third entry. So this counts connections over many outages.
+// A busy machine may leave a call unanswered for long enough to need the third entry. So a story that forbids that has many takes.
 const outages = 12
 
-func oneOutageOpensNothing(s *stage) {
+// awaitLookout waits until a client has told the entry, on a socket that is open, whether it is only a lookout.
+func (e *entry) awaitLookout(lookout bool) {
+	e.stage.Helper()
+	await(e.stage, fmt.Sprint(e.name, " is a lookout: ", lookout), func() (is bool) {
+		e.stage.locked(func() { is = e.lookout == lookout && len(e.sockets) > 0 })
+		return is
+	})
+}
+
+func oneOutageLeavesTheLookout(s *stage) {
 	s.c.plays(serve)
 	for range outages {
 		s.a.forget()
 		s.b.forget()
-		p, before := attachToThree(s), s.c.connections()
+		s.c.forget()
+		p := attachToThree(s)
 		s.b.report(s.a, false)
 		p.awaitAnswerFrom(s.b)
 		s.b.report(s.a, true)
 		p.awaitAnswerFrom(s.a)
-		time.Sleep(200 * time.Millisecond) // for a dial to arrive
-		if p.do("close"); s.c.connections() == before {
+		if p.do("close"); len(s.c.got(func(*attempt) bool { return true })) == 0 {
 			return
 		}
 	}
-	s.Error("it connects to the third entry whenever the first is out")
+	s.Error("it calls the third entry whenever the first is out")
+}
+
+func lookoutReportsTheDomain(s *stage) {
+	s.c.plays(serve)
+	p := attachToThree(s)
+	s.c.awaitLookout(true)
+	await(s, "c is asked about a and b", func() (asked bool) {
+		s.locked(func() { asked = slices.Contains(s.c.observed, "a") && slices.Contains(s.c.observed, "b") })
+		return asked
+	})
+	s.c.report(s.a, false)
+	for range 20 {
+		equal(s, "the entry while the lookout accuses only that", p.do("entry"), "a")
+		time.Sleep(10 * time.Millisecond)
+	}
+	s.c.report(s.b, false) // a and b would still answer, so no hedge can stand in for this
+	p.awaitEntry("c")
+	s.c.awaitLookout(false)
+	s.c.report(s.a, true)
+	s.c.report(s.b, true)
+	p.awaitEntry("a")
+	s.c.awaitLookout(true)
+	equal(s, "the connections to the third entry", s.c.connections(), 1)
+}
+
+func closedLookoutWaits(s *stage) {
+	s.c.plays(serve)
+	p := attachToThree(s)
+	s.c.awaitLookout(true)
+	closed := time.Now()
+	s.c.hangUp()
+	s.c.awaitLookout(true)
+	if waited := time.Since(closed); waited < 4*time.Second {
+		s.Errorf("a lookout that was closed came back after %v", waited)
+	}
+	s.c.hangUp()
+	s.a.report(s.a, false)
+	s.b.report(s.b, false)
+	p.awaitAnswerFrom(s.c)
 }
 
 func thirdIsKept(s *stage) {

@@ -21,8 +21,8 @@ type clientConn struct {
 
 	untilClosed context.Context // every wait for the connection's sake ends with it, or its memory would outlast its place
 
-	head head
-	idle *list.Element // the listener's lock guards it
+	head          head
+	idle, lookout *list.Element // the listener's lock guards them
 }
 
 // context never ends for a request that came through no Listener.

@@ -138,3 +138,6 @@ func (s *Server) ShareOf(player string) int64 { return s.rules().limits.Of(playe
 
 // Connections counts those that a Listener has open.
 func Connections(clients net.Listener) int64 { return clients.(*listener).open.used.Load() }
+
+// LimitConnections is for a Listener that has yet to accept any.
+func LimitConnections(clients net.Listener, limit int64) { clients.(*listener).open.limit = limit }

@@ -31,10 +31,11 @@ type listener struct {
 	open      counter
 	strangers budget // for what those without a token have sent, or have yet to read
 
-	mu      sync.Mutex
-	all     map[*eager.Conn]struct{}
-	idle    list.List // of net/http's connections that serve no token's request, and sockets that have no token yet, longest idle first
-	maxIdle int
+	mu       sync.Mutex
+	all      map[*eager.Conn]struct{}
+	idle     list.List // of net/http's connections that serve no token's request, and sockets that have no token yet, longest idle first
+	maxIdle  int
+	lookouts list.List // of sockets, oldest first
 }
 
 // Listener prepares a node's TCP connections for its Server, under TLS unless secure is nil. The http.Server needs Guard.
@@ -96,6 +97,7 @@ func (l *listener) track(conn *clientConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.all[tcp] = struct{}{}
+	l.dropLookout()
 	tcp.OnClose = sync.OnceFunc(func() {
 		if end(); conn.secure != nil {
 			conn.secure.wire.release()
@@ -122,16 +124,9 @@ func HangUp(clients net.Listener) {
 func (l *listener) noteIdle(c *clientConn, idle bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.idle != nil {
-		l.idle.Remove(c.idle)
-		c.idle = nil
-	}
-	if idle {
-		c.idle = l.idle.PushBack(c)
-	}
-	if l.tooManyIdle() {
-		oldest := l.idle.Remove(l.idle.Front()).(*clientConn)
-		oldest.idle = nil
+	if enlist(&l.idle, &c.idle, c, idle); l.tooManyIdle() {
+		oldest := l.idle.Front().Value.(*clientConn)
+		enlist(&l.idle, &oldest.idle, oldest, false)
 		go oldest.tcp.Abort()
 	}
 }

@@ -88,10 +88,8 @@ func (s *Server) entries(x *exchange) *call.Error {
 
 // nearest ranks the active nodes for a place. The standby is in the entry's own domain, because a call has
 // no time for a longer detour; and is the nearest there to the entry, because that node succeeds to its groups
-// and is told of its sites. The third is in another, for when that whole domain fails.
+// and is told of its sites. The third is the nearest to the entry in another, for when that whole domain fails: it watches the entry.
 func nearest(members []member.Member, revoked func(string) bool, lat, lon float64, limit int) []schema.Entry {
-	// A regional counts as this much farther off than it is: it sits behind the edges' uplinks.
-	const regionalDetourKm = 50
 	type candidate struct {
 		*member.Member
 		km float64
@@ -99,32 +97,35 @@ func nearest(members []member.Member, revoked func(string) bool, lat, lon float6
 	var ranked []candidate
 	for i := range members {
 		if m := &members[i]; m.Standing == member.Active && m.URL != "" && !revoked(m.Name) {
-			km := member.Kilometres(lat, lon, m.Lat, m.Lon)
-			if m.Kind == member.Regional {
-				km += regionalDetourKm
-			}
-			ranked = append(ranked, candidate{m, km})
+			ranked = append(ranked, candidate{m, distance(lat, lon, m)})
 		}
 	}
 	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(a.km, b.km) })
 	entries := []schema.Entry{}
 	for len(entries) < limit && len(ranked) > 0 {
 		next := 0
-		switch len(entries) {
-		case 1:
+		if standby := len(entries) == 1; standby || len(entries) == 2 {
 			entry, least := entries[0], math.Inf(1)
 			for i, c := range ranked {
-				if km := member.Kilometres(entry.Lat, entry.Lon, c.Lat, c.Lon); c.Domain == entry.Domain && km < least {
+				if km := distance(entry.Lat, entry.Lon, c.Member); (c.Domain == entry.Domain) == standby && km < least {
 					next, least = i, km
 				}
 			}
-		case 2:
-			next = max(0, slices.IndexFunc(ranked, func(c candidate) bool { return c.Domain != entries[0].Domain }))
 		}
 		entries = append(entries, entryOf(ranked[next].Profile))
 		ranked = slices.Delete(ranked, next, next+1)
 	}
 	return entries
+}
+
+func distance(lat, lon float64, m *member.Member) float64 {
+	// A regional counts as this much farther off than it is: it sits behind the edges' uplinks.
+	const regionalDetourKm = 50
+	km := member.Kilometres(lat, lon, m.Lat, m.Lon)
+	if m.Kind == member.Regional {
+		km += regionalDetourKm
+	}
+	return km
 }
 
 func entryOf(p member.Profile) schema.Entry {

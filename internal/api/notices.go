@@ -22,8 +22,9 @@ const (
 
 // An outage is that of a node which clients are told to avoid.
 type outage struct {
-	since   time.Time
-	verdict chan bool // while it is only suspected; turns own the field
+	since    time.Time
+	verdict  chan bool   // while it is only suspected; turns own the field
+	alarming atomic.Bool // lookout sockets are told too
 }
 
 // Suspect tells a node's busiest callers that it is silent, ahead of a verdict, or takes that back. It is called within a turn.
@@ -59,16 +60,18 @@ func (o *outage) decide(out bool) {
 
 func (s *Server) beginOutage(node string) *outage {
 	verdict, callers, tell := make(chan bool, 1), s.activityAt(node), s.teller(node, false)
-	o := &outage{time.Now(), verdict}
+	o := &outage{since: time.Now(), verdict: verdict}
 	s.silent.Store(node, o)
-	// A node that knows no callers is only their third entry. They hear from their standby, unless that is out too.
-	unheard := func() bool { return node == s.cfg.Self.Name || callers == nil && s.anySilentBut(node) }
 	go func() {
 		active, idle := s.audience(node, callers)
 		busiest := min(len(active), toldOnSuspicion)
 		if notify(active[:busiest], tell); <-verdict {
 			notify(active[busiest:], tell)
-			notifyOver(idleNotice, idle, tell, unheard)
+			if node == s.cfg.Self.Name { // nobody else may be left to tell them
+				notify(idle, tell)
+			} else {
+				notifyOver(idleNotice, idle, tell)
+			}
 		}
 	}()
 	return o
@@ -86,7 +89,7 @@ func (s *Server) endOutage(node string) {
 		if node == s.cfg.Self.Name {
 			rest = s.callBack(rest)
 		}
-		notifyOver(min(lasted, longestReturn), rest, s.teller(node, true), never)
+		notifyOver(min(lasted, longestReturn), rest, s.teller(node, true))
 	}()
 }
 
@@ -95,7 +98,7 @@ func (s *Server) callBack(sockets []*socket) (rest []*socket) {
 	var stranded []*socket
 	for _, k := range sockets {
 		k.mu.Lock()
-		if slices.ContainsFunc(k.observed, s.isSilent) {
+		if !k.lookout && slices.ContainsFunc(k.observed, s.isSilent) {
 			stranded = append(stranded, k)
 		} else {
 			rest = append(rest, k)
@@ -114,14 +117,14 @@ func (s *Server) callBack(sockets []*socket) (rest []*socket) {
 // KeepAway tells clients to avoid this node while it is cut off, or learns what it missed in a pause. Their standbys have told them already.
 func (s *Server) KeepAway() {
 	s.silent.Store(s.cfg.Self.Name, &outage{since: time.Now()})
-	go func() { notifyOver(longestReturn, s.sockets.list(), s.teller(s.cfg.Self.Name, false), never) }()
+	go func() { notifyOver(longestReturn, s.sockets.list(), s.teller(s.cfg.Self.Name, false)) }()
 }
 
 func (s *Server) teller(node string, up bool) func(*socket) {
 	return func(k *socket) {
 		// A node's own return is news to all, since it ends what others have said of it.
-		news := !up || node == s.cfg.Self.Name || slices.Contains(k.warnedOf, node)
-		if news && k.follows(node) && s.isSilent(node) != up { // or a later verdict is being told
+		news := !up || node == s.cfg.Self.Name && !k.lookout || slices.Contains(k.warnedOf, node)
+		if news && k.follows(node) && k.hearsOf(s.outageOf(node)) != up { // or a later verdict is being told
 			k.tell(node)
 		}
 	}
@@ -152,19 +155,12 @@ func notify(queue []*socket, tell func(*socket)) {
 	all.Wait()
 }
 
-func never() bool { return false }
-
 // notifyOver spreads news that no call waits for, so that a cell's clients and their groups don't all move at once.
-func notifyOver(period time.Duration, queue []*socket, tell func(*socket), urgent func() bool) {
+func notifyOver(period time.Duration, queue []*socket, tell func(*socket)) {
 	for some := range slices.Chunk(queue, max(len(queue)/int(1+period/noticeBeat)+1, leastInABeat)) {
-		if urgent() {
-			notify(queue, tell)
-			return
-		}
 		for _, k := range some {
 			k.notify(tell)
 		}
-		queue = queue[len(some):]
 		time.Sleep(noticeBeat)
 	}
 }
@@ -205,13 +201,13 @@ func (k *socket) observe(node string) {
 
 // tellIfSilent needs the socket's lock.
 func (k *socket) tellIfSilent(node string) {
-	if k.server.isSilent(node) {
+	if k.hearsOf(k.server.outageOf(node)) {
 		k.sendHealth(node, false)
 	}
 }
 
 // tell needs the socket's lock, so that the last notice is the true one in whatever order the goroutines run.
-func (k *socket) tell(node string) { k.sendHealth(node, !k.server.isSilent(node)) }
+func (k *socket) tell(node string) { k.sendHealth(node, !k.hearsOf(k.server.outageOf(node))) }
 
 func (k *socket) sendHealth(node string, up bool) {
 	if k.warnedOf = slices.DeleteFunc(k.warnedOf, func(n string) bool { return n == node }); !up {
@@ -221,15 +217,6 @@ func (k *socket) sendHealth(node string, up bool) {
 }
 
 func (s *Server) isSilent(node string) bool { return s.outageOf(node) != nil }
-
-func (s *Server) anySilentBut(node string) bool {
-	for other := range s.silent.Range {
-		if other != node {
-			return true
-		}
-	}
-	return false
-}
 
 func (s *Server) outageOf(node string) *outage {
 	found, _ := s.silent.Load(node)

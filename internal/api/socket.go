@@ -43,6 +43,7 @@ type socket struct {
 	writing    bool
 	inPieces   bool // the client takes long messages so
 	closed     bool
+	lookout    bool // see lookouts.go
 	observed   []string
 	warnedOf   []string // the nodes that it was last told are silent
 	watches    map[uint64]*watch
@@ -109,6 +110,7 @@ func (k *socket) ended() {
 	_ = k.Close()
 	k.endMessage()
 	k.listener.noteIdle(k.clientConn, false)
+	k.listener.noteLookout(k.clientConn, false)
 	k.server.sockets.remove(k)
 	if k.who != nil {
 		k.who.giveShare(playerSocketBytes)

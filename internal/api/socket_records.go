@@ -32,6 +32,8 @@ func (k *socket) handle(message []byte, arrived time.Time, patience time.Duratio
 			k.cancelWatch(r.Tag)
 		case r.Type == record.Observe:
 			k.observe(r.Node)
+		case r.Type == record.Lookout:
+			k.setLookout(r.IsLookout)
 		case refusal != nil:
 			if r.Type == record.Call || r.Type == record.Watch {
 				k.refuse(r.Tag, refusal)

@@ -12,3 +12,6 @@ func (l *life) NoteCallers(node string, players []call.PlayerHash) { l.api.NoteC
 
 // Suspect implements liveness.Notifier.
 func (l *life) Suspect(node string, silent bool) { l.api.Suspect(node, silent) }
+
+// Alarm implements liveness.Notifier.
+func (l *life) Alarm(node string) { l.api.Alarm(node) }

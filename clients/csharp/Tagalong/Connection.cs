@@ -24,6 +24,7 @@ namespace Tagalong
         private readonly SortedDictionary<ulong, (Action<Answer> Hear, int Bytes)> pending = new();
         private readonly Dictionary<ulong, (TaskCompletionSource<bool> Answered, double Date)> pings = new();
         private readonly HashSet<string> observed = new();
+        private bool declaredLookout;
         private ulong lastTag;
         private byte lastHeard;
         private int calls;
@@ -123,6 +124,13 @@ namespace Tagalong
         public void Observe(string node)
         {
             if (node != "" && node != Node && observed.Add(node)) Send(Records.Observe(node));
+        }
+
+        /// <summary>Tells the entry whether it is only a lookout, if that has changed.</summary>
+        public void Declare(bool lookout)
+        {
+            if (lookout != declaredLookout) Send(Records.Lookout(lookout));
+            declaredLookout = lookout;
         }
 
         /// <summary>Ends once the clock has been set afresh, or the connection is lost.</summary>

@@ -6,12 +6,14 @@ namespace Tagalong
     internal sealed class Link
     {
         private const double SteadyAfterMs = 10_000;
+        /// <summary>No call waits for a lookout's connection, and a full node closes those first. So it is dialled at leisure, and more so each time.</summary>
+        private const double FirstLookoutDialMs = 4000, LatestLookoutDialMs = 300_000;
 
         private readonly Context context;
         private Connection? connection;
         private IDisposable? redial;
         private bool dialling;
-        private int failures;
+        private int failures, lookoutDials;
 
         public Link(Context context, Entry entry) => (this.context, Url, Name) = (context, entry.Url, entry.Name);
 
@@ -41,8 +43,8 @@ namespace Tagalong
         /// <summary>When the client found it to be out, if it is.</summary>
         public double? OutSince { get; set; }
 
-        /// <summary>Until then a spare keeps its connection, though it is no longer attached.</summary>
-        public double KeptUntil { get; set; }
+        /// <summary>It is not attached, but is connected to hear of the entry and the standby, which share a domain.</summary>
+        public bool Lookout { get; private set; }
 
         /// <summary>Another entry called it silent when the client last steered.</summary>
         public bool Accused { get; set; }
@@ -53,21 +55,22 @@ namespace Tagalong
         public void Attach()
         {
             if (Attached) return;
-            (Attached, OutSince) = (true, null);
+            (Attached, Lookout, OutSince) = (true, false, null);
+            redial?.Dispose();
             if (connection == null) context.Loop.Post(Dial);
         }
 
-        /// <summary>Detaches it, but keeps the connection of a spare that is still near.</summary>
-        public void Rest(bool near)
+        public void HoldAsLookout()
         {
-            if (near && Connection != null && context.Loop.Now < KeptUntil) Attached = false;
-            else Detach();
+            if (Lookout) return;
+            (Attached, Lookout, Failure) = (false, true, null);
+            if (connection == null) DialAtLeisure();
         }
 
         public void Detach()
         {
             var last = connection;
-            (Attached, connection, Failure) = (false, null, null);
+            (Attached, Lookout, connection, Failure) = (false, false, null, null);
             redial?.Dispose();
             last?.End(new(ErrorCode.Unavailable, $"the client has left {Label}"));
         }
@@ -81,11 +84,11 @@ namespace Tagalong
             try
             {
                 var token = await context.Tokens.Get();
-                if (Attached) Connect(token);
+                if (Attached || Lookout) Connect(token);
             }
             catch (TagalongException noToken)
             {
-                if (Attached) Fail(noToken);
+                if (Attached || Lookout) Fail(noToken);
             }
             finally
             {
@@ -102,11 +105,6 @@ namespace Tagalong
             void Changed()
             {
                 if (made == null || made != connection) return;
-                if (!Attached)
-                {
-                    Detach();
-                    return;
-                }
                 if (made.Ended is { } cause)
                 {
                     if (made.Dead || (made.Node != "" && context.Loop.Now - began > SteadyAfterMs)) failures = 0;
@@ -118,10 +116,17 @@ namespace Tagalong
             }
         }
 
+        private void DialAtLeisure()
+        {
+            redial?.Dispose();
+            redial = context.Loop.After(Chance.Backoff(lookoutDials++, FirstLookoutDialMs, LatestLookoutDialMs), Dial);
+        }
+
         private void Fail(TagalongException cause)
         {
-            (connection, Failure) = (null, cause);
-            redial = context.Loop.After(Chance.Backoff(failures++, 100, 2000), Dial);
+            (connection, Failure) = (null, Lookout ? null : cause);
+            if (Lookout) DialAtLeisure();
+            else redial = context.Loop.After(Chance.Backoff(failures++, 100, 2000), Dial);
             context.Routes.Steer();
         }
     }

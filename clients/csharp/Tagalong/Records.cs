@@ -70,6 +70,8 @@ namespace Tagalong
 
         public static byte[] Ping(ulong tag) => new RecordWriter().Number(tag).As(7);
 
+        public static byte[] Lookout(bool lookout) => new RecordWriter().Flag(lookout).As(8);
+
         public static byte[] Ask(byte type, ulong tag, Request r)
         {
             var w = new RecordWriter().Number(tag).Number((ulong)Math.Ceiling(r.TimeoutMs))

@@ -14,13 +14,13 @@ namespace Tagalong
         private const double SuspectForMs = 5000;
         /// <summary>An entry that has been out this long, or up to twice as long, is replaced.</summary>
         private const double LongOutageMs = 40_000;
-        /// <summary>An entry after the standby keeps its connection, since the next outage may need it again.</summary>
-        private const double IdleSpareMs = 300_000;
+        /// <summary>The third entry is in another domain than the first two, and so can say when that has failed.</summary>
+        private const int LookoutPlace = 2;
         private const double SoonestHedgeMs = 50;
         private const double LatestHedgeMs = 1000;
 
         private readonly Context context;
-        /// <summary>The entry, its standby and the spares, best first.</summary>
+        /// <summary>The entry, its standby and the later ones, best first.</summary>
         private List<Link> listed = new();
         /// <summary>The first few of those.</summary>
         private List<Link> wanted = new();
@@ -98,7 +98,7 @@ namespace Tagalong
             if (news) Steer();
         }
 
-        /// <summary>Brings in a spare if a silent entry is the last that is not known to be out, since none could say that it is.</summary>
+        /// <summary>Brings in another entry if a silent entry is the last that is not known to be out, since none could say that it is.</summary>
         public void SuspectIfLast(Link link)
         {
             if (Links.All(other => other == link || ConditionOf(other) > Condition.Connecting)) Suspect(new[] { link });
@@ -148,8 +148,13 @@ namespace Tagalong
             foreach (var link in Links.ToList())
             {
                 link.Accused = ConditionOf(link) == Condition.Silent;
-                if (!link.Attached || (link != Home && link.Attempts == 0 && !wanted.Contains(link) && !IsSite(link))) link.Rest(listed.Contains(link));
-                else foreach (var other in wanted) link.Connection?.Observe(other.Name);
+                if (!link.Attached || (link != Home && link.Attempts == 0 && !wanted.Contains(link) && !IsSite(link)))
+                {
+                    if (link == listed.ElementAtOrDefault(LookoutPlace)) link.HoldAsLookout();
+                    else link.Detach();
+                }
+                link.Connection?.Declare(link.Lookout);
+                foreach (var other in wanted) link.Connection?.Observe(other.Name);
             }
             leaving = leaving.FindAll(link => link.Attached);
             if (!Connecting)
@@ -175,7 +180,6 @@ namespace Tagalong
             {
                 link.Attach();
                 enough.Add(link);
-                link.KeptUntil = enough.Count > 2 ? Now + IdleSpareMs : 0;
                 var condition = ConditionOf(link);
                 link.OutSince = condition > Condition.Connecting ? link.OutSince ?? Now : null;
                 if (link.OutSince == null)
@@ -190,14 +194,15 @@ namespace Tagalong
         }
 
         /// <summary>
-        /// Whether an entry's word that another is silent counts. To one that is itself cut off, everyone is silent.
+        /// Whether an entry's word that another is silent counts. A lookout's does only against both the entry and the standby. To one that is itself cut off, everyone is silent.
         /// One that has gone out since can't take its word back, so that ends when the other says that it has returned.
         /// Of two that accuse each other, as across a partition, the one that has since served a call last is believed,
         /// even if the other has returned: it may only have heard a neighbour that is cut off with it.
         /// </summary>
-        private static bool Accuses(Link witness, Link other)
+        private bool Accuses(Link witness, Link other)
         {
-            if (!witness.Attached || witness.Connection is not { CutOff: false } word || !word.Silent.TryGetValue(other.Name, out var since)) return false;
+            if (witness.Connection is not { CutOff: false } word || !word.Silent.TryGetValue(other.Name, out var since)) return false;
+            if (!witness.Attached && !listed.Take(LookoutPlace).All(link => word.Silent.ContainsKey(link.Name))) return false;
             var (mutual, backAt) = (other.Connection?.Silent.ContainsKey(witness.Name) == true, other.Connection?.BackAt ?? -1);
             if (mutual && other.ServedAt > Math.Max(since, witness.ServedAt)) return false;
             return since > backAt || (mutual && witness.ServedAt > backAt);

@@ -68,6 +68,7 @@ export class Connection {
   readonly #pending = new Map<number, Pending>();
   readonly #pongs = new Map<number, () => void>();
   readonly #observed = new Set<string>();
+  #lookout = false;
   #lastTag = 0;
   #lastHeard: Incoming["type"] | undefined;
   #calls = 0;
@@ -128,6 +129,12 @@ export class Connection {
     if (!node || node === this.node || this.#observed.has(node)) return;
     this.#observed.add(node);
     this.send(outgoing.observe(node));
+  }
+
+  /** Tells the entry whether it is only a lookout, if that has changed. */
+  declare(lookout: boolean): void {
+    if (lookout !== this.#lookout) this.send(outgoing.lookout(lookout));
+    this.#lookout = lookout;
   }
 
   /** Ends once the clock has been set afresh, or the connection is lost. */

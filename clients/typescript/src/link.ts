@@ -9,6 +9,9 @@ export interface Entry {
 }
 
 const steadyAfterMs = 10_000;
+/** No call waits for a lookout's connection, and a full node closes those first. So it is dialled at leisure, and more so each time. */
+const firstLookoutDialMs = 4000;
+const latestLookoutDialMs = 300_000;
 
 /** A client's line to one entry, across reconnections. */
 export class Link {
@@ -25,8 +28,8 @@ export class Link {
   attached = false;
   /** When the client found it to be out, if it is. */
   outSince: number | undefined;
-  /** Until then a spare keeps its connection, though it is no longer attached. */
-  keptUntil = 0;
+  /** It is not attached, but is connected to hear of the entry and the standby, which share a domain. */
+  lookout = false;
   /** Another entry called it silent when the client last steered. */
   accused = false;
   /** The entry diverts the clients with the lowest lots first. */
@@ -36,6 +39,7 @@ export class Link {
   #dialling = false;
   #redial: ReturnType<typeof setTimeout> | undefined;
   #failures = 0;
+  #lookoutDials = 0;
 
   constructor(
     entry: Entry,
@@ -57,19 +61,20 @@ export class Link {
 
   attach(): void {
     if (this.attached) return;
-    [this.attached, this.outSince] = [true, undefined];
+    [this.attached, this.lookout, this.outSince] = [true, false, undefined];
+    clearTimeout(this.#redial);
     if (!this.#connection) void this.#dial();
   }
 
-  /** Detaches it, but keeps the connection of a spare that is still near. */
-  rest(near: boolean): void {
-    if (near && this.connection && performance.now() < this.keptUntil) this.attached = false;
-    else this.detach();
+  holdAsLookout(): void {
+    if (this.lookout) return;
+    [this.attached, this.lookout, this.failure] = [false, true, undefined];
+    if (!this.#connection) this.#dialAtLeisure();
   }
 
   detach(): void {
     const connection = this.#connection;
-    [this.attached, this.#connection, this.failure] = [false, undefined, undefined];
+    [this.attached, this.lookout, this.#connection, this.failure] = [false, false, undefined, undefined];
     clearTimeout(this.#redial);
     connection?.end(new TagalongError("unavailable", `the client has left ${this.label}`));
   }
@@ -79,12 +84,12 @@ export class Link {
   }
 
   async #dial(): Promise<void> {
-    if (this.#dialling) return;
+    if (this.#dialling || this.#connection) return;
     this.#dialling = true;
     const began = performance.now();
     try {
       const token = await this.shared.tokens.get();
-      if (!this.attached) return;
+      if (!this.attached && !this.lookout) return;
       const connection = new Connection(this.url, token, this.shared, (by) => {
         if (connection !== this.#connection) return;
         if (by) this.changed(by);
@@ -94,15 +99,14 @@ export class Link {
     } catch (error) {
       // A browser throws if, say, an https page asks for a plain socket.
       const cause = error instanceof TagalongError ? error : new TagalongError("unavailable", `${this.url}: ${error}`);
-      if (this.attached) this.#fail(cause);
+      if (this.attached || this.lookout) this.#fail(cause);
     } finally {
       this.#dialling = false;
     }
   }
 
   #notice(connection: Connection, began: number): void {
-    if (!this.attached) this.detach();
-    else if (connection.ended) {
+    if (connection.ended) {
       if (connection.dead || (connection.node && performance.now() - began > steadyAfterMs)) this.#failures = 0;
       this.#fail(connection.ended);
     } else {
@@ -111,9 +115,18 @@ export class Link {
     }
   }
 
+  #dialAtLeisure(): void {
+    clearTimeout(this.#redial);
+    this.#redial = setTimeout(
+      () => void this.#dial(),
+      backoff(this.#lookoutDials++, firstLookoutDialMs, latestLookoutDialMs),
+    );
+  }
+
   #fail(cause: TagalongError): void {
-    [this.#connection, this.failure] = [undefined, cause];
-    this.#redial = setTimeout(() => void this.#dial(), backoff(this.#failures++, 100, 2000));
+    [this.#connection, this.failure] = [undefined, this.lookout ? undefined : cause];
+    if (this.lookout) this.#dialAtLeisure();
+    else this.#redial = setTimeout(() => void this.#dial(), backoff(this.#failures++, 100, 2000));
     this.changed();
   }
 }

@@ -151,6 +151,7 @@ export const outgoing = {
     record(5, Number(arriving), name.function, name.group, session),
   observe: (node: string) => record(6, node),
   ping: (tag: number) => record(7, tag),
+  lookout: (lookout: boolean) => record(8, Number(lookout)),
 };
 
 class Reader {

@@ -21,8 +21,8 @@ export interface Leanings {
 const suspectForMs = 5000;
 /** An entry that has been out this long, or up to twice as long, is replaced. */
 const longOutageMs = 40_000;
-/** An entry after the standby keeps its connection, since the next outage may need it again. */
-const idleSpareMs = 300_000;
+/** The third entry is in another domain than the first two, and so can say when that has failed. */
+const lookoutPlace = 2;
 const soonestHedgeMs = 50;
 const latestHedgeMs = 1000;
 
@@ -30,7 +30,7 @@ const latestHedgeMs = 1000;
 export class Routes {
   /** Where calls go. */
   home: Link | undefined;
-  /** The entry, its standby and the spares, best first. */
+  /** The entry, its standby and the later ones, best first. */
   #listed: Link[] = [];
   /** The first few of those. */
   #wanted: Link[] = [];
@@ -132,21 +132,29 @@ export class Routes {
     if (fresh) this.steer();
   }
 
-  /** Brings in a spare if a silent entry is the last that is not known to be out, since none could say that it is. */
+  /** Brings in another entry if a silent entry is the last that is not known to be out, since none could say that it is. */
   suspectIfLast(link: Link): void {
     if (this.links.every((other) => other === link || this.condition(other) > Condition.connecting)) this.suspect(link);
   }
 
   /** Whether an entry that answers has explained this one's silence. */
   knownToBeOut(link: Link): boolean {
-    return this.links.some((witness) => !witness.connection?.late && accuses(witness, link));
+    return this.links.some((witness) => !witness.connection?.late && this.#accuses(witness, link));
+  }
+
+  /** A lookout's word counts only against both the entry and the standby. */
+  #accuses(witness: Link, other: Link): boolean {
+    if (!accuses(witness, other)) return false;
+    return (
+      witness.attached || this.#listed.slice(0, lookoutPlace).every(({ name }) => witness.connection?.silent.has(name))
+    );
   }
 
   condition(link: Link): number {
     const { connection } = link;
     if (link.failure || !link.attached) return Condition.unreached;
     if (connection?.silent.has(link.name)) return Condition.cutOff;
-    if (this.links.some((witness) => accuses(witness, link))) return Condition.silent;
+    if (this.links.some((witness) => this.#accuses(witness, link))) return Condition.silent;
     if (!connection) return Condition.connecting;
     const { own, guests } = connection.diverted;
     return link.lot < (link === this.#listed[0] ? own : guests) ? Condition.diverting : Condition.fit;
@@ -188,8 +196,12 @@ export class Routes {
     for (const link of this.links) {
       link.accused = this.condition(link) === Condition.silent;
       const needed = link === this.home || link.attempts > 0 || wanted.includes(link) || this.sites().includes(link);
-      if (!needed || !link.attached) link.rest(this.#listed.includes(link));
-      else for (const other of wanted) link.connection?.observe(other.name);
+      if (!needed || !link.attached) {
+        if (link === this.#listed[lookoutPlace]) link.holdAsLookout();
+        else link.detach();
+      }
+      link.connection?.declare(link.lookout);
+      for (const other of wanted) link.connection?.observe(other.name);
     }
     this.#leaving = this.#leaving.filter((link) => link.attached);
     if (!this.#connecting) for (const end of this.#arriving) end();
@@ -205,7 +217,7 @@ export class Routes {
     let [held, usable, willDo] = [0, 0, false];
     for (const link of this.#listed) {
       link.attach();
-      link.keptUntil = wanted.push(link) > 2 ? now + idleSpareMs : 0;
+      wanted.push(link);
       const condition = this.condition(link);
       link.outSince = condition > Condition.connecting ? (link.outSince ?? now) : undefined;
       if (link.outSince === undefined) {
@@ -226,7 +238,7 @@ export class Routes {
  */
 function accuses(witness: Link, other: Link): boolean {
   const since = witness.connection?.silent.get(other.name);
-  if (since === undefined || !witness.attached || witness.connection?.silent.has(witness.name)) return false;
+  if (since === undefined || witness.connection?.silent.has(witness.name)) return false;
   const [mutual, backAt] = [other.connection?.silent.has(witness.name) ?? false, other.connection?.backAt ?? -1];
   if (mutual && other.servedAt > Math.max(since, witness.servedAt)) return false;
   return since > backAt || (mutual && witness.servedAt > backAt);

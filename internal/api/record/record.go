@@ -30,6 +30,7 @@ const (
 	Approach                 // Arriving, and the Request's Group and Session
 	Observe                  // Node
 	Ping                     // Tag
+	Lookout                  // IsLookout
 )
 
 // From the entry.
@@ -49,6 +50,7 @@ type Record struct {
 	Tag          uint64
 	Token, Node  string
 	Arriving, Up bool
+	IsLookout    bool
 	// WantsProgress asks for Progress records while a message arrives. TakesPieces lets the entry's messages end within a record.
 	WantsProgress, TakesPieces bool
 	Time, Expires              int64 // Unix milliseconds
@@ -107,6 +109,8 @@ func (r *Record) fields(c *codec) {
 		c.text(&request.Group.Function, &request.Group.Name, &request.Session)
 	case Observe:
 		c.text(&r.Node)
+	case Lookout:
+		c.flag(&r.IsLookout)
 	case Welcome:
 		c.text(&r.Node)
 		number(c, &r.Time)

@@ -24,6 +24,8 @@ type Notifier interface {
 	NoteCallers(node string, players []call.PlayerHash)
 	// Suspect says that a peer has missed its pulse, or that it has been heard since. A verdict may come between.
 	Suspect(node string, silent bool)
+	// Alarm follows the verdicts on both an edge and its standby, for each of the two.
+	Alarm(node string)
 }
 
 type callers struct{ players []call.PlayerHash }
@@ -82,4 +84,12 @@ func (d *Detector) voiceSuspicion(p *peer) {
 func (d *Detector) withdrawSuspicion(p *peer) {
 	p.suspected, p.suspectFrom = false, d.turns.Now()+suspicionPause
 	d.notifier.Suspect(d.links.Name(p.id), false)
+}
+
+// raiseAlarm is for the clients that have nobody else to tell them. To a domain that is cut off all others seem out, so it keeps quiet.
+func (d *Detector) raiseAlarm(p *peer) {
+	if p.down && !p.alarmed && d.notifier != nil && d.heardAbroad > max(p.probedAt, d.backAt) && d.standsAlone(p.id) {
+		p.alarmed = true
+		d.notifier.Alarm(d.links.Name(p.id))
+	}
 }

@@ -22,7 +22,7 @@ const AllSockets = -1
 
 // The process's open files are shared out, so that phones can't take those of the game's server, nor either of them the run's own.
 const (
-	filesPerPhone = 4   // an entry and a standby; in an outage a third, and a probe
+	filesPerPhone = 4   // an entry, a standby and a lookout; in an outage a probe
 	serversFiles  = 256 // and all that the phones leave
 	runsFiles     = 256 // for its history, and to order faults
 	filesPerNode  = 4   // more for each of those two

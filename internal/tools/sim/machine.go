@@ -41,6 +41,7 @@ type Machine struct {
 	OnHealth  func(peer string, up bool)
 	OnDivert  func(call.Diversion)
 	OnSuspect func(peer string, silent bool)
+	OnAlarm   func(peer string)
 	OnCallers func(peer string, players []call.PlayerHash)
 
 	FramesSent, BulkSent, BytesSent int64
@@ -381,6 +382,13 @@ func (p *Process) Health(peer string, up bool) {
 func (p *Process) Suspect(peer string, silent bool) {
 	if p.Tracef(p.Name, "suspects %s: %v", peer, silent); p.OnSuspect != nil {
 		p.OnSuspect(peer, silent)
+	}
+}
+
+// Alarm implements liveness.Notifier.
+func (p *Process) Alarm(peer string) {
+	if p.Tracef(p.Name, "alarms the clients of %s", peer); p.OnAlarm != nil {
+		p.OnAlarm(peer)
 	}
 }
 

@@ -67,6 +67,13 @@ func putOutInARow(d *stage.District) {
 	}
 }
 
+// putOutDomains has whole domains go out for 3 s, paused and cut off by turns.
+func putOutDomains(d *stage.District) {
+	for i, at := range d.Hosts.Perm(len(d.Cells))[:3] {
+		d.After(time.Duration(i)*6500*time.Millisecond+time.Second, func() { d.PutOutDomain(d.Cells[at], i%2 == 0, 3*time.Second) })
+	}
+}
+
 // BenchmarkDistrict adds up six seeds of 20 s. All its times are simulated.
 func BenchmarkDistrict(b *testing.B) {
 	calm := func(*stage.District) {}
@@ -83,6 +90,7 @@ func BenchmarkDistrict(b *testing.B) {
 		{"hot-outages", slowProcessors, func(d *stage.District) { putOut(d, 4, 7, 7) }},
 		{"outages", calm, outages},
 		{"in-a-row", calm, putOutInARow},
+		{"domains", calm, putOutDomains},
 		{"noisy-outages", noisyHosts, outages},
 	} {
 		for _, name := range []string{"far-18", "far-18-dense", "far-18-dense-2ms"} {

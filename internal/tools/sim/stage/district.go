@@ -38,6 +38,7 @@ type Cell struct {
 	accused       bool // as the phones have heard
 	CutOff        bool
 	Third         *sim.Machine
+	thirdMisses   [2]bool        // the edge and the standby
 	Waiting       map[int]func() // sends a call again, if its entry is out
 }
 
@@ -78,7 +79,8 @@ func (d *District) Settle(groups int) {
 	}
 	for _, m := range d.Edges {
 		m.OnDivert = func(to call.Diversion) { d.After(RestOfRadio/2, func() { d.Diverted[m] = to }) }
-		m.OnHealth = func(peer string, up bool) { d.After(RestOfRadio/2, func() { d.notice(m, d.ByName[peer], up) }) }
+		m.OnHealth = func(peer string, up bool) { d.After(RestOfRadio/2, func() { d.notice(m, d.ByName[peer], up, false) }) }
+		m.OnAlarm = func(peer string) { d.After(RestOfRadio/2, func() { d.notice(m, d.ByName[peer], false, true) }) }
 	}
 	d.Pass(3 * time.Second)
 	d.LosePackets(0)
@@ -94,16 +96,18 @@ func (d *District) Must(tb testing.TB, scene func()) {
 	}
 }
 
-func (d *District) notice(from, about *sim.Machine, up bool) {
+func (d *District) notice(from, about *sim.Machine, up, alarm bool) {
 	for _, c := range d.Cells {
-		was := c.Out()
+		was, wasAlarmed := c.Out(), c.Alarmed()
 		if about == c.Edge && from == c.Standby {
 			c.accused = !up
 		} else if about == c.Edge && from == c.Edge {
-			c.CutOff, c.accused = !up, c.accused && !up
+			c.CutOff, c.accused, c.thirdMisses[0] = !up, c.accused && !up, c.thirdMisses[0] && !up
+		} else if i := slices.Index([]*sim.Machine{c.Edge, c.Standby}, about); i >= 0 && from == c.Third && (up || alarm) {
+			c.thirdMisses[i] = !up
 		}
 		for _, serial := range slices.Sorted(maps.Keys(c.Waiting)) {
-			if c.Out() && !was {
+			if c.Out() && !was || c.Alarmed() != wasAlarmed {
 				c.Waiting[serial]()
 			}
 		}
@@ -112,9 +116,16 @@ func (d *District) notice(from, about *sim.Machine, up bool) {
 
 func (c *Cell) Out() bool { return c.accused || c.CutOff }
 
+// Alarmed reports whether the phones' lookout has said that both the edge and the standby are out.
+func (c *Cell) Alarmed() bool {
+	return c.thirdMisses == [2]bool{true, true}
+}
+
 // Entry chooses as a client does that has drawn the given lots.
 func (d *District) Entry(c *Cell, lots int) *sim.Machine {
 	switch first, second := uint8(lots%100), uint8(lots/7%100); {
+	case c.Alarmed():
+		return c.Third
 	case !c.Out() && first >= d.Diverted[c.Edge].Own:
 		return c.Edge
 	case !d.CellOf(c.Standby).Out() && second >= d.Diverted[c.Standby].Guests:
@@ -172,7 +183,7 @@ func (d *District) MakeCall(c *Cell) {
 func (d *District) CallFrom(c *Cell, kind string, p *Player, method string) {
 	serial, began, kinds := d.Unique(), d.Now, []string{"all", kind}
 	if c.OutSince != 0 {
-		if kinds = []string{"all", "out", "out-blind"}; d.Now-c.OutSince > 100*ms {
+		if kinds = []string{"all", "out", "out-blind"}; d.Now-c.OutSince > 200*ms {
 			kinds[2] = "out-" + kind
 		}
 	}
@@ -198,7 +209,7 @@ func (d *District) CallFrom(c *Cell, kind string, p *Player, method string) {
 			if reply.Path&call.Failover != 0 && strings.HasPrefix(kinds[len(kinds)-1], "out-strict") {
 				kinds[2] += "-first"
 			}
-			if kinds[1] != "out" && slices.ContainsFunc(d.Cells, func(out *Cell) bool { return out.OutSince > max(began-100*ms, 0) }) {
+			if kinds[1] != "out" && slices.ContainsFunc(d.Cells, func(out *Cell) bool { return out.OutSince > max(began-200*ms, 0) }) {
 				switch kinds[1] = "beside-blind"; {
 				case c.OutSince != 0:
 					kinds = []string{"all", "out", "out-blind"}
@@ -319,5 +330,20 @@ func PrintScores(scores map[string]*Share) {
 	for _, kind := range slices.Sorted(maps.Keys(scores)) {
 		s := scores[kind]
 		fmt.Printf("%-24s %7d calls %6d late %6.2f%%  mean %.1f ms\n", kind, s.Calls, s.Late, 100-s.Percent(), s.Time.Seconds()*1000/float64(s.Calls))
+	}
+}
+
+// PutOutDomain pauses the edges of a cell's domain for a while, or cuts them off together.
+func (d *District) PutOutDomain(of *Cell, pause bool, lasts time.Duration) {
+	edges := slices.DeleteFunc(slices.Clone(d.Edges), func(m *sim.Machine) bool { return m.Domain != of.Edge.Domain })
+	if !pause {
+		d.After(lasts, (&Stage{World: d.World}).Isolate(edges...))
+	}
+	for _, m := range edges {
+		if pause {
+			d.After(lasts, m.Pause())
+		}
+		d.CellOf(m).OutSince = d.Now
+		d.After(lasts, func() { d.CellOf(m).OutSince = 0 })
 	}
 }
