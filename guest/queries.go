@@ -11,17 +11,27 @@ import (
 // Top visits the n greatest counters whose keys have a prefix, greatest first, and equal ones in the order of their keys.
 // It costs about n, however many there are. A value that Add would refuse ends the call.
 func (c *Call) Top(prefix string, n int) iter.Seq2[string, int64] {
-	return c.ranked(prefix, clampLimit(n))
+	return ranked(func() abi.Page { return c.host.Top(prefix, clampLimit(n)) })
 }
 
 // Bottom is Top for the n least counters, least first, as for best times.
 func (c *Call) Bottom(prefix string, n int) iter.Seq2[string, int64] {
-	return c.ranked(prefix, -clampLimit(n))
+	return ranked(func() abi.Page { return c.host.Top(prefix, -clampLimit(n)) })
 }
 
-func (c *Call) ranked(prefix string, limit int32) iter.Seq2[string, int64] {
+// TopFrom is Top from a rank on, at the same cost. A rank below 1 counts as 1.
+func (c *Call) TopFrom(prefix string, rank, n int) iter.Seq2[string, int64] {
+	return ranked(func() abi.Page { return c.host.TopAfter(prefix, clampLimit(max(rank, 1)-1), clampLimit(n)) })
+}
+
+// BottomFrom is TopFrom in the order of Bottom.
+func (c *Call) BottomFrom(prefix string, rank, n int) iter.Seq2[string, int64] {
+	return ranked(func() abi.Page { return c.host.TopAfter(prefix, clampLimit(max(rank, 1)-1), -clampLimit(n)) })
+}
+
+func ranked(ask func() abi.Page) iter.Seq2[string, int64] {
 	return func(yield func(string, int64) bool) {
-		visitPage(c.host.Top(prefix, limit), func(key string, count []byte) bool { return yield(key, entry.Binary(count)) })
+		visitPage(ask(), func(key string, count []byte) bool { return yield(key, entry.Binary(count)) })
 	}
 }
 
@@ -31,6 +41,18 @@ func (c *Call) Rank(prefix, key string) int { return int(c.host.Rank(prefix, key
 
 // RankFromBottom is Rank in the order of Bottom.
 func (c *Call) RankFromBottom(prefix, key string) int { return int(c.host.Rank(prefix, key, true)) }
+
+// CountAbove gives the number of counters under a prefix that are greater than count. It costs as much as Rank.
+// Unless key is empty, equal counters count too if their keys come before it. The key must begin with the prefix, but needn't exist.
+// So the sum over several groups, plus one, is a player's place in all of them.
+func (c *Call) CountAbove(prefix string, count int64, key string) int {
+	return int(c.host.CountAhead(prefix, key, count, false))
+}
+
+// CountBelow is CountAbove in the order of Bottom.
+func (c *Call) CountBelow(prefix string, count int64, key string) int {
+	return int(c.host.CountAhead(prefix, key, count, true))
+}
 
 // Near visits the values whose keys have a prefix and that lie within so many metres of a place on the earth, nearest first.
 // Its cost grows with a crowd, so prefer Nearest. Every value under the prefix must be a JSON object with

@@ -111,7 +111,7 @@ func main() {
 		}
 		slots.Apply(slot, d.Changes())
 		values := state.Values{Keys: slot.In(disk)}
-		compare("top", n, values, "n/", byCount, (*index).first20, count, func(scan query.Scan) ([]byte, error) { return query.Top(scan, 20) })
+		compare("top", n, values, "n/", byCount, (*index).first20, count, func(scan query.Scan) ([]byte, error) { return query.Top(scan, 0, 20) })
 		compare("near", n, values, "p/", byPosition, (*index).nearOrigin, position, func(scan query.Scan) ([]byte, error) {
 			return query.Near(scan, query.Circle{Radius: 200_000}, math.MaxInt32)
 		})

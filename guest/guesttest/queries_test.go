@@ -2,6 +2,7 @@ package guesttest_test
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -48,4 +49,15 @@ func TestRanksFollowTheOrderOfTopAndBottom(t *testing.T) {
 	if _, err := world.Call("places/g", "of", "a"); err == nil || !strings.Contains(err.Error(), "with its prefix") {
 		t.Errorf("a key without its prefix gave %v", err)
 	}
+}
+
+func TestAListBeginsAtAnyRankAndACountAtAnyScore(t *testing.T) {
+	world := guesttest.New(t, guest.Define("lists", guest.Strict).Read("show", guest.AnyPlayer, func(c *guest.Call) ([]byte, error) {
+		ahead := []int{c.CountAbove("n/", 5, ""), c.CountAbove("n/", 5, "n/ab"), c.CountBelow("n/", 7, "")}
+		return fmt.Appendf(nil, `"%v %v %v"`, ahead, maps.Collect(c.TopFrom("n/", 3, 5)), maps.Collect(c.BottomFrom("n/", 2, 1))), nil
+	}))
+	if err := world.Seed("lists/g", map[string]string{"n/a": "5", "n/b": "5", "n/c": "7", "n/d": "-1", "o": "9"}, ""); err != nil {
+		t.Fatal(err)
+	}
+	world.Want("lists/g", "show", "", `"[1 2 3] map[n/b:5 n/d:-1] map[n/a:5]"`)
 }

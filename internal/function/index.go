@@ -7,8 +7,8 @@ import (
 
 // Index narrows a Span to the entries that can matter to a query. The query gives the same answer, or error, for those as for all.
 type Index interface {
-	// Leaders is for query.Top.
-	Leaders(of Span, limit int) query.Scan
+	// Leaders is for query.Top. It also says how many of those to be skipped it has left out.
+	Leaders(of Span, skip, limit int) (_ query.Scan, skipped int)
 	// Neighbours is for query.Near.
 	Neighbours(of Span, circle query.Circle, limit int) query.Scan
 	// Rivals is for a Contender's Rank. It also says how many of the entries that it leaves out come before the contender.
@@ -63,7 +63,7 @@ func (s Span) Scan(visit func(key []byte, e entry.Entry) bool) {
 type NoIndex struct{}
 
 // Leaders implements Index.
-func (NoIndex) Leaders(of Span, _ int) query.Scan { return of.Scan }
+func (NoIndex) Leaders(of Span, _, _ int) (query.Scan, int) { return of.Scan, 0 }
 
 // Neighbours implements Index.
 func (NoIndex) Neighbours(of Span, _ query.Circle, _ int) query.Scan { return of.Scan }

@@ -41,6 +41,8 @@ var abi = map[string]hostFunction{
 	"count":         {"ii", "I", (*instance).count},
 	"scan_counts":   {"iiiii", "i", form(asCount).scan},
 	"top_counts":    {"iii", "i", (*instance).topCounts},
+	"top_after":     {"iiii", "i", (*instance).topCountsAfter},
+	"count_ahead":   {"iiiiIi", "i", (*instance).countAhead},
 	"rank_count":    {"iiiii", "i", (*instance).rankCount},
 	"near_values":   {"iiIIIi", "i", (*instance).nearValues},
 	"add":           {"iiI", "I", func(in *instance, a []uint64) { in.add(a, 0) }},

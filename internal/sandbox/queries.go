@@ -15,10 +15,17 @@ const (
 	locateFuel = 16 // in a scan, for each byte of a value whose position is read
 )
 
-func (in *instance) topCounts(a []uint64) {
-	limit := int(int32(a[2]))
-	page, err := query.Top(in.index().Leaders(in.span(a, 1), limit), limit)
+func (in *instance) topCounts(a []uint64) { in.leaders(a, 0, int(int32(a[2]))) }
+
+func (in *instance) topCountsAfter(a []uint64) {
+	in.leaders(a, max(int(int32(a[2])), 0), int(int32(a[3])))
+}
+
+func (in *instance) leaders(a []uint64, skip, limit int) {
+	leaders, skipped := in.index().Leaders(in.span(a, 1), skip, limit)
+	page, err := query.Top(leaders, skip-skipped, limit)
 	in.offerRanked(a, page, err)
+	in.toll(entryFuel * min(skip, in.spanSize.Keys)) // which a scan sorts
 	in.tollSpan(1)
 }
 
@@ -38,14 +45,28 @@ func (in *instance) rankCount(a []uint64) {
 		in.fail("%v", err)
 	}
 	if a[0] = 0; exists {
-		rivals, ahead := in.index().Rivals(span, contender)
-		place, err := contender.Rank(rivals)
-		if err != nil {
-			in.fail("%v", err)
-		}
-		a[0] = uint64(ahead + place)
-		in.tollSpan(1)
+		a[0] = in.place(span, contender)
 	}
+}
+
+func (in *instance) countAhead(a []uint64) {
+	span := in.span(a, 1)
+	in.charge(stateFuel)
+	contender, err := query.Newcomer(span.Prefix, in.key(a[2], a[3]), int64(a[4]), uint32(a[5]) != 0)
+	if err != nil {
+		in.fail("%v", err)
+	}
+	a[0] = in.place(span, contender) - 1
+}
+
+func (in *instance) place(span function.Span, contender query.Contender) uint64 {
+	rivals, ahead := in.index().Rivals(span, contender)
+	place, err := contender.Rank(rivals)
+	if err != nil {
+		in.fail("%v", err)
+	}
+	in.tollSpan(1)
+	return uint64(ahead + place)
 }
 
 func (in *instance) offerRanked(a []uint64, page []byte, err error) {

@@ -42,10 +42,18 @@ func TestQueriesAgreeWithScansAndSeeTheCallsOwnWrites(t *testing.T) {
 	r.want(r.invocation(hash, "ranks.rank", "n/a"), "[1,3]")
 	r.want(r.invocation(hash, "ranks.rank", "n/b"), "[0,0]")
 	r.wantFailure(r.invocation(hash, "ranks.rank", "o"), "with its prefix")
+	r.want(r.invocation(hash, "ranks.from", "2"), "n/c n/new / n/c n/a ")
+	r.want(r.invocation(hash, "ranks.from", "-7"), "n/a n/c / n/new n/c ")
+	r.want(r.invocation(hash, "ranks.from", "4"), "/ ")
+	for key, want := range map[string]string{"": "[1,1]", "n/c": "[1,1]", "n/d": "[2,2]"} {
+		r.want(r.invocation(hash, "ranks.ahead", key), want)
+	}
+	r.wantFailure(r.invocation(hash, "ranks.ahead", "c"), "with its prefix")
 
 	r.state.values["n/text"], r.state.values["p/lost"], r.state.sorted = entry.Entry{Bytes: []byte("x")}, entry.Entry{Bytes: []byte("{}")}, nil
 	r.wantFailure(r.invocation(hash, "ranks.top", ""), `can't count "n/text"`)
 	r.wantFailure(r.invocation(hash, "ranks.rank", "n/a"), `can't count "n/text"`)
+	r.wantFailure(r.invocation(hash, "ranks.ahead", ""), `can't count "n/text"`)
 	r.wantFailure(r.invocation(hash, "ranks.near", ""), `can't locate "p/lost"`)
 
 	r.state.fill(50_000)
@@ -58,16 +66,18 @@ func TestQueriesAgreeWithScansAndSeeTheCallsOwnWrites(t *testing.T) {
 // sparingIndex has the state's entries at no cost, and without the run's knowledge.
 type sparingIndex struct{ *state }
 
-func (x sparingIndex) Leaders(of function.Span, _ int) query.Scan {
+func (x sparingIndex) all(of function.Span) query.Scan {
 	return func(visit func([]byte, entry.Entry) bool) { x.Entries(of.Prefix, "", visit) }
 }
 
+func (x sparingIndex) Leaders(of function.Span, _, _ int) (query.Scan, int) { return x.all(of), 0 }
+
 func (x sparingIndex) Neighbours(of function.Span, _ query.Circle, _ int) query.Scan {
-	return x.Leaders(of, 0)
+	return x.all(of)
 }
 
 func (x sparingIndex) Rivals(of function.Span, _ query.Contender) (query.Scan, int) {
-	return x.Leaders(of, 0), 0
+	return x.all(of), 0
 }
 
 func TestAnIndexChangesNeitherFuelNorOutcome(t *testing.T) {
@@ -75,7 +85,7 @@ func TestAnIndexChangesNeitherFuelNorOutcome(t *testing.T) {
 	r := newRig(t, Config{})
 	hash := r.load(build(t, "testdata/ranks"))
 	r.state.fill(20_000)
-	for _, method := range []string{"ranks.top", "ranks.near", "ranks.rank"} {
+	for _, method := range []string{"ranks.top", "ranks.near", "ranks.rank", "ranks.ahead"} {
 		with := func(index function.Index) string {
 			inv := r.invocation(hash, method, "n/7")
 			inv.Index = index
@@ -96,7 +106,7 @@ type countingIndex struct {
 	size          function.Size
 }
 
-func (x *countingIndex) Leaders(of function.Span, _ int) query.Scan {
+func (x *countingIndex) all(of function.Span) query.Scan {
 	return func(visit func([]byte, entry.Entry) bool) {
 		switch {
 		case x.queries == x.most:
@@ -111,12 +121,14 @@ func (x *countingIndex) Leaders(of function.Span, _ int) query.Scan {
 	}
 }
 
+func (x *countingIndex) Leaders(of function.Span, _, _ int) (query.Scan, int) { return x.all(of), 0 }
+
 func (x *countingIndex) Neighbours(of function.Span, _ query.Circle, _ int) query.Scan {
-	return x.Leaders(of, 0)
+	return x.all(of)
 }
 
 func (x *countingIndex) Rivals(of function.Span, _ query.Contender) (query.Scan, int) {
-	return x.Leaders(of, 0), 0
+	return x.all(of), 0
 }
 
 func TestALoopOfQueriesRunsOutOfFuelAsIfEachScanned(t *testing.T) {

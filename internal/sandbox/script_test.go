@@ -166,6 +166,8 @@ func TestScriptsRunAsInNode(t *testing.T) {
 	r.want(r.invocation(hash, "workout.cycles", ``), `{}`)
 	r.want(r.invocation(hash, "workout.reads", ``), `{}`)
 	r.want(r.invocation(hash, "workout.ranks", ``), `[3,299,0]`)
+	r.want(r.invocation(hash, "workout.from", ``), `[[["n/298",298]],[["n/300",300]],3,[]]`)
+	r.want(r.invocation(hash, "workout.ahead", ``), `[2,3,298,0]`)
 	r.want(r.invocation(hash, "workout.queries", ``), `[[["n/300",300],["n/299",299]],[["n/000",0]],[],[["at/b",{"lat":1,"lon":2}],["at/a",{"lat":1.001,"lon":2}]],["at/b"]]`)
 }
 

@@ -81,6 +81,10 @@ func compare(c *guest.Call, _ typed.None) (int, error) {
 	if want := fmt.Sprint(board[:20], place+1, inOrder(distances)[:50]); got != want {
 		return 0, fmt.Errorf("the host gives %s, and scans give %s", got, want)
 	}
+	got = fmt.Sprint(keysOf(c.TopFrom("n/", place+1, 11)), c.CountAbove("n/", c.Count(board[place]), board[place]))
+	if want := fmt.Sprint(board[place:min(place+11, len(board))], place); got != want {
+		return 0, fmt.Errorf("from a rank the host gives %s, and scans give %s", got, want)
+	}
 	return len(board), nil
 }
 

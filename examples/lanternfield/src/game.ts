@@ -2,6 +2,7 @@
 
 import { Client, type Group, type Position, type Reply, TagalongError } from "@tagalong/client";
 import type { Login, Mast } from "../login.js";
+import { aroundMe, type Score, type Standing, seasonAt } from "./board.js";
 import { blockMetres, cornerOf, distance, Ground, type Point, squareOf, squaresInSight } from "./ground.js";
 
 export const colours = { amber: "#ffc14d", jade: "#5eeaa8", rose: "#ff7a9c" };
@@ -37,6 +38,8 @@ interface Square {
 const reachMetres = 20;
 const reportEveryMs = 250;
 const offlineAfterMs = 2000;
+/** A look at the city's board is 32 calls, so it is taken seldom, unless the player has just scored. */
+const rankEveryMs = 60_000;
 /** Presence expires, so even a player who stands still must say so. */
 const remindEveryMs = 60_000;
 
@@ -51,6 +54,8 @@ export class Game {
   readonly scores = new Map(teams.map((team) => [team, 0]));
   readonly trades = new Map<string, Trade>();
   satchel: Record<string, number> = {};
+  /** This season's best, and the players next to this one. */
+  city: { best?: Score | undefined; around: Standing[] } = { around: [] };
   /** Where the satchel last answered from, and how long that took. */
   trip: { entry: string; node: string; ms: number } | undefined;
   /** The satchel's last call got no answer. */
@@ -61,6 +66,7 @@ export class Game {
   readonly #reaching = new Set<string>();
   readonly #knownTrades = new Set<string>();
   readonly #offered = new Set<string>();
+  #rankAt = 0;
   #reported: (Point & { at: number }) | undefined;
 
   static async join(player: string, team: string): Promise<Game> {
@@ -109,6 +115,15 @@ export class Game {
     this.#watch<{ trade: string }[]>(this.client.group("mailbox", this.player), "list", (offers) => {
       for (const { trade } of offers) this.#followTrade(trade).catch(this.#complain);
     });
+    const season = seasonAt(new Date());
+    this.#watch<Score[]>(this.client.group("podium", season), "top", ([best]) => {
+      this.city.best = best;
+    });
+    this.#every(1000, async () => {
+      if (Date.now() < this.#rankAt) return;
+      this.#rankAt = Date.now() + rankEveryMs;
+      this.city.around = await aroundMe(this.client, season, this.player);
+    });
     this.#every(reportEveryMs, () => this.client.moveTo(this.ground.positionOf(this.me)));
     this.#every(reportEveryMs, () => this.#report());
     // Only to show where the satchel is, and how near.
@@ -139,7 +154,10 @@ export class Game {
       this.client
         .group("field", square)
         .call<Lantern>("take", { spot, team: this.team })
-        .then(({ value }) => this.onNews(`One ${value.colour} lantern for the ${this.team}`), this.#complain)
+        .then(({ value }) => {
+          this.onNews(`One ${value.colour} lantern for the ${this.team}`);
+          this.#rankAt = Date.now() + 1000; // the point goes by a message
+        }, this.#complain)
         .finally(() => setTimeout(() => this.#reaching.delete(key), 5000));
     }
   }
@@ -214,7 +232,10 @@ export class Game {
       }
       stop();
       if (this.trades.delete(name) || this.#offered.has(name)) {
-        this.onNews(`The trade ${trade.state === "refused" ? "failed: a lantern was missing" : `is ${trade.state}`}`);
+        const [other, given, got] =
+          trade.from === this.player ? [trade.to, trade.give, trade.want] : [trade.from, trade.want, trade.give];
+        const end = trade.state === "refused" ? "failed: a lantern was missing" : `is ${trade.state}`;
+        this.onNews(`The trade of your ${given} for ${other}'s ${got} ${end}`);
       }
     });
   }

@@ -86,7 +86,12 @@ function play(game: Game): void {
   });
 }
 
+// For each window, since two may hold two players.
+for (const input of byId("join").querySelectorAll<HTMLInputElement>("[name]")) {
+  input.value = sessionStorage.getItem(input.name) ?? input.value;
+}
 onSubmit("join", (field) => {
+  for (const name of ["player", "team"]) sessionStorage.setItem(name, field(name));
   byId("join").inert = true;
   Game.join(field("player").trim(), field("team")).then(play, (error) => {
     byId("join").inert = false;

@@ -31,6 +31,13 @@ export function drawPanels(game: Game): void {
   const held = Object.entries(colours).map(([name, colour]) => ({ name, colour, n: satchel[name] ?? 0 }));
   list("satchel", held, ({ name, n, colour }) => figure(name, n, colour));
 
+  const { best, around } = game.city;
+  const mine = around.findIndex((each) => each.player === player);
+  const rows = around.slice(Math.max(mine - 1, 0), mine + 2);
+  list("city", best && (rows[0]?.rank ?? 0) > 1 ? [{ rank: 1, ...best }, ...rows] : rows, (row) =>
+    figure(`${row.rank.toLocaleString()}. ${row.player}`, row.points, row.player === player ? "#fff" : "#9a9fc0"),
+  );
+
   const chosen = byId<HTMLSelectElement>("neighbours").value;
   const names = game.neighbours.map((other) => other.player).sort();
   list("neighbours", names, (name) => new Option(name, name, false, name === chosen));

@@ -21,7 +21,18 @@ export class Steering {
   readonly #held = new Set<string>();
 
   constructor() {
-    addEventListener("keydown", ({ code, target }) => target instanceof HTMLSelectElement || this.#held.add(code));
+    // A list keeps the keys only if the keyboard led there. After a click they go on steering.
+    let clicked: Element | null = null;
+    addEventListener("pointerdown", ({ target }) => {
+      clicked = target instanceof Element ? target.closest("select") : null;
+    });
+    addEventListener("keydown", (event) => {
+      if (event.code === "Tab") clicked = null;
+      if (!directions[event.code] || event.ctrlKey || event.metaKey) return;
+      if (event.target instanceof HTMLSelectElement && event.target !== clicked) return;
+      event.preventDefault(); // or it would also choose in that list, or scroll the panels
+      this.#held.add(event.code);
+    });
     addEventListener("keyup", ({ code }) => this.#held.delete(code));
     addEventListener("blur", () => this.#held.clear());
   }

@@ -13,6 +13,7 @@ beforeAll(async () => {
   process.env.TAGALONG_DIR = cluster.dir;
   for (const name of ["field", "inventory", "mailbox", "score"])
     await cluster.run("deploy", `${root}functions/${name}`);
+  await cluster.run("deploy", `${root}functions/board`, "--all");
 });
 
 const join = async (player: string, team: string) => play(await open(site()), player, team);
@@ -57,10 +58,11 @@ test("neighbours see each other and trade", async () => {
   await ann.getByRole("button", { name: "Offer" }).dblclick({ delay: 50 });
   await ann.getByText("You offer bob").waitFor();
   await ann.reload();
-  await play(ann, name, "moths");
+  await ann.getByRole("button", { name: "Play" }).click(); // the name is remembered
   await ann.getByText("You offer bob").waitFor();
   await bob.getByText(`${name} offers 1 jade for 1 rose`).getByRole("button", { name: "Accept" }).click();
 
+  await ann.getByText("The trade of your jade for bob's rose is done").waitFor({ state: "attached" });
   await expect.poll(() => figures(ann, "satchel")).toEqual({ amber: 0, jade: 99, rose: 1 });
   await expect.poll(() => figures(bob, "satchel")).toEqual({ amber: 0, jade: 1, rose: 99 });
   await expect.poll(() => ann.locator("#trades li").count()).toBe(0);
@@ -87,6 +89,30 @@ test("each press makes one offer, and each offer is there after a reload", async
   expect(await cluster.admin("POST", "call/mailbox/eve/list", {})).toHaveLength(3);
   await fay.reload();
   await offers(await play(fay, "fay", "moths")).toBe(3);
+});
+
+test("many offers can be scrolled to, and the keys steer after a click on a neighbour", async () => {
+  await cluster.admin("POST", "call/inventory/ida/grant", { item: "jade", n: 100 });
+  const [, jo] = await Promise.all([join("ida", "moths"), join("jo", "moths")]);
+  await jo.setViewportSize({ width: 1280, height: 720 });
+  for (let i = 0; i < 8; i++)
+    await cluster.admin("POST", "call/mailbox/ida/offer", { trade: `ida-${i}`, to: "jo", give: "jade", want: "rose" });
+  await expect.poll(() => jo.locator("#trades li").count()).toBe(8);
+  await jo.locator("#left").hover();
+  await jo.mouse.wheel(0, 2000);
+  await expect.poll(async () => (await jo.locator("#trades button").last().boundingBox())?.y).toBeLessThan(700);
+
+  const whereabouts = async () => {
+    type Nearby = { players: { player: string }[] };
+    const { players } = await cluster.admin<Nearby>("POST", "call/presence/lanternfield%2F0,0/nearby", {});
+    return players.find(({ player }) => player === "jo");
+  };
+  await expect.poll(whereabouts).toBeDefined();
+  const before = await whereabouts();
+  await jo.getByRole("option", { name: "ida", exact: true }).click();
+  await jo.keyboard.down("ArrowDown");
+  await expect.poll(whereabouts).not.toEqual(before);
+  expect(await jo.getByLabel("Neighbours").inputValue()).toBe("ida");
 });
 
 test("a new offer is listed after many that have failed", async () => {
@@ -130,6 +156,8 @@ test("a player gathers, rides to another cell, and gathers on when its mast dies
   await gather(page);
   const unscored = async () => total(await figures(page, "satchel")) - ((await figures(page, "scores")).fireflies ?? 0);
   await expect.poll(unscored).toBe(0);
+  const ranked = async () => Object.entries(await figures(page, "city")).find(([row]) => row.endsWith(". cy"))?.[1];
+  await expect.poll(async () => total(await figures(page, "satchel")) - ((await ranked()) ?? 0)).toBe(0);
 });
 
 test("a player is told in plain words that no node answers", async () => {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"tagalong/guest/entry"
@@ -18,8 +19,9 @@ import (
 type Scan func(visit func(key []byte, e entry.Entry) bool)
 
 // Top gives a page of the greatest limit counters, greatest first. A negative limit gives the least, least first.
-func Top(scan Scan, limit int) (page []byte, err error) {
-	found := best{limit: max(limit, -limit)}
+// It leaves out the first skip.
+func Top(scan Scan, skip, limit int) (page []byte, err error) {
+	found := best{skip: skip, limit: skip + min(max(limit, -limit), math.MaxInt-skip)}
 	err = counts(scan, func(key []byte, n int64) {
 		if rank := rankOf(n, limit < 0); found.wants(rank, key) {
 			found.add(rank, key, entry.AppendBinary(make([]byte, 0, 8), n))
@@ -53,6 +55,7 @@ func uncountable(key string, why error) error { return fmt.Errorf("can't count %
 
 // best keeps the entries of lowest rank, and of equal ones those with the lowest keys.
 type best struct {
+	skip  int // of the limit, which its page leaves out
 	limit int
 	hits  []hit
 	pairs []byte // each hit's, as a page holds it
@@ -106,12 +109,12 @@ func (b *best) trim() {
 // page lays the hits out as the last page of a scan.
 func (b *best) page() []byte {
 	b.trim()
-	size := 1
-	for _, h := range b.hits {
+	hits, size := b.hits[min(b.skip, len(b.hits)):], 1
+	for _, h := range hits {
 		size += h.to - h.from
 	}
 	page := make([]byte, 1, size)
-	for _, h := range b.hits {
+	for _, h := range hits {
 		page = append(page, b.pairs[h.from:h.to]...)
 	}
 	return page

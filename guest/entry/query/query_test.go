@@ -49,7 +49,9 @@ func TestTopIsAStableSort(t *testing.T) {
 		slices.SortStableFunc(want, func(a, b int) int {
 			return cmp.Compare(0, limit) * cmp.Compare(entry.Binary(entries[a].Bytes), entry.Binary(entries[b].Bytes))
 		})
-		page, err := Top(scanOf(entries), limit)
+		skip := r.IntN(2) * r.IntN(len(want)+5)
+		want = want[min(skip, len(want)):]
+		page, err := Top(scanOf(entries), skip, limit)
 		if got, want := indexes(t, page, entries), want[:min(len(want), max(limit, -limit))]; err != nil || !slices.Equal(got, want) {
 			t.Fatalf("seed %d: the top %d are %v, %v; want %v", seed, limit, got, err, want)
 		}
@@ -101,7 +103,7 @@ func TestBadInputIsNamed(t *testing.T) {
 			t.Errorf("%+v was taken for a circle", circle)
 		}
 	}
-	if _, err := Top(scanOf([]entry.Entry{{Bytes: []byte("lantern")}}), 1); err == nil {
+	if _, err := Top(scanOf([]entry.Entry{{Bytes: []byte("lantern")}}), 0, 1); err == nil {
 		t.Error("text was ranked")
 	}
 }

@@ -26,6 +26,14 @@ func NewContender(prefix, key string, e entry.Entry, leastFirst bool) (Contender
 	return Contender{key, n, leastFirst}, nil
 }
 
+// Newcomer is a counter that needn't exist. With no key it comes before all its equals.
+func Newcomer(prefix, key string, count int64, leastFirst bool) (Contender, error) {
+	if key == "" {
+		return Contender{Count: count, LeastFirst: leastFirst}, nil
+	}
+	return NewContender(prefix, key, entry.OfCount(count, 0), leastFirst)
+}
+
 // Trails reports whether another counter comes before this one.
 func (c Contender) Trails(key []byte, n int64) bool {
 	return rankOf(n, c.LeastFirst) < rankOf(c.Count, c.LeastFirst) || n == c.Count && string(key) < c.Key

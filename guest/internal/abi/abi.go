@@ -53,6 +53,8 @@ type Host interface {
 	Scan(prefix, from string, limit int) Page
 	ScanCounts(prefix, from string, limit int) Page
 	Top(prefix string, limit int32) Page
+	TopAfter(prefix string, skip, limit int32) Page
+	CountAhead(prefix, key string, count int64, leastFirst bool) int32
 	Rank(prefix, key string, leastFirst bool) int32
 	Near(prefix string, lat, lon, radius int64, limit int32) Page
 	Put(key string, value []byte)

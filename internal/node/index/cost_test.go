@@ -34,6 +34,8 @@ var usualQuestions = []struct {
 }{
 	{"top", top("n/", 20)},
 	{"bottom", top("n/", -20)},
+	{"top from a rank", topAfter("n/", 500, 20)},
+	{"bottom from a rank", topAfter("n/", 500, -20)},
 	{"rank", rank("n/", query.Contender{Key: "n/7", Count: 70})},
 	{"nearest", near("p/", query.Circle{Lat: 52.5e9, Lon: 13.4e9, Radius: 200_000}, 50)},
 	{"nearest from afar", near("p/", query.Circle{Lat: 59e9, Lon: 18e9, Radius: 1e12}, 50)},
@@ -214,7 +216,7 @@ func TestAnEndedKeyIsMetIfItWouldHaveMattered(t *testing.T) {
 	here := position(52.5, 13.4)
 	here.Expires = r.now
 	r.write(1, writes{"n/ended": entry.OfCount(5000, r.now), "p/ended": here})
-	for i, want := range []bool{true, false, true, true, false} {
+	for i, want := range []bool{true, false, true, false, true, true, false} {
 		q, watch := usualQuestions[i], &state.EndWatch{Keys: stored{r.store.Keys(1), 1}, Now: r.now}
 		r.warm(1, q.question)
 		c := &run{Reader: r.Within(&state.Values{Keys: watch, Now: r.now})}

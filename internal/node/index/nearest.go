@@ -41,7 +41,7 @@ func (v *view) nearest(circle query.Circle, limit int) []item {
 func (s *search) visit(first, last uint64) {
 	var few [24]item
 	n := 0
-	s.sorted.Ascend(item{code: first}, func(it item) bool {
+	s.sorted.Ascend(leastOf(first), func(it item) bool {
 		if it.code <= last {
 			few[n] = it
 			n++
@@ -66,15 +66,15 @@ func (s *search) visit(first, last uint64) {
 
 // visitSpots goes through the items of one code. Those in one spot are equally far, so only their lowest keys can matter.
 func (s *search) visitSpots(from item) {
-	for full := true; full; from = (item{code: from.code, spot: spot{from.spot.lat, from.spot.lon + 1}}) {
+	for full, here := true, from.spot(); full; from = leastOf(from.code).at(spot{here.lat, here.lon + 1}) {
 		before := len(s.found)
 		full = false
 		s.sorted.Ascend(from, func(it item) bool {
 			if it.code != from.code {
 				return false
 			}
-			if it.spot != from.spot {
-				from.spot, before = it.spot, len(s.found)
+			if it.spot() != here {
+				here, before = it.spot(), len(s.found)
 			}
 			s.consider(it)
 			full = len(s.found)-before == s.limit

@@ -71,11 +71,13 @@ func (w *world) writes(n int) writes {
 
 func (w *world) question() question {
 	limit, within := pick(w, 0, 1, w.IntN(10), w.IntN(60), w.IntN(60), math.MaxInt32), pick(w, "", "", "", "1")
-	switch w.IntN(4) {
+	switch w.IntN(5) {
 	case 0:
 		return top("n/"+within, pick(w, limit, -limit))
 	case 1:
-		return rank("n/"+within, query.Contender{Key: w.key("n/" + within), Count: w.count(), LeastFirst: w.IntN(2) == 0})
+		return topAfter("n/"+within, pick(w, w.IntN(10), w.IntN(w.keys), w.IntN(w.keys), math.MaxInt32), pick(w, limit, -limit))
+	case 2:
+		return rank("n/"+within, query.Contender{Key: pick(w, "", w.key("n/"+within), w.key("n/"+within)), Count: w.count(), LeastFirst: w.IntN(2) == 0})
 	}
 	lat, lon := w.place()
 	if w.IntN(10) == 0 {

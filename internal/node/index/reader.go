@@ -70,15 +70,13 @@ func (k *Keeper) lend(x *kept, t *tree) *use {
 }
 
 // Leaders implements function.Index.
-func (r *Reader) Leaders(of function.Span, limit int) query.Scan {
+func (r *Reader) Leaders(of function.Span, skip, limit int) (query.Scan, int) {
 	v, all := r.open(of, byCount)
-	switch {
-	case v == nil:
-		return all
-	case limit < 0:
-		return v.with(v.least(-limit))
+	if v == nil {
+		return all, 0
 	}
-	return v.with(v.greatest(limit))
+	chosen, skipped := v.leaders(skip, limit)
+	return v.with(chosen), skipped
 }
 
 // Rivals implements function.Index.

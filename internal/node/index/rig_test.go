@@ -111,9 +111,12 @@ func either(page []byte, err error) string {
 	return string(page)
 }
 
-func top(prefix string, limit int) question {
+func top(prefix string, limit int) question { return topAfter(prefix, 0, limit) }
+
+func topAfter(prefix string, skip, limit int) question {
 	return func(x function.Index, c *run) string {
-		return either(query.Top(x.Leaders(c.span(prefix), limit), limit))
+		leaders, skipped := x.Leaders(c.span(prefix), skip, limit)
+		return either(query.Top(leaders, skip-skipped, limit))
 	}
 }
 

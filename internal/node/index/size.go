@@ -19,16 +19,16 @@ type sizes struct {
 
 // count adds an item, or with a sign of -1 takes it away.
 func (t *tree) count(it item, sign int) {
-	size := function.SizeOf(it.key(), it.entry())
-	if t.sizes.all.Add(size, sign); it.expires == 0 {
+	size, end := function.SizeOf(it.key(), it.entry()), it.entry().Expires
+	if t.sizes.all.Add(size, sign); end == 0 {
 		return
 	}
 	t.bytes += int64(sign) * endBytes
-	ending, _ := t.sizes.byEnd.Get(it.expires)
+	ending, _ := t.sizes.byEnd.Get(end)
 	if ending.Add(size, sign); ending.Keys == 0 {
-		t.sizes.byEnd.Delete(it.expires)
+		t.sizes.byEnd.Delete(end)
 	} else {
-		t.sizes.byEnd.Set(it.expires, ending)
+		t.sizes.byEnd.Set(end, ending)
 	}
 }
 

@@ -1,8 +1,6 @@
 package index
 
 import (
-	"bytes"
-
 	"github.com/tidwall/btree"
 
 	"tagalong/guest/entry"
@@ -23,35 +21,12 @@ type subject struct {
 	order  order
 }
 
-// item is a copy of a key and its entry, so that a query needn't go to the disk.
-type item struct {
-	code     uint64 // by which it is sorted, then by its spot, and then by its key
-	spot     spot
-	expires  int64
-	pair     []byte // never changed
-	keyBytes int32
-	kind     entry.Kind
-}
-
-func newItem(key []byte, e entry.Entry) item {
-	pair := append(append(make([]byte, 0, len(key)+len(e.Bytes)), key...), e.Bytes...)
-	return item{expires: e.Expires, pair: pair, keyBytes: int32(len(key)), kind: e.Kind}
-}
-
-func (it item) key() []byte { return it.pair[:it.keyBytes] }
-
-func (it item) entry() entry.Entry {
-	return entry.Entry{Kind: it.kind, Bytes: it.pair[it.keyBytes:], Expires: it.expires}
-}
-
-// itemBytes is about what an item takes in a tree, whose nodes are not full, besides its pair.
-const itemBytes = 112
-
-func (it item) bytes() int64 { return itemBytes + int64(len(it.pair)) }
-
 // bytesOf is what an entry adds to a tree.
 func (o order) bytesOf(key []byte, e entry.Entry) int64 {
-	bytes := itemBytes + int64(len(key)+len(e.Bytes))
+	bytes := itemBytes + int64(recordBytes(key, e))
+	if o == byPosition {
+		bytes += spotBytes
+	}
 	if o.sortsByEndToo(e) {
 		bytes *= 2
 	}
@@ -62,18 +37,6 @@ func (o order) bytesOf(key []byte, e entry.Entry) int64 {
 }
 
 func (o order) sortsByEndToo(e entry.Entry) bool { return o == byCount && e.Expires != 0 }
-
-func (it item) before(other item) bool {
-	switch {
-	case it.code != other.code:
-		return it.code < other.code
-	case it.spot.lat != other.spot.lat:
-		return it.spot.lat < other.spot.lat
-	case it.spot.lon != other.spot.lon:
-		return it.spot.lon < other.spot.lon
-	}
-	return bytes.Compare(it.key(), other.key()) < 0
-}
 
 type items = btree.BTreeG[item]
 
@@ -99,7 +62,7 @@ func (t *tree) snapshot() *tree {
 
 func (t *tree) len() int { return t.sorted.Len() + t.unsorted.Len() }
 
-// change replaces an item. Either has no pair if the key is absent.
+// change replaces an item. Either has no record if the key is absent.
 type change struct{ old, next item }
 
 // apply may be given changes that the tree has seen, as long as all later ones follow.
@@ -124,21 +87,25 @@ func (t *tree) apply(ch change) {
 
 // places visits the parts of the tree where an item belongs, with its code there.
 func (t *tree) places(it item, visit func(in *items, it item)) {
-	if it.pair == nil {
+	if it.record == nil {
 		return
 	}
 	var ok bool
 	if t.order == byCount {
 		it.code, ok = countCode(it.entry())
 	} else {
-		it.code, it.spot, ok = positionCode(it.entry())
+		var exact spot
+		it.code, exact, ok = positionCode(it.entry())
+		if ok {
+			it = it.at(exact)
+		}
 	}
 	if !ok {
 		visit(t.unsorted, it)
 		return
 	}
 	if visit(t.sorted, it); t.order.sortsByEndToo(it.entry()) {
-		it.code = uint64(it.expires)
+		it.code = uint64(it.entry().Expires)
 		visit(t.ending, it)
 	}
 }

@@ -48,7 +48,7 @@ func (v *view) cover(key string, e entry.Entry) {
 
 // shows reports whether the call sees an item.
 func (v *view) shows(it item) bool {
-	v.exert(1, int(it.keyBytes))
+	v.exert(1, len(it.key()))
 	if _, covered := v.over[string(it.key())]; covered {
 		return false
 	}
@@ -77,7 +77,7 @@ func (v *view) with(chosen []item) query.Scan {
 	return func(visit func([]byte, entry.Entry) bool) {
 		for _, part := range [...][]item{others, chosen} {
 			for _, it := range part {
-				if v.exert(0, len(it.pair)); !visit(it.key(), it.entry()) {
+				if v.exert(0, len(it.record)); !visit(it.key(), it.entry()) {
 					return
 				}
 			}

@@ -300,6 +300,29 @@ export class Call {
     return ranked(prefix, n, -1);
   }
 
+  /** Is top from a rank on, at the same cost. A rank below 1 counts as 1. */
+  topFrom(prefix: string, rank: number, n: number): [key: string, count: number][] {
+    return rankedFrom(prefix, rank, n, 1);
+  }
+
+  /** Is topFrom in the order of bottom. */
+  bottomFrom(prefix: string, rank: number, n: number): [key: string, count: number][] {
+    return rankedFrom(prefix, rank, n, -1);
+  }
+
+  /**
+   * Gives the number of counters under a prefix that are greater than count. Given a key, equal ones count too if their keys come before it.
+   * The key must begin with the prefix, but needn't exist. So the sum over several groups, plus one, is a player's place in all of them.
+   */
+  countAbove(prefix: string, count: number, key = ""): number {
+    return host.countAhead(text(prefix), text(key), exact(count), false);
+  }
+
+  /** Is countAbove in the order of bottom. */
+  countBelow(prefix: string, count: number, key = ""): number {
+    return host.countAhead(text(prefix), text(key), exact(count), true);
+  }
+
   /** Gives a key's place in the order of top, counting from 1, or 0 if the key is absent. The key must begin with the prefix. */
   rank(prefix: string, key: string): number {
     return host.rank(text(prefix), text(key), false);
@@ -383,6 +406,8 @@ interface Host {
   next: unknown;
   endScan(scan: unknown): void;
   top(prefix: string, n: number): [string, number][];
+  topAfter(prefix: string, skip: number, n: number): [string, number][];
+  countAhead(prefix: string, key: string, count: number, leastFirst: boolean): number;
   rank(prefix: string, key: string, leastFirst: boolean): number;
   near<Value>(prefix: string, lat: number, lon: number, radius: number, limit: number): [string, Value][];
   send(fn: string, group: string, method: string, argument: unknown, ifGone: string | undefined): void;
@@ -521,6 +546,7 @@ function entries<Value>(prefix: string, { from = "", limit = Infinity }: Range, 
 }
 
 const ranked = (prefix: string, n: number, sign: number) => (n >= 1 ? host.top(text(prefix), sign * n) : []);
+const rankedFrom = (prefix: string, rank: number, n: number, sign: number) => (n >= 1 ? host.topAfter(text(prefix), exact(rank) - 1, sign * n) : []);
 
 // All generators inherit from these.
 const generators: object[] = [function* () {}, async function* () {}].map((each) => Object.getPrototypeOf(each).prototype);

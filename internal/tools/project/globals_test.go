@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -51,7 +52,22 @@ func TestOnlyAScriptThatReadsTheConfigImportsIt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if unused, err := unusedImports(script); len(unused) == 0 != reads || err != nil {
+		if unused, err := unusedImports(script); slices.Contains(unused, "config") == reads || err != nil {
+			t.Errorf("%s leaves out %q, %v", source, unused, err)
+		}
+	}
+}
+
+func TestAScriptImportsOnlyTheNewQueriesThatItMakes(t *testing.T) {
+	for source, want := range map[string]string{
+		`console.log((call) => call.top("n/", 1))`:           "config top_after count_ahead",
+		`console.log((call) => call.bottomFrom("n/", 1, 1))`: "config count_ahead",
+		`console.log((call) => call["countAbove"]("n/", 1))`: "config top_after",
+	} {
+		dir := t.TempDir()
+		write(t, dir, "main.ts", source)
+		script, err := bundle(dir)
+		if unused, _ := unusedImports(script); strings.Join(unused, " ") != want || err != nil {
 			t.Errorf("%s leaves out %q, %v", source, unused, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf16"
 
@@ -58,21 +59,25 @@ func compileScript(ctx context.Context, dir string) ([]byte, error) {
 	return quickjs.Link(binary, script, unused...)
 }
 
-// unusedImports gives "config" unless a bundle takes a property of that name, besides the SDK's once. zod has a function of that name.
-func unusedImports(script []byte) ([]string, error) {
+// unusedImports gives the newest imports, except those whose methods a bundle takes as properties. zod has a function called config.
+func unusedImports(script []byte) (unused []string, err error) {
 	tokens, err := tokensOf(script)
-	taken := 0
+	taken := map[string]int{"config": -1} // the SDK takes that from its host
 	for i := 1; i+1 < len(tokens); i++ {
-		before, after := tokens[i-1].text, tokens[i+1].text
+		before, name, after := tokens[i-1].text, tokens[i].text, tokens[i+1].text
 		unpacked := (before == "{" || before == ",") && (after == "}" || after == "," || after == ":" || after == "=")
-		if tokens[i].text == "config" && (before == "." || before == "?." || unpacked) || tokens[i].text == `"config"` && before == "[" {
-			taken++
+		if before == "[" && strings.HasPrefix(name, `"`) {
+			taken[strings.Trim(name, `"`)]++
+		} else if before == "." || before == "?." || unpacked {
+			taken[name]++
 		}
 	}
-	if taken > 1 || err != nil {
-		return nil, err
+	for _, each := range [][]string{{"config", "config"}, {"top_after", "topFrom", "bottomFrom"}, {"count_ahead", "countAbove", "countBelow"}} {
+		if !slices.ContainsFunc(each[1:], func(method string) bool { return taken[method] > 0 }) {
+			unused = append(unused, each[0])
+		}
 	}
-	return []string{"config"}, nil
+	return unused, err
 }
 
 func exists(path string) bool {

@@ -23,7 +23,8 @@ func (c *Invocation) checkIndex(prefix string) {
 		return found
 	}
 	span := function.Span{Prefix: prefix, Entries: c.State.Entries, Exert: func(int, int) {}, Size: new(function.Size)}
-	if got, want := list(c.Index.Leaders(span, math.MaxInt32)), list(span.Scan); !maps.Equal(got, want) {
+	leaders, _ := c.Index.Leaders(span, 0, math.MaxInt32)
+	if got, want := list(leaders), list(span.Scan); !maps.Equal(got, want) {
 		c.World.Failf("the index of %q in %s has %q, and a scan gives %q", prefix, c.Group, got, want)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"tagalong/examples/lanternfield/season"
 	"tagalong/guest"
 	"tagalong/guest/typed"
 )
@@ -77,11 +78,12 @@ func take(c *guest.Call, claim Claim) (Lantern, error) {
 		return Lantern{}, errors.New("someone else was quicker")
 	}
 	lantern := hang(c.Group())[claim.Spot]
-	// These four commit together, and each message arrives exactly once.
+	// These five commit together, and each message arrives exactly once.
 	c.Put(takenKey(claim.Spot), nil)
 	c.After(takenKey(claim.Spot), relightAfter, "relight", typed.JSON(claim))
 	c.SendOr("inventory", c.Caller().ID, "grant", typed.JSON(map[string]any{"item": lantern.Colour, "n": 1}), "drop")
 	c.Send("score", claim.Team, "add", []byte(`{"n":1}`))
+	c.Send("board", season.Shard(c.Caller().ID, c.Now()), "add", typed.JSON([]map[string]any{{"player": c.Caller().ID, "points": 1}}))
 	return lantern, nil
 }
 

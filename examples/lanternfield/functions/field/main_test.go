@@ -3,6 +3,7 @@ package main
 import (
 	"testing"
 
+	"tagalong/examples/lanternfield/season"
 	"tagalong/guest"
 	"tagalong/guest/guesttest"
 )
@@ -15,7 +16,7 @@ func tally(function, method string) *guest.Function {
 }
 
 func TestALanternGoesToOnePlayerUntilItIsRelit(t *testing.T) {
-	w := guesttest.New(t, field, tally("inventory", "grant"), tally("score", "add"))
+	w := guesttest.New(t, field, tally("inventory", "grant"), tally("score", "add"), tally("board", "add"))
 	take := func(player string) error {
 		_, err := w.CallAs(player, "field/0,0", "take", `{"spot":3,"team":"moths"}`)
 		return err
@@ -31,4 +32,5 @@ func TestALanternGoesToOnePlayerUntilItIsRelit(t *testing.T) {
 	w.Want("inventory/ann", "n", "", "1")
 	w.Want("inventory/bob", "n", "", "1")
 	w.Want("score/moths", "n", "", "2")
+	w.Want("board/"+season.Shard("bob", w.Now()), "n", "", "1")
 }

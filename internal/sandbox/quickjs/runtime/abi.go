@@ -79,6 +79,12 @@ func topCounts(prefix, prefixBytes uint32, limit int32) uint32
 //wasm:import tagalong_v1 rank_count
 func rankCount(prefix, prefixBytes, key, keyBytes uint32, leastFirst bool) uint32
 
+//wasm:import tagalong_v1 top_after
+func topAfter(prefix, prefixBytes uint32, skip, limit int32) uint32
+
+//wasm:import tagalong_v1 count_ahead
+func countAhead(prefix, prefixBytes, key, keyBytes uint32, count int64, leastFirst bool) uint32
+
 //wasm:import tagalong_v1 near_values
 func nearValues(prefix, prefixBytes uint32, lat, lon, radius int64, limit int32) uint32
 

@@ -32,6 +32,8 @@ func newHost() value {
 	offer(host, cString("scan"), 5, functionPointer(hostScan))
 	offer(host, cString("endScan"), 1, functionPointer(hostEndScan))
 	offer(host, cString("top"), 2, functionPointer(hostTop))
+	offer(host, cString("topAfter"), 3, functionPointer(hostTopAfter))
+	offer(host, cString("countAhead"), 4, functionPointer(hostCountAhead))
 	offer(host, cString("rank"), 3, functionPointer(hostRank))
 	offer(host, cString("near"), 5, functionPointer(hostNear))
 	offer(host, cString("send"), 5, functionPointer(hostSend))

@@ -191,6 +191,22 @@ func hostTop(_ *realm, _ value, _ uint32, a *values) value {
 	return wholePage(length, true)
 }
 
+func hostTopAfter(_ *realm, _ value, _ uint32, a *values) value {
+	prefix, prefixBytes := borrow(a[0])
+	length := topAfter(prefix, prefixBytes, int32(number(a[1])), int32(number(a[2])))
+	freeUTF8(js, prefix)
+	return wholePage(length, true)
+}
+
+func hostCountAhead(_ *realm, _ value, _ uint32, a *values) value {
+	prefix, prefixBytes := borrow(a[0])
+	key, keyBytes := borrow(a[1])
+	n := countAhead(prefix, prefixBytes, key, keyBytes, int64(number(a[2])), a[3] == yes)
+	freeUTF8(js, prefix)
+	freeUTF8(js, key)
+	return exactly(int64(n))
+}
+
 func hostRank(_ *realm, _ value, _ uint32, a *values) value {
 	prefix, prefixBytes := borrow(a[0])
 	key, keyBytes := borrow(a[1])

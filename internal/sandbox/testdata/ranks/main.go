@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"tagalong/guest"
@@ -47,6 +48,15 @@ var _ = guest.Define("ranks", guest.Strict).
 	Read("near", guest.NoPlayers, func(c *guest.Call) ([]byte, error) { return keys(c.Near("p/", 0, 0, 200)) }).
 	Read("rank", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
 		return json.Marshal([]int{c.Rank("n/", string(c.Argument())), c.RankFromBottom("n/", string(c.Argument()))})
+	}).
+	Read("from", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
+		rank, err := strconv.Atoi(string(c.Argument()))
+		top, _ := keys(c.TopFrom("n/", rank, 2))
+		bottom, _ := keys(c.BottomFrom("n/", rank, 2))
+		return slices.Concat(top, []byte("/ "), bottom), err
+	}).
+	Read("ahead", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
+		return json.Marshal([]int{c.CountAbove("n/", 6, string(c.Argument())), c.CountBelow("n/", 6, string(c.Argument()))})
 	}).
 	Read("endless top", guest.NoPlayers, endless(func(c *guest.Call) { _, _ = keys(c.Top("n/", 1)) })).
 	Read("endless near", guest.NoPlayers, endless(func(c *guest.Call) { _, _ = keys(c.Nearest("p/", 0, 0, 200, 1)) })).

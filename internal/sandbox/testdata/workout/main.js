@@ -37,4 +37,11 @@ methods.queries = read("any", (call) => {
 
 methods.ranks = read("any", (call) => [call.rank("n/", "n/298"), call.rankFromBottom("n/", "n/298"), call.rank("n/", "n/none")]);
 
+methods.from = read("any", (call) => [call.topFrom("n/", 3, 1), call.topFrom("n/", -5, 1), call.bottomFrom("n/", 299, Infinity).length, call.topFrom("n/", 2 ** 40, 1)]);
+
+methods.ahead = read("any", (call) => {
+  const n = call.count("n/298");
+  return [call.countAbove("n/", n), call.countAbove("n/", n, "n/x"), call.countBelow("n/", n), call.countAbove("n/", 2 ** 40)];
+});
+
 define("workout", { consistency: "strict", methods });
