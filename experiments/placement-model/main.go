@@ -40,7 +40,6 @@ var (
 	takeover = flag.String("takeover", "bid", "eager (every group of a silent owner); or, only for those called, lazy (two rounds) or bid")
 	giveBack = flag.Bool("give-back", true, "hand a group back to its owner after an outage")
 	near     = flag.Float64("near", 5, "repeated approaches are not passed on to an owner within this round trip, in ms")
-	pace     = flag.Float64("pace", 0, "the gap between a node's turns, in ms")
 	approach = flag.String("approach", "all", "the groups that a client announces itself to: all, inventory (and shared groups), or none")
 	sweep    = flag.Bool("sweep", true, "a second into an outage, owners call Decide on their busy groups")
 	feeder   = flag.Bool("feeder", false, "a team's write is acknowledged by its entry and a buddy")

@@ -251,9 +251,8 @@ func (m *model) act(player int, action game.Action) {
 	if g != nil {
 		kind = g.kind
 		var took float64
-		owner := g.seats[0]
 		took, cause = m.ordered(g, entry, m.world.Team(player))
-		ms += took + m.gaps(entry != owner)
+		ms += took
 	}
 	if m.out(entry) {
 		ms, cause = lost, "unnoticed outage"

@@ -55,7 +55,7 @@ func newNetwork(c *city.City, faults outage.Plan, policy placement.Policy, seed 
 			}
 		}
 		for range 1000 {
-			p.NoteWaits(time.Duration(*syncTime*1e6), time.Duration(*pace*1e6))
+			p.NoteSync(time.Duration(*syncTime * 1e6))
 		}
 		n.planners = append(n.planners, p)
 	}
@@ -109,15 +109,6 @@ const (
 // syncs is what a round waits for disks, in ms: its own sync, and often the one before.
 func syncs() float64 { return 1.45 * *syncTime }
 
-// gaps draws what a call waits for turns and for the sync ahead of its own: at its entry, at a follower, and at an owner elsewhere.
-func (n *network) gaps(forwarded bool) float64 {
-	waits := n.random.Float64() + n.random.Float64()
-	if third := n.random.Float64(); forwarded {
-		waits += third
-	}
-	return waits * *pace
-}
-
 // bid draws the time of a first call at a successor, without syncs. Each of its nearest voters waits for the others' promises.
 func (n *network) bid(leader int, seats []int) (ms float64) {
 	among := slices.DeleteFunc(slices.Clone(seats), func(s int) bool { return s == leader || n.out(s) })
@@ -150,7 +141,7 @@ func (n *network) majority(leader int, seats []int) float64 {
 // answer draws the time until an entry has a call's answer. Followers answer a far entry themselves.
 func (n *network) answer(entry, owner int, seats []int, established bool) float64 {
 	hop, commit := n.trip(entry, owner), n.majority(owner, seats)
-	if hop+commit+2**pace+4*max(*syncTime-1, 0) < 10+n.RoundTrips.Jitter || !established {
+	if hop+commit+4*max(*syncTime-1, 0) < 10+n.RoundTrips.Jitter || !established {
 		return hop + commit
 	}
 	votes := make([]float64, 0, 5)

@@ -23,8 +23,6 @@ type pendingCall struct {
 	done   func(call.Reply)
 	evict  call.Eviction
 	reply  call.Reply // until it is delivered
-
-	older, newer *pendingCall // see punctuality
 }
 
 var pendingCalls sync.Pool
@@ -42,7 +40,6 @@ func (s *Server) newCall(req *call.Request, arrived time.Time) *pendingCall {
 func (c *pendingCall) begin(n service.Node) {
 	c.Waited = time.Since(c.arrived)
 	if !c.Watch {
-		c.server.punctuality.began(c)
 		c.sampled = c.server.meter.samples()
 		c.Timed = c.Timed || c.sampled || !c.Bulk // any may turn out late, and the log of calls must then say why
 		if c.account.role == player {
@@ -64,9 +61,6 @@ func (c *pendingCall) answered(reply call.Reply) {
 		c.allowance.Begin(&c.Request, time.Now())
 		go c.server.postNow(c.start)
 		return
-	}
-	if c.newer != nil {
-		c.server.punctuality.ended(c)
 	}
 	c.reply = reply
 	c.server.outbox.keep(c)

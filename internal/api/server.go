@@ -117,22 +117,21 @@ type Server struct {
 	generation  atomic.Uint64 // rises after anything but time may have ended a token
 	catchUp     players.Refresher
 
-	poller      *eager.Poller // nil where each connection takes a goroutine
-	inbox       inbox
-	punctuality punctuality
-	sockets     socketSet
-	watches     restingWatches
-	watchCount  atomic.Int64
-	outbox      outbox
-	silent      sync.Map             // the *outage of each node that is held to be down, by name
-	activity    map[string]*activity // by node; turns own it
-	diverted    atomic.Pointer[call.Diversion]
-	approaches  recentGroups
-	arrivals    arrivals
-	meter       *meter
-	logs        logBook
-	calls       calllog.Log
-	overview    overview
+	poller     *eager.Poller // nil where each connection takes a goroutine
+	inbox      inbox
+	sockets    socketSet
+	watches    restingWatches
+	watchCount atomic.Int64
+	outbox     outbox
+	silent     sync.Map             // the *outage of each node that is held to be down, by name
+	activity   map[string]*activity // by node; turns own it
+	diverted   atomic.Pointer[call.Diversion]
+	approaches recentGroups
+	arrivals   arrivals
+	meter      *meter
+	logs       logBook
+	calls      calllog.Log
+	overview   overview
 }
 
 // catchUpSpacing bounds the load that tokens which nobody issued can put on the root.
@@ -152,7 +151,6 @@ func New(cfg Config) *Server {
 	s.catchUp.Update, s.catchUp.Spacing = func() error { return cfg.Host.CatchUp(s.alive) }, catchUpSpacing
 	s.meter = newMeter()
 	s.routes = s.endpoints()
-	s.punctuality.init()
 	s.watchClients()
 	return s
 }

@@ -24,7 +24,7 @@ func (n *Node) feelPressure(now time.Duration) {
 	if n.planner.Follows() && !m.Health.Regional { // or its clients' calls would only come back by a longer way
 		m.Health.ConsiderDiverting(wait, overloaded)
 	}
-	n.planner.NoteWaits(max(m.SyncTime-m.Health.RecentWait(), 0), m.Pace) // the end of a sync waits in the queue too
+	n.planner.NoteSync(max(m.SyncTime-m.Health.RecentWait(), 0)) // the end of a sync waits in the queue too
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
 	// A load passes, but the groups that were born without a voter here would lack their standby for good.
 	if pressed = pressed && !m.Health.Loading() || voters > n.config.voters() || n.shortOfSpace(); m.Health.Regional {

@@ -92,7 +92,7 @@ func (n *Node) EndTurn() (wakeAt time.Duration) {
 			return now
 		}
 	}
-	wakeAt = n.nextTick() + n.mesh.Pace // by when a paced node has probably had a turn anyway
+	wakeAt = n.nextTick()
 	for _, at := range [...]time.Duration{verdictAt, n.mesh.SyncAt(), n.mesh.Links.FlushAt()} {
 		if at != 0 {
 			wakeAt = min(wakeAt, at)
@@ -128,10 +128,6 @@ func (n *Node) tick(now time.Duration) {
 	n.changedMembers, n.plans = nil, n.catalog.Ready()
 	n.planner.SetConditions(n.catalog.Conditions())
 	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
-	detour := n.mesh.Health.Detour()
-	for _, l := range n.allLanes() {
-		l.Detour = detour
-	}
 	n.feelPressure(now)
 	n.warmUp(now)
 	n.tickTime()

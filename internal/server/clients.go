@@ -1,7 +1,6 @@
 package server
 
 import (
-	"tagalong/internal/server/loop"
 	"tagalong/internal/service"
 )
 
@@ -19,6 +18,6 @@ func (l *life) Wake() { l.loop.Wake() }
 
 // WatchClients has the loop read clients' connections.
 func (l *life) WatchClients(fd int, ready func()) error {
-	_, err := l.loop.Watch(fd, loop.Keen, ready)
+	_, err := l.loop.Watch(fd, 0, ready)
 	return err
 }

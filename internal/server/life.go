@@ -57,7 +57,6 @@ type life struct {
 
 	turnsEnded atomic.Uint64
 	stuck      atomic.Bool // see watchTurns
-	short      atomic.Bool // of CPU; see followShortage
 
 	lockedOut atomic.Bool // see watchCertificate
 
@@ -239,7 +238,6 @@ func (l *life) start(seeds []member.Profile) error {
 		l.api.Greet(l.ports.clients)
 		go l.watchTurns()
 		go l.followCores()
-		go l.followShortage()
 		go l.followTrust()
 		go l.keepTokenLease()
 		go l.watchSpared()
@@ -286,7 +284,6 @@ func (l *life) endTurn() (wakeAt time.Duration) {
 	l.store.EndTurn()
 	l.runner.EndTurn()
 	l.api.EndTurn()
-	l.pace()
 	return wakeAt
 }
 

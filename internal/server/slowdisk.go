@@ -26,11 +26,16 @@ func (d slowDisk) Sync(done func()) {
 	due, awaited := loop.Now()+d.least, 2
 	arrive := func() {
 		if awaited--; awaited == 0 {
-			d.loop.UrgentFrom(loop.Never)
+			d.loop.DeferUntil(loop.Never)
 			done()
 		}
 	}
-	d.loop.UrgentFrom(due)
+	d.loop.DeferUntil(due)
 	d.loop.QueueAt(due, arrive)
 	d.Disk.Sync(arrive)
+}
+
+// watchDisk lets a slowDisk keep the real one from waking the loop.
+func (l *life) watchDisk(fd int, _ time.Duration, ready func()) (forget func(), err error) {
+	return l.loop.Watch(fd, loop.Deferred, ready)
 }

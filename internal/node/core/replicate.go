@@ -119,7 +119,6 @@ func (r *Replica) ask(k *link, u *update) *update {
 	}
 	if !u.Lazy {
 		k.askedAt = min(k.askedAt, r.table.Now())
-		r.hastenOpening(k)
 	}
 	k.asked, k.lazy, k.skipped = u.Ask, u.Lazy, false
 	r.atNextTick()

@@ -30,12 +30,3 @@ func (r *Replica) placeSpares(k *link, u *update) time.Duration {
 	}
 	return turn.Grace(r.quorumTrip(needed) - r.table.Health.RoundTrip(k.voter.Node))
 }
-
-// hastenOpening has no gap delay a caller that waits for a ballot's first write, as at a birth. It has waited for a sync or an election already.
-func (r *Replica) hastenOpening(k *link) {
-	t, l := r.table, r.lead
-	if l.opened && l.committed == nothingCommitted && l.awaited() != nil {
-		t.Links.Ring(k.voter.Node)
-		t.SkipGaps(r.quorumTrip(len(r.Header.Config.Voters)/2) + 2*t.UsualSync() + turn.Gap)
-	}
-}

@@ -17,7 +17,6 @@ type header struct {
 	pass        uint64
 	catalog     uint64
 	pressed     bool
-	dozes       bool
 	strain      uint8
 	doubled     bool   // the frame goes by both lanes
 	onlyFor     uint64 // the run that may take it then, or a call could run once on each side of a restart
@@ -33,7 +32,8 @@ func (h *header) Code(c *wire.Coder) {
 	wire.Fixed64(c, &h.tag)
 	wire.Uint(c, &h.pass)
 	wire.Uint(c, &h.catalog)
-	if wire.Flags(c, &h.pressed, &h.doubled, &h.dozes); h.doubled {
+	var dozes bool // set by some nodes of version 7, and of no use
+	if wire.Flags(c, &h.pressed, &h.doubled, &dozes); h.doubled {
 		wire.Fixed64(c, &h.onlyFor)
 	}
 	wire.Uint(c, &h.strain)

@@ -46,7 +46,6 @@ type Links struct {
 	Version        version.Cluster
 	CatalogVersion uint64
 	Pressed        bool
-	Dozes          bool // frames wait so long here that it is worth ringing
 	OwnStrain      time.Duration
 
 	NewestCatalog uint64 // the highest CatalogVersion that a peer has shown
@@ -84,8 +83,6 @@ type peer struct {
 	loss           lossRate
 	seen           repeats
 	pressed        bool
-	dozes          bool  // as of its last frame
-	rings          bool  // see Ring
 	strain         uint8 // ms
 }
 
@@ -114,7 +111,6 @@ func (l *Links) UpdateTwin(to *Links, t *turn.Turns) {
 
 // Close ends the run: it sends what is urgent, and then hears and says no more.
 func (l *Links) Close() {
-	l.Dozes = false
 	l.Flush()
 	l.firstMark = math.MaxUint64
 }

@@ -19,7 +19,6 @@ type Port struct {
 	spoiled uint64 // the last frame that had a malformed message
 	output  []posting
 	encoded []byte // the output's messages
-	rung    []member.ID
 	encoder wire.Coder
 }
 
@@ -76,9 +75,6 @@ func (p *Port) PostBy(to member.ID, msg wire.Message, lazy bool, at time.Duratio
 // SendBulk sends a large message in a frame of its own, which yields to all others.
 func (p *Port) SendBulk(to member.ID, msg wire.Message) { p.add(posting{to: to, bulk: true}, msg) }
 
-// Ring has a peer's next frame read at once.
-func (p *Port) Ring(to member.ID) { p.rung = append(p.rung, to) }
-
 func (p *Port) add(o posting, msg wire.Message) {
 	p.lane.Stir()
 	way := arrow(o.lazy)
@@ -94,9 +90,6 @@ func (p *Port) add(o posting, msg wire.Message) {
 
 // Merge takes a port's output. Large messages leave at once.
 func (l *Links) Merge(from *Port) {
-	for _, id := range from.rung {
-		l.peer(id).rings = true
-	}
 	rest := from.encoded
 	for _, o := range from.output {
 		p, message := l.peer(o.to), rest[:o.bytes]
@@ -106,7 +99,7 @@ func (l *Links) Merge(from *Port) {
 			p.flushAt = turn.Sooner(p.flushAt, o.by)
 		}
 	}
-	from.output, from.encoded, from.rung = from.output[:0], emptied(from.encoded), from.rung[:0]
+	from.output, from.encoded = from.output[:0], emptied(from.encoded)
 }
 
 // HasRoom reports whether a large message to a peer would be sent, as far as the network can tell.

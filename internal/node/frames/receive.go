@@ -37,7 +37,7 @@ func (l *Links) Receive(from string, frame []byte) {
 	if repeated && h.doubled {
 		return
 	}
-	p.pressed, p.dozes, p.strain = h.pressed, h.dozes, h.strain
+	p.pressed, p.strain = h.pressed, h.strain
 	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Tag: h.tag, Version: h.version, Repeated: repeated}
 	sender.Ahead = sender.Version > l.Version && !mutant.On("a node hears a version that it has yet to take on")
 	l.gate.Sight(sender)

@@ -116,7 +116,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	if req.Bulk {
 		p.options.Voters = l.where.VotersForLoad()
 	} else if !req.Watch {
-		p.options.Due = began + l.catalog.Allowance(req.Group.Function) - l.Detour
+		p.options.Due = began + l.catalog.Allowance(req.Group.Function)
 	}
 	if !req.NoCreate {
 		p.options.Create, p.options.AtDefault = d.Manifest.Level, true

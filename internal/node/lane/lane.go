@@ -74,9 +74,6 @@ type Lane struct {
 	Invoker   *invoke.Invoker
 	Table     *core.Table
 
-	// Detour is what its clients' calls lose on their way to this node.
-	Detour time.Duration
-
 	catalog    *catalog.View
 	where      Places
 	door       *door

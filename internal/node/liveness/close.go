@@ -13,16 +13,6 @@ func (d *Detector) isClose(p *peer) bool {
 	return slices.Contains(near[:min(len(near), closeNeighbours)], p.id)
 }
 
-// Detour is the round trip to a close neighbour that is out, which its players have spent by the time that they call here. It is zero if none is.
-func (d *Detector) Detour() (trip time.Duration) {
-	for _, p := range d.troubled {
-		if p.down && d.isClose(p) {
-			trip = max(trip, d.RoundTrip(p.id))
-		}
-	}
-	return trip
-}
-
 // upsetFor outlasts most of the takeovers and the catching up that follow a verdict.
 const upsetFor = 3 * time.Second
 

@@ -15,7 +15,7 @@ type unread struct {
 	until   time.Duration
 }
 
-func (d *Detector) paused() bool { return d.turns.Now()-d.tickAt-d.turns.Pace > lateLimit }
+func (d *Detector) paused() bool { return d.turns.Now()-d.tickAt > lateLimit }
 
 func (d *Detector) tickUnread() {
 	if now := d.turns.Now(); d.paused() {

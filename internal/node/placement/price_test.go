@@ -68,10 +68,10 @@ func TestALargeGroupSidestepsAnOutageOnlyIfItIsBusy(t *testing.T) {
 }
 
 func TestAnIdleGroupKeepsNearerWhereCallsWaitLonger(t *testing.T) {
-	const sync, pace, waits = 2 * time.Millisecond, 2 * time.Millisecond, 6 * time.Millisecond
+	const sync, waits = 3400 * time.Microsecond, 6 * time.Millisecond
 	w := newWorld(t, city.Far, 1200, placement.Follow)
 	for range 1000 {
-		w.planner(downtown).NoteWaits(sync, pace)
+		w.planner(downtown).NoteSync(sync)
 	}
 	for _, entry := range w.edgesFrom(downtown) {
 		g := w.born(downtown, call.Strict)

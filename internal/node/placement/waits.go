@@ -18,23 +18,22 @@ const (
 
 // waits are this node's, which it takes for its peers' too.
 type waits struct {
-	sync, pace float64 // lately, on average
+	sync float64 // lately, on average
 
 	overhead     float64 // of a call, beyond its round trips
 	shortcutFrom float64 // of two round trips in a row, followers answer the entry itself
 }
 
-// NoteWaits takes a tick's sample of the time of a sync, and of the gap between turns.
-func (p *Planner) NoteWaits(sync, pace time.Duration) {
+// NoteSync takes a tick's sample of the time of a sync.
+func (p *Planner) NoteSync(sync time.Duration) {
 	const (
 		samples     = 200 // five seconds' worth
 		leastChange = 0.5 // since each voids the layouts that are remembered
 	)
 	w := &p.waits
 	w.sync += (sync.Seconds()*1000 - w.sync) / samples
-	w.pace += (pace.Seconds()*1000 - w.pace) / samples
-	if overhead := min(max(ownWork+syncsPerWrite*w.sync+w.pace, leastOverhead), mostOverhead); math.Abs(overhead-w.overhead) >= leastChange {
-		w.overhead, w.shortcutFrom = overhead, longWay-2*w.pace-4*max(w.sync-quickSync, 0)
+	if overhead := min(max(ownWork+syncsPerWrite*w.sync, leastOverhead), mostOverhead); math.Abs(overhead-w.overhead) >= leastChange {
+		w.overhead, w.shortcutFrom = overhead, longWay-4*max(w.sync-quickSync, 0)
 		p.fits++
 	}
 }

@@ -114,9 +114,6 @@ func (e *pendingCall) attempt() {
 			c.ReadAck = r.Groups.ReadAck(c.Group)
 		}
 		r.Links.Post(e.target, c, c.Lazy)
-		if e.hasty() {
-			r.Links.Ring(e.target)
-		}
 	}
 	c.Argument = nil
 }

@@ -18,11 +18,11 @@ import (
 // A patient source is polled whenever the loop is awake anyway, and may wake it only if it means to sleep for longer
 // than that source can wait.
 type poller struct {
-	timer  int      // a timerfd, because Go's timers round an idle process's sleep to whole milliseconds
-	urgent int      // an epoll of the sources that end even a doze
-	bell   int      // an epoll of those two, and of the tiers' epolls, of which the first few are armed
-	all    int      // an epoll of every source
-	file   *os.File // the bell, in Go's poller
+	timer    int      // a timerfd, because Go's timers round an idle process's sleep to whole milliseconds
+	deferred int      // an epoll of the Deferred sources
+	bell     int      // an epoll of those two, and of the tiers' epolls, of which the first few are armed
+	all      int      // an epoll of every source
+	file     *os.File // the bell, in Go's poller
 
 	mu      sync.Mutex
 	tiers   [tiers]tier
@@ -30,25 +30,24 @@ type poller struct {
 	added   int32
 
 	// Whoever runs the loop owns these.
-	armed                   int // the last tier that is, or -1
-	hearsTimer, hearsUrgent bool
-	urgentFrom              time.Duration // a sleep that ends by then need not hear those sources
-	timerAt                 time.Duration
-	polledAt                time.Duration
-	events                  [128]unix.EpollEvent
+	armed                     int // the last tier that is, or -1
+	hearsTimer, hearsDeferred bool
+	deferredUntil             time.Duration // a sleep that ends by then need not hear those sources
+	timerAt                   time.Duration
+	polledAt                  time.Duration
+	events                    [128]unix.EpollEvent
 }
 
-// A tier is the sources whose timeout is within a power of two. The first is the Keen ones, and the second those that have none.
+// A tier is the sources whose timeout is within a power of two. The first is those that have none.
 type tier struct {
 	epoll    int
 	shortest time.Duration // of its sources' timeout
 }
 
 const (
-	canDoze       = true
-	tiers         = 6
-	leastTimeout  = 300 * time.Microsecond // that is worth hiding a wake-up in
-	thirdTierEnds = 1400 * time.Microsecond
+	tiers          = 5
+	leastTimeout   = 300 * time.Microsecond // that is worth hiding a wake-up in
+	secondTierEnds = 1400 * time.Microsecond
 )
 
 func newPoller(ring func()) (_ *poller, err error) {
@@ -56,14 +55,14 @@ func newPoller(ring func()) (_ *poller, err error) {
 	made := func(fd int, failure error) int { err = errors.Join(err, failure); return fd }
 	p.bell = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
 	p.all = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
-	p.urgent = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
-	err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.urgent, &unix.EpollEvent{}))
+	p.deferred = made(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.deferred, &unix.EpollEvent{}))
 	p.timer = made(unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
 	for i := range p.tiers {
 		p.tiers[i] = tier{made(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), Never}
 		err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.tiers[i].epoll, &unix.EpollEvent{}))
 	}
-	p.tiers[1].shortest = 0 // so that any sleep hears the first two, even of a source that is added meanwhile
+	p.tiers[0].shortest = 0 // so that any sleep hears it, even of a source that is added meanwhile
 	err = errors.Join(err, unix.EpollCtl(p.bell, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{}), unix.SetNonblock(p.bell, true))
 	if p.file = os.NewFile(uintptr(p.bell), "bell"); err != nil {
 		p.close()
@@ -80,13 +79,11 @@ func (p *poller) watch(fd int, timeout time.Duration, ready func()) (forget func
 	if p.sources == nil {
 		return nil, net.ErrClosed
 	}
-	own := p.urgent
-	if timeout != Urgent {
-		t := &p.tiers[min(2+bits.Len64(uint64(timeout/thirdTierEnds)), tiers-1)]
-		if timeout == Keen {
+	own := p.deferred
+	if timeout != Deferred {
+		t := &p.tiers[min(1+bits.Len64(uint64(timeout/secondTierEnds)), tiers-1)]
+		if timeout < leastTimeout {
 			t = &p.tiers[0]
-		} else if timeout < leastTimeout {
-			t = &p.tiers[1]
 		}
 		own, t.shortest = t.epoll, min(t.shortest, timeout)
 	}
@@ -133,17 +130,7 @@ func (p *poller) ready(epoll int) int {
 
 // sleep sets the timer, and arms the tiers on which something that came since the last poll could wait too long.
 // It reports false if that has happened already, and the loop must poll.
-func (p *poller) sleep(until time.Duration) bool { return p.sleepHearing(tiers-1, until) }
-
-// doze is a sleep that only the timer and urgent sources end, and perhaps keen ones.
-func (p *poller) doze(until time.Duration, keen bool) bool {
-	if keen {
-		return p.sleepHearing(0, until)
-	}
-	return p.sleepHearing(-1, until)
-}
-
-func (p *poller) sleepHearing(needed int, until time.Duration) bool {
+func (p *poller) sleep(until time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.sources == nil {
@@ -156,12 +143,13 @@ func (p *poller) sleepHearing(needed int, until time.Duration) bool {
 		}
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 	}
+	needed := tiers - 1
 	for needed >= 0 && (p.tiers[needed].shortest == Never || p.tiers[needed].shortest >= until-p.polledAt) {
 		needed--
 	}
-	urgent := until > p.urgentFrom
-	widened := !p.hearsTimer || urgent && !p.hearsUrgent || needed > p.armed
-	p.arm(needed, true, urgent)
+	deferred := until > p.deferredUntil
+	widened := !p.hearsTimer || deferred && !p.hearsDeferred || needed > p.armed
+	p.arm(needed, true, deferred)
 	// Arming what is readable doesn't ring if the kernel still lists it as ready from an earlier time.
 	return !widened || p.ready(p.bell) == 0
 }
@@ -175,17 +163,17 @@ func (p *poller) mute() {
 	}
 }
 
-func (p *poller) arm(tier int, timer, urgent bool) {
+func (p *poller) arm(tier int, timer, deferred bool) {
 	if timer != p.hearsTimer {
 		p.listen(p.timer, timer)
 	}
-	if urgent != p.hearsUrgent {
-		p.listen(p.urgent, urgent)
+	if deferred != p.hearsDeferred {
+		p.listen(p.deferred, deferred)
 	}
 	for i := min(tier, p.armed) + 1; i <= max(tier, p.armed); i++ {
 		p.listen(p.tiers[i].epoll, i <= tier)
 	}
-	p.armed, p.hearsTimer, p.hearsUrgent = tier, timer, urgent
+	p.armed, p.hearsTimer, p.hearsDeferred = tier, timer, deferred
 }
 
 func (p *poller) listen(fd int, on bool) {
@@ -202,7 +190,7 @@ func (p *poller) close() {
 	p.mu.Unlock()
 	_ = p.file.Close()
 	_ = unix.Close(p.timer)
-	_ = unix.Close(p.urgent)
+	_ = unix.Close(p.deferred)
 	_ = unix.Close(p.all)
 	for _, t := range p.tiers {
 		_ = unix.Close(t.epoll)

@@ -141,7 +141,7 @@ func TestAPatientSourceMayWakeOnlyALongerSleep(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for sleep, armed := range map[time.Duration]int{time.Millisecond: 1, time.Millisecond + 1: 2, 10 * time.Millisecond: 2, 11 * time.Millisecond: 5} {
+	for sleep, armed := range map[time.Duration]int{time.Millisecond: 0, time.Millisecond + 1: 1, 10 * time.Millisecond: 1, 11 * time.Millisecond: 4} {
 		now := Now()
 		p.poll(now)
 		if p.sleep(now + sleep); p.armed != armed {

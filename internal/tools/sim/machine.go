@@ -44,8 +44,8 @@ type Machine struct {
 	OnAlarm   func(peer string)
 	OnCallers func(peer string, players []call.PlayerHash)
 
-	FramesSent, BulkSent, BytesSent int64
-	SentTo                          map[*Machine]bool // if not nil
+	FramesSent, BytesSent int64
+	SentTo                map[*Machine]bool // if not nil
 }
 
 // Process is one run of a node. It is the node's Clock, Network, Disk and Host.
@@ -244,10 +244,6 @@ func (p *Process) turn() {
 	wakeAt := p.Node.EndTurn()
 	if p.overslept = 0; !p.alive() {
 		return
-	}
-	if p.paced {
-		dozes := p.Node.Gap() > 0
-		p.Node.SetPace(dozes, dozes)
 	}
 	p.followTime()
 	p.checkVoters(written)

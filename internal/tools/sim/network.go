@@ -110,8 +110,6 @@ func (p *Process) Send(peer string, priority env.Priority, frame []byte) {
 		if content = p.queued[peer]; len(frame) <= fullFrameBytes { // a full one may leave some of a lane's output behind
 			p.queued[peer] = 0
 		}
-	} else {
-		p.BulkSent++
 	}
 	if p.said |= content; content&w.Net.victims != 0 {
 		luck = 10

@@ -19,7 +19,6 @@ type Plan struct {
 	MemoryBytes int64
 	Lanes       int           // that a node has at most
 	TurnLag     time.Duration // the longest that an event waits for its turn, while others join it
-	paced       bool          // edges are told that they doze, and so cork their frames and ring each other
 	LaneLag     time.Duration // the longest that some detached turns take
 	SyncTime    time.Duration
 	LoadTime    time.Duration
@@ -125,7 +124,6 @@ func DrawPlan(rng *rand.Rand) Plan {
 	if p.Players%2 == 0 {
 		p.ReadTime = p.SyncTime
 	}
-	p.paced = p.TurnLag == ms && p.SyncTime%2 == 1
 	p.LaneLag = min(p.SyncTime*(p.LoadTime%4), 10*ms)
 	p.Blind = p.Keys%2 == 1
 	p.KeepsMemory = len(p.Faults)%2 == 1

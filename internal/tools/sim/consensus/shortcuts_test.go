@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tagalong/internal/member"
-	"tagalong/internal/node"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 )
@@ -25,8 +24,9 @@ func TestAShortCutAmongEdgesDoesNotWakeTheRegional(t *testing.T) {
 			}
 		}
 		l.Voter(&sim.TrackedGroup{Group: g}, owner, partner, regional)
+		owner.DiskLag += ms // so that the write takes the short cut
+		l.CallEach(l.Players[owner][1:], owner, "add", time.Second)
 		l.Pass(time.Second)
-		sim.Ask(owner.Process, func(n *node.Node) bool { n.SetPace(true, false); return true })
 		before := stage.Status(entry).Messages["vote"]
 		l.AnswerTo(entry, g, "add")
 		if votes := stage.Status(entry).Messages["vote"] - before; votes != 1 {

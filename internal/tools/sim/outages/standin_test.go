@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/internal/node"
 	"tagalong/internal/service"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
@@ -94,7 +93,6 @@ func TestABidPrefersAVoterThatWasLateToARegional(t *testing.T) {
 		voters := l.Voters(players[1])
 		defer voters[0].Pause()()
 		l.Pass(time.Second)
-		sim.Ask(voters[1].Process, func(n *node.Node) bool { n.SetPace(true, false); return true })
 		for _, m := range voters[1:4] {
 			m.DiskLag = 3 * ms
 		}

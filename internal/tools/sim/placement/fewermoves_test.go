@@ -93,17 +93,20 @@ func TestATeamsEntriesAreToldOfItsMove(t *testing.T) {
 	})
 }
 
-func TestTheShortCutAllowsForGapsAndSyncs(t *testing.T) {
+func TestTheShortCutAllowsForSyncs(t *testing.T) {
 	t.Parallel()
 	l := stage.NewLoaded("far-12-dense-2ms", 1)
 	owner := l.Edges[len(l.Edges)-1]
-	owner.DiskLag -= ms / 2 // or an unpaced write's way is within the jitter of a long one
+	usual := owner.DiskLag
 	l.Must(t, func() {
 		for i, c := range []struct {
-			method      string
-			paced, cuts bool
-		}{{"add", false, false}, {"count", true, false}, {"add", true, true}} {
-			sim.Ask(owner.Process, func(n *node.Node) bool { n.SetPace(c.paced, false); return true })
+			method string
+			lag    time.Duration
+			cuts   bool
+		}{{"add", -ms / 2, false}, {"count", ms, false}, {"add", ms, true}} {
+			owner.DiskLag = usual + c.lag
+			l.CallEach(l.Players[owner][3:], owner, "add", time.Second) // by which it learns how long a sync takes
+			l.Pass(time.Second)
 			before := stage.Status(l.Standby(owner)).Messages["offer"]
 			if l.AnswerTo(l.Standby(owner), l.Players[owner][i].Group, c.method); stage.Status(l.Standby(owner)).Messages["offer"] > before != c.cuts {
 				l.Failf("from next door, not so: %+v", c)
