@@ -124,6 +124,7 @@ func (n *Node) nextTick() time.Duration {
 // tick waits for every lane, so one that stalls silences the node.
 func (n *Node) tick(now time.Duration) {
 	n.Park()
+	n.mesh.StirLanes()
 	n.planner.UpdateMembers(n.changedMembers)
 	n.changedMembers, n.plans = nil, n.catalog.Ready()
 	n.planner.SetConditions(n.catalog.Conditions())
