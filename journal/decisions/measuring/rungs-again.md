@@ -6,3 +6,23 @@ No release has been played on many machines since presence lost its second round
 
 **The question.** Do real boxes stall briefly or for long, and together or apart? Only long and independent stalls would justify a second entry for each call.
 And how far is the district from what such machines allow? On one machine all nodes stall together, so it can't say.
+
+`commute`, seed 79101, on `far-32-dense` with `--network 2ms`: 106,000 players and 16,000 calls/s on shared sockets. Each edge had a virtual machine of 4 cores, which also played its players; each regional had 2 cores.
+Traffic between machines passed through user-space tunnels on the same cores. The runs below shared their machines, in this order, and all passed the check.
+
+| build | seconds | stolen, mean % | on time, % | refused, % | nodes' CPU a call, µs | the busiest edge: on time, %; cores; stolen, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| `0715a4c5` | 240 | 20 in its first 90 s | 71.2 | 1.6 | 1,029 | 46; 1.1; 13 |
+| 4ac7e012 | 60 | 19 | 63.1 | 0.7 | 930 | not reported; 12 stolen |
+| `0715a4c5` | 60 | 15 | 74.2 | 0.6 | 1,036 | 42; 0.9; 13 |
+| the same with `cores = 1`, so no threads for lanes | 60 | 14 | 83.0 | 0.5 | 807 | 74; 0.6; 13 |
+| `0715a4c5` | 60 | 16 | 75.0 | 0.6 | 1,011 | 80; 1.2; 0.6 |
+
+**The stalls are short, and each machine has its own.** A thread of real-time priority slept for 4 ms at a time on two cores of each machine. The hosts took 20% of the time, and from 1 to 60% of a single machine's.
+Yet the thread lost only 3.7% of its time in stalls of over 2 ms, 0.7% in those over 10 ms, and 0.06% in those over 30. So a slow machine is one where each wake-up waits a little, for minutes on end. We don't build a second entry for weak reads, which helps against long stalls.
+
+**These machines don't allow 99.9%.** Before the game, a probe with no product in it timed a sync beside the answers of two peers of four. Its median was 2.2 to 12 ms by machine. It took over 10 ms in a tenth of all rounds, and in a fifth to two thirds of them on seven machines.
+That is with idle machines, and two thirds of calls need such a round. We estimate a ceiling of 93 to 96%, so the rung is missed by some twenty points.
+
+**Threads lose where a wake-up is dear.** The hot edge needs 0.6 of a core on one thread. With lanes on threads it used half as much again, and was later. That is one run, between two of the other kind.
+With almost nothing stolen, the same machine was 39% idle, switched context 55,000 times a second, and kept calls queued for 3.9 ms on average.
