@@ -54,6 +54,7 @@ const (
 	Calm    Load = iota // only many connections at once
 	Busy                // a few writes to sockets, which no call has to come back from
 	Pressed             // guests too
+	Beyond              // what one core could do, even without the cost of hand-overs
 )
 
 // SetLoad tells the crew of its loop's.

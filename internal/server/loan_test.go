@@ -11,12 +11,12 @@ func TestThreadsDoNotKeepThemselvesWanted(t *testing.T) {
 	for _, c := range []struct {
 		alone, threaded crew.Load
 		least, most     float64 // of the time with threads
-	}{{crew.Calm, crew.Busy, 0, 0}, {crew.Busy, crew.Busy, 0.7, 1}, {crew.Busy, crew.Pressed, 1, 1}} {
+	}{{crew.Calm, crew.Busy, 0, 0}, {crew.Busy, crew.Busy, 0.7, 1}, {crew.Busy, crew.Beyond, 1, 1}} {
 		const step, steps = 10 * time.Millisecond, 1000
 		var workers crew.Crew
 		var until loan
 		workers.SetCores(3)
-		workers.SetLoad(crew.Pressed) // by a burst
+		workers.SetLoad(crew.Beyond) // by a burst
 		with, lastWith := 0, time.Duration(0)
 		for i := range 2 * steps {
 			now := time.Hour + time.Duration(i)*step

@@ -61,10 +61,10 @@ func (t *threads) Wanted() bool {
 // A loan is the time until which lanes have threads.
 type loan time.Duration
 
-// renew reports whether it lasts. Hand-overs nearly double the load of a node that is only just busy, so with them it must be pressed:
+// renew reports whether it lasts. Hand-overs add up to half to the load of a node that is only just busy, so with them it must be beyond a core:
 // by any lower mark, threads would keep themselves wanted.
 func (until *loan) renew(now time.Duration, c *crew.Crew) bool {
-	if c.Needed(crew.Pressed) || c.Needed(crew.Busy) && loan(now-settleFor) > *until {
+	if c.Needed(crew.Beyond) || c.Needed(crew.Busy) && loan(now-settleFor) > *until {
 		*until = loan(now + lentFor)
 	}
 	return loan(now) < *until

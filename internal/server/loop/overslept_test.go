@@ -10,7 +10,7 @@ func TestALoopOversleepsOnlyWhileItIsNeitherAtWorkNorBusy(t *testing.T) {
 	l := started(t, never)
 	var overslept, sinceWork time.Duration
 	for share, counts := range map[float64]bool{0: true, 1: false} {
-		l.load.share = share
+		l.load.occupied = share
 		time.Sleep(wait)
 		l.QueueAt(Now()-wait, func() { overslept = l.Overslept() })
 		l.Flush()
@@ -18,7 +18,7 @@ func TestALoopOversleepsOnlyWhileItIsNeitherAtWorkNorBusy(t *testing.T) {
 			t.Errorf("with a load of %v, an event that waited for %v overslept by %v", share, wait, overslept)
 		}
 	}
-	l.load.share = 0
+	l.load.occupied = 0
 	l.Do(func() {
 		var worked time.Duration
 		l.Queue(func() { overslept, sinceWork = l.Overslept(), Now()-worked })

@@ -12,3 +12,10 @@ func Now() time.Duration {
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now)
 	return time.Duration(now.Nano())
 }
+
+// usedCPU is that of the process.
+func usedCPU() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used)
+	return time.Duration(used.Nano())
+}
