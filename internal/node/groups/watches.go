@@ -22,6 +22,8 @@ const (
 	checkingPace = 500 * time.Millisecond
 	// rerunPace is how often a watched read that asks for the time or the config runs, with no write.
 	rerunPace = time.Second
+	// memosLast is for how long after the last watcher, who may be between two reads.
+	memosLast = time.Second
 	// showingBytes is about the most that a showing sends one entry: half of what the smallest link takes without loss.
 	showingBytes = 512 << 10
 )
@@ -39,6 +41,9 @@ type watches struct {
 	heldUntil time.Duration // until when watchers may be between two reads
 	deployAt  time.Duration // see awaitDeploy
 	following bool          // followDeploy is among the chores
+
+	memos      *invoke.Memos
+	memosUntil time.Duration
 }
 
 // A showing lets reads that ask the same share a run. Each has passed its own checks, arrived before the run, and gets its own confirmation.
@@ -87,6 +92,14 @@ func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 		return
 	}
 	s.Invoker.Release(job)
+}
+
+func (s *Server) memosOf(g *group) *invoke.Memos {
+	if g.memosUntil = s.Now() + memosLast; g.memos == nil {
+		g.memos = new(invoke.Memos)
+		s.attend(g)
+	}
+	return g.memos
 }
 
 func (g *group) unchangedFor(c *route.Call) bool {
@@ -197,6 +210,9 @@ func (s *Server) showNext(g *group) (more bool) {
 func (s *Server) expireWatches(g *group, now time.Duration) {
 	if g.stirred || slices.ContainsFunc(g.watching, func(c *route.Call) bool { return rerunIsDue(c, now) }) {
 		s.stirWatches(g)
+	}
+	if now > g.memosUntil && !g.watched() {
+		g.memos = nil
 	}
 	s.awaitDeploy(g, now)
 	// All groups check in one tick, so that they share their probes.

@@ -102,6 +102,7 @@ func (r *Reader) Neighbours(of function.Span, circle query.Circle, limit int) qu
 
 // open gives a view of a span's index, or failing that a scan of it all.
 func (r *Reader) open(span function.Span, o order) (*view, query.Scan) {
+	r.values.Footprint.NoteRange()
 	layers := state.LayersOf(r.values.Keys)
 	u := r.useOf(subject{span.Prefix, o}, layers.Base)
 	if u == nil {

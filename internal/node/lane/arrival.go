@@ -65,7 +65,7 @@ func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 	a.request, a.done = *req, done
 	a.job = intake.Job{Work: a, Source: intake.Client, Group: req.Group, Bytes: waitingCallBytes, Arrived: arrived, Deadline: arrived + req.Timeout}
 	a.job.Player, a.job.Eviction = req.Caller.Player(), req.Eviction
-	if req.Bulk { // it goes behind players' calls, and a queue of its kind is no overload
+	if req.Bulk || req.Resumed { // it goes behind players' calls, and a queue of its kind is no overload
 		a.job.Source = intake.OutboxMessage
 	}
 	if group := l.coldGroup(req.Group); group != "" {
@@ -134,7 +134,7 @@ func (a *arrival) Start() {
 }
 
 func (a *arrival) reply(reply call.Reply) {
-	if l := a.door.lane; !a.request.Watch && !a.request.Bulk {
+	if l := a.door.lane; !a.request.Watch && !a.request.Bulk && !a.request.Resumed {
 		reply.Allowance = l.catalog.Allowance(a.request.Group.Function)
 		l.Intake.Answered(a.request.Waited + a.door.Now() - a.began - (reply.Allowance - call.UsualAllowance)) // the intake judges all by the usual
 	}

@@ -33,7 +33,7 @@ func stamped(e function.Effect) function.Effect {
 }
 
 func shownAt(keys Keys, now int64) string {
-	e, there := Values{keys, now}.Entry("k")
+	e, there := Values{Keys: keys, Now: now}.Entry("k")
 	if !there {
 		return "absent"
 	}

@@ -14,8 +14,9 @@ import (
 
 // Values shows a function its own keys, less those that have ended by Now: the sweep that removes them may be late, or far away.
 type Values struct {
-	Keys Keys
-	Now  int64
+	Keys      Keys
+	Now       int64
+	Footprint *Footprint // may be nil
 }
 
 // item is an entry as it is stored: its kind, negated, unless it is plain; its expiry; its bytes; and any tally.
@@ -111,15 +112,17 @@ func (v Values) live(stored []byte) (entry.Entry, bool) {
 }
 
 // Entry implements function.State.
-func (v Values) Entry(key string) (entry.Entry, bool) {
+func (v Values) Entry(key string) (e entry.Entry, found bool) {
 	if stored, ok := v.Keys.Get(valueKeys + key); ok {
-		return v.live(stored)
+		e, found = v.live(stored)
 	}
-	return entry.Entry{}, false
+	v.Footprint.note(key, e, found)
+	return e, found
 }
 
 // Entries implements function.State.
 func (v Values) Entries(prefix, from string, visit func(key []byte, e entry.Entry) bool) {
+	v.Footprint.NoteRange()
 	v.Keys.Scan(valueKeys+max(prefix, from), after(valueKeys+prefix), func(key, stored []byte) bool {
 		e, ok := v.live(stored)
 		return !ok || visit(key[len(valueKeys):], e)

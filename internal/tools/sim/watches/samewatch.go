@@ -21,10 +21,11 @@ var _ = Stories.Tell(
 
 	stage.Story{Name: "a watched key is written while a slow read finds it unchanged", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.OpenTo(function.AnyPlayer)
+		s.SlowCalls, s.SlowTime = 1, ms // so that it leaves no memo
 		reply := watchShown(s, s.C, "get", stage.PlayerNumber(1))[0]
 		s.Do(s.Owner, putUnseen(s))
 		s.Do(s.Owner, putUnseen(s)) // whose showing waits for the pace
-		s.SlowCalls, s.SlowTime = 1, 2*time.Second
+		s.SlowTime = 2 * time.Second
 		s.Pass(80 * ms)
 		s.SlowCalls = 0
 		s.Do(s.Owner, putKey(s, "p1"))
