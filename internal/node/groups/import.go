@@ -108,7 +108,7 @@ func (s *Server) install(g *group) {
 	if why != nil {
 		return
 	}
-	d.Install(s.Time.Now().UnixMilli())
+	d.Install(g.Group, s.Time.Now().UnixMilli())
 	s.write(g, d, func(ok bool) {
 		if ok && g.Owns() {
 			s.install(g)

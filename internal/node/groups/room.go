@@ -48,11 +48,14 @@ func (g *group) carryOverhead(d *state.Draft) {
 
 // sizesFor gives a group's size before and after a run, as that is judged.
 func (g *group) sizesFor(c *route.Call, d *state.Draft) (before, after int64) {
-	if before, after = g.Header.Bytes, d.Header.Bytes; after <= call.MaxGroupBytes || c.Op == route.Invoke || mutant.On("owed work is refused for room") {
+	if before, after = g.Header.Bytes, d.Header.Bytes; after <= call.MaxGroupBytes || c.Op == route.Invoke && !g.Header.Failing || mutant.On("owed work is refused for room") {
 		return before, after
 	}
 	was := g.countOverhead()
 	is := d.OverheadFrom(was)
+	if before, after = before-was.Doubts, after-is.Doubts; c.Op == route.Invoke {
+		return before, after
+	}
 	if c.Op == route.Fire && is.Mail > was.Mail { // no other group waits for a timer
 		return before - was.Causes, after - is.Causes
 	}

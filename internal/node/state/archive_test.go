@@ -43,7 +43,7 @@ func (r *replica) importAll(t testing.TB, data []byte, now int64) (largest int) 
 	}
 	for r.header.Importing {
 		d := r.draft()
-		d.Install(now)
+		d.Install("", now)
 		write(d)
 	}
 	return largest

@@ -22,7 +22,7 @@ type Header struct {
 	Level      call.Level
 	Deleted    bool
 	Busy       bool      // messages or timers are under way, so Wake is no more than a moment off
-	Importing  bool      // an archive is being installed, and no call may see the keys
+	Importing  bool      // an archive is being installed, or messages doubted, and no call may see the keys
 	TakenFrom  member.ID // the owner before the last change, if that was a takeover
 	Restored   bool      // an archive has been imported, so the keys hold a Lineage
 	Failing    bool      // it keeps messages or timers that have failed

@@ -62,7 +62,8 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	r.Horizon, r.MintedHorizon = max(r.Horizon, part.Horizon), max(r.MintedHorizon, part.Horizon)
 	d.Descend(part.Lineage)
 	d.importLife(part)
-	d.Install(now)
+	d.Cause.Method = ImportMethod
+	d.install(progress, now)
 	return nil
 }
 
@@ -98,13 +99,23 @@ func (d *Draft) dropStaged() {
 	}
 }
 
-// Install does one write's worth of an import, and ends Header.Importing after the last.
-func (d *Draft) Install(now int64) {
+// Install does one write's worth of an import, or of doubtMessages, and ends Header.Importing after the last.
+func (d *Draft) Install(group Group, now int64) {
 	d.Cause.Method = ImportMethod
 	var progress importProgress
-	load(d, importKey, &progress)
+	if load(d, importKey, &progress) && progress.Next == "" {
+		d.install(progress, now)
+	} else {
+		from, _ := d.Get(doubtKey)
+		d.doubtFrom(group, string(from), now)
+	}
+}
+
+func (d *Draft) install(progress importProgress, now int64) {
 	if progress.ClearFrom = d.clear(progress.ClearFrom, progress.Exact); progress.ClearFrom == EndOfKeys && !d.installPart(now) {
-		d.Header.Importing = false
+		if _, d.Header.Importing = d.Get(doubtKey); d.Header.Importing {
+			d.Header.recheck(now)
+		}
 		d.delete(importKey)
 		d.recountMail(now)
 		return

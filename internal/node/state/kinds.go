@@ -30,6 +30,7 @@ const (
 	moveKeys    = "q" // number
 	holdKey     = "r" // the time until which no message leaves or arrives
 	barrierKey  = holdKey + "b"
+	doubtKey    = holdKey + "d" // the message's key from which doubtMessages goes on
 	backlogKeys = holdKey + "f" // a place in the Backlog
 	copyKey     = holdKey + "g" // the value's key from which a copy for the feed goes on
 	importKey   = holdKey + "i" // its progress

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"tagalong/internal/wire"
 )
@@ -10,6 +11,7 @@ import (
 type Overhead struct {
 	Mail   int64 // messages and requests, failed ones too
 	Causes int64 // what timers keep of their failures
+	Doubts int64 // what messages may have grown by as ones that may have run. It is no part of Mail
 	// Leaving is the Mail that is in the outbox for other groups, and so goes whether or not this one runs anything.
 	Leaving int64
 
@@ -48,6 +50,9 @@ func (d *Draft) OverheadFrom(o Overhead) Overhead {
 
 func (o *Overhead) add(sign int64, key string, value []byte) {
 	if kind, bytes := key[:1], sign*int64(len(key)+len(value)); kind != timerKeys {
+		if strings.HasPrefix(key, unsureKeys) {
+			o.Doubts, bytes = o.Doubts+sign*doubtBytes, bytes-sign*doubtBytes
+		}
 		o.Mail += bytes
 		if kind == outboxKeys && o.isOther(receiverIn([]byte(key))) {
 			o.Leaving += bytes

@@ -62,7 +62,9 @@ func decodeFailed(key string, value []byte) Failed {
 	default:
 		f.OutboxMessage = new(OutboxMessage)
 		wire.MustDecode(value, f.OutboxMessage)
-		f.Failure = f.OutboxMessage.Failure
+		if f.Failure = f.OutboxMessage.Failure; f.unsure() {
+			f.Failure = &Failure{Cause: unsureCause, Since: f.Since}
+		}
 	}
 	if f.Failure != nil { // the time tells a timer from an earlier one of its name
 		f.ID = fmt.Sprintf("%016x", xxhash.Sum64String(key[1:]+bigEndian(uint64(f.Since))))

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"slices"
 
 	"tagalong/internal/node/mutant"
@@ -13,9 +12,12 @@ const (
 	unsureCause = "it may have run: a restore, an import or a loss of later writes has brought it back, and the counts don't tell. Retry it by its ID, or discard it"
 )
 
+// doubtBytes is the most that a message grows by as it is doubted. It stores no cause, since that is the same for all.
+const doubtBytes = 13
+
 // doubted gives the message as one that may have run.
 func (l OutboxMessage) doubted(now int64) *OutboxMessage {
-	l.Unsure, l.Failure = true, &Failure{Cause: unsureCause, Since: now}
+	l.Unsure, l.Failure = true, &Failure{Since: now}
 	return &l
 }
 
@@ -30,21 +32,50 @@ func (d *Draft) keepUnsure(l *OutboxMessage, now int64) {
 }
 
 // doubtMessages keeps all the messages of a group that has gone back as ones that may have run. The lost writes may have given
-// their numbers to other attempts, whose outcomes the receiver would repeat. An endpoint keeps no count, and the group's own has gone back too.
+// their numbers to other attempts, whose outcomes the receiver would repeat.
+//
+// They may be too many for one write. The group is then Importing until Install has done the rest, so that no message leaves or joins them.
+// An import that is under way goes first, since the lost writes may have sent its messages too.
 func (d *Draft) doubtMessages(group Group, now int64) {
-	for _, kind := range []string{failedKeys, outboxKeys} {
-		for _, l := range loadAll[OutboxMessage](d, kind, math.MaxInt) {
-			if l.Unsure || l.To.Endpoint() || l.To == group {
-				continue
-			}
-			ch, _ := channelTo(d, l.To)
-			d.removeMessage(&ch, kind, &l)
-			ch.Used, ch.Through = max(ch.Used, ch.Through), 0
-			ch.Held, ch.HeldUntil, ch.RetryAt, ch.Resume = 0, 0, 0, 0
-			d.setChannel(l.To, &ch)
-			d.keepUnsure(&l, now)
-			d.countFailed(1)
+	if d.Header.Importing {
+		d.set(doubtKey, nil)
+	} else {
+		d.doubtFrom(group, "", now)
+	}
+}
+
+// doubtFrom does one write's worth of that. An endpoint keeps no count, and the group's own has gone back too.
+func (d *Draft) doubtFrom(group Group, from string, now int64) {
+	const atOnce, bytesAtOnce = 512, 256 << 10
+	var found []Failed
+	next, seen, bytes := "", 0, 0
+	for _, span := range [][2]string{{failedKeys, unsureKeys}, {outboxKeys, after(outboxKeys)}} {
+		if start := max(from, span[0]); next == "" && start < span[1] {
+			d.Scan(start, span[1], func(key, value []byte) bool {
+				if seen == atOnce || bytes > bytesAtOnce {
+					next = string(key)
+				} else if seen, bytes = seen+1, bytes+len(value); receiverIn(key) != group && !receiverIn(key).Endpoint() {
+					found = append(found, decodeFailed(string(key), slices.Clone(value)))
+				}
+				return next == ""
+			})
 		}
+	}
+	for _, f := range found {
+		l := f.OutboxMessage
+		ch, _ := channelTo(d, l.To)
+		d.removeMessage(&ch, f.Key[:1], l)
+		ch.Used, ch.Through = max(ch.Used, ch.Through), 0
+		ch.Held, ch.HeldUntil, ch.RetryAt, ch.Resume = 0, 0, 0, 0
+		d.setChannel(l.To, &ch)
+		d.keepUnsure(l, now)
+		d.countFailed(1)
+	}
+	if d.Header.Importing = next != "" && !mutant.On("a full outbox is doubted only in part"); d.Header.Importing {
+		d.set(doubtKey, []byte(next))
+		d.Header.recheck(now)
+	} else if _, stored := d.Get(doubtKey); stored {
+		d.delete(doubtKey)
 	}
 }
 

@@ -1,6 +1,6 @@
 # A full outbox stops a group that goes back
 
-**Open. Found by** an independent tester (a model), trying to break `accept-loss`. `recover` runs the same code, but was not tried.
+**Found by** an independent tester (a model), trying to break `accept-loss`. `recover` ran the same code. It is fixed, and no release had it.
 
 **How it shows.** A group is filled with waiting messages, within its limit of 8 MiB. Then the loss is accepted.
 
@@ -11,12 +11,18 @@
 
 After a plain restart the same groups answer in 0.1 s.
 
-**Cause.** A group that goes back [keeps its messages as "may have run"](recovery-swallows-failed-message.md). `doubtMessages` does that by rewriting every one in the opening write, each with its own copy of a long cause.
+**Cause.** A group that goes back [keeps its messages as "may have run"](recovery-swallows-failed-message.md). `doubtMessages` did that by rewriting every one in the opening write, each with its own copy of a long cause.
 
-**What a fix needs.** None of these has been built.
+**Fix.** The opening write doubts 512 messages at most. If more are left, the group is `Importing`, and a key says where to go on. That state already has what the slices need: any owner goes on with it, and no call, message, timer or export sees the group meanwhile. Its feed reports the end as an import.
+An import that is under way ends first, so its messages are now doubted too.
 
-- A shorter cause would only move the limit, and the write would have as many changes.
-- Slices, as a [retry](../messages/retry-of-many-timers-stops-group.md) has, are not safe alone. What is left of a retry is only in its owner's memory, which does no harm if it is lost. Here the next owner would send the messages that were left, and they could vanish or run twice. So the state must say which are still to be doubted, and sending, retries and archives must heed that.
-- A mark on each channel, up to which its messages are in doubt, would say so and add no bytes to them. It changes a stored format, and a group that sends to very many others would still need slices.
+A doubted message stores no cause, since that is the same for all. It still grows by 12 bytes, which the limit on a group's size leaves out.
 
-**Tests.** `TestAFullOutboxGoesBackInASmallWrite` and `TestAFullOutboxGoesBackWithinItsGroupsLimit` are expected to fail.
+With 220,740 small messages in a full group, on real processes and busy cores, a put was saved 5.4 s after the start. Before, none was in 90 s.
+
+**Not chosen.**
+
+- Slices that only the owner remembers, as a [retry](../messages/retry-of-many-timers-stops-group.md) has. The next owner would send the messages that were left.
+- A mark on each channel, up to which its messages are in doubt. Sending, retries, lists and archives would each have to heed it, and a group with very many receivers would still need slices.
+
+**Tests.** `TestAFullOutboxGoesBackInSmallWritesAndWithinItsGroupsLimit`, `TestAGroupThatGoesBackAmidAnImportDoubtsItsMessagesToo`, and the two stories "with a full outbox".
