@@ -26,3 +26,8 @@ That is with idle machines, and two thirds of calls need such a round. We estima
 
 **Threads lose where a wake-up is dear.** The hot edge needs 0.6 of a core on one thread. With lanes on threads it used half as much again, and was later. That is one run, between two of the other kind.
 With almost nothing stolen, the same machine was 39% idle, switched context 55,000 times a second, and kept calls queued for 3.9 ms on average.
+
+## A metro of 400 edges
+
+**The question.** Where does a metro's time go, now that neighbours are on different machines? Do frames a call stay level, and does the game go on through a regional's power cut and a backup, now that repairs yield?
+Is it better to scatter neighbours, or to keep them together and send fewer packets? The full size is played only if this run is clean, and with the better layout. One machine holds 32 edges at this load, so it can't say.
