@@ -91,7 +91,11 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	a.Result = part.Bytes()
 	size := len(a.Result)
 	s.firstParts.Add(size)
-	g.Read(core.Linearizable, func(ok bool) {
+	read := g.Read
+	if c.Lazy && s.HasCallers() {
+		read = g.ReadLazily
+	}
+	read(core.Linearizable, func(ok bool) {
 		s.firstParts.Add(-size)
 		s.settle(g, c, ok, a)
 	})

@@ -55,6 +55,7 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	}
 	summary.Functions = len(Latest(functions))
 	groups := &cut{export: c.export, archive: archive, failures: failures{cluster: c}, saved: map[call.Group]*saved{}, summary: &summary}
+	groups.pace = c.paceBesideCalls(ctx)
 	if err := c.saveFunctions(ctx, groups, regionals, Latest(functions)); err != nil {
 		return summary, err
 	}

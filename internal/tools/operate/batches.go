@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"tagalong/client"
 	"tagalong/internal/call"
@@ -21,11 +22,14 @@ const (
 	slowBatch    = 2 * bulk.Slow
 	batchTimeout = 45 * time.Second
 	busyTimeout  = 30 * time.Second // with a node that has no room for a request
-	shunFor      = time.Minute      // an entry that didn't answer
+	// besideCalls is the groups a second that a backup asks of each node while players call. See journal/decisions/messages-and-backups/a-backup-at-the-peak.md.
+	besideCalls = 200
+	shunFor     = time.Minute // an entry that didn't answer
 )
 
 // bulkJob is work on very many small groups.
 type bulkJob struct {
+	pace    *rate.Limiter // of groups, or nil
 	request func(*client.Admin, context.Context, []client.BulkItem) (done []client.BulkItem, _ error)
 	// begin, which may be nil, is called before each request. What it gives takes the groups that the request has done.
 	begin func() func(client.BulkItem) error
@@ -57,6 +61,20 @@ func (c *Cluster) countRegionals(ctx context.Context) (regionals int, _ error) {
 	return max(regionals, 1), err
 }
 
+// paceBesideCalls gives a backup's pace, or nil if the cluster is nearly idle or doesn't say.
+func (c *Cluster) paceBesideCalls(ctx context.Context) *rate.Limiter {
+	const idle = 50 // calls a second, at each node
+	overview, _ := Get(ctx, c, func(a *client.Admin) (client.Overview, error) { return a.Overview(ctx) })
+	var calls float64
+	for _, node := range overview.Nodes {
+		calls += node.CallsPerSecond
+	}
+	if nodes := float64(len(overview.Nodes)); calls > idle*nodes {
+		return rate.NewLimiter(rate.Limit(besideCalls*nodes), groupsInBatch)
+	}
+	return nil
+}
+
 func (c *Cluster) newBatches(ctx context.Context, regionals int, job bulkJob) *batches {
 	b := &batches{bulkJob: job, cluster: c, regionals: regionals, window: bulk.NewWindow(2*bulk.PerRegional*regionals, slowBatch)}
 	b.running, b.ctx = errgroup.WithContext(ctx)
@@ -84,6 +102,9 @@ func (b *batches) send() {
 	weight := max(len(items), b.bytes>>12)
 	if b.open, b.bytes = nil, 0; len(items) == 0 || b.window.Enter(b.ctx, weight) != nil {
 		return
+	}
+	if b.pace != nil {
+		_ = b.pace.WaitN(b.ctx, len(items)) // an error is the context's
 	}
 	entry := b.nextEntry()
 	b.running.Go(func() error {

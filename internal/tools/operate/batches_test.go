@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tagalong/client"
 	"tagalong/internal/api/schema"
@@ -28,6 +29,7 @@ import (
 
 // warehouse stands for a cluster of 40 regionals that answers at once. Its groups are named by their numbers.
 type warehouse struct {
+	calls    float64 // a second, at its one node
 	groups   int
 	archives [][]byte
 	imports  []atomic.Int32 // by group
@@ -83,6 +85,8 @@ func (w *warehouse) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		return
 	case path == "/v1/members":
 		answer = schema.Members{Members: slices.Repeat([]client.Member{{Profile: member.Profile{Kind: member.Regional}, Standing: member.Active}}, 40)}
+	case path == "/v1/overview":
+		answer = schema.Overview{Nodes: []schema.NodeGlance{{CallsPerSecond: w.calls}}}
 	case path == "/v1/status":
 		answer = statusOf(service.Status{})
 	case path == "/v1/functions":
@@ -163,6 +167,15 @@ func TestABackupWaitsForRoomForItsExports(t *testing.T) {
 	w, c := newWarehouse(t, 10, false)
 	w.crowded = 2 * maxAttempts
 	w.backUp(t, c)
+}
+
+func TestABackupKeepsItsPaceBesideCalls(t *testing.T) {
+	w, c := newWarehouse(t, groupsInBatch+besideCalls, false)
+	w.calls = 500
+	began := time.Now()
+	if w.backUp(t, c); time.Since(began) < 900*time.Millisecond {
+		t.Errorf("a second's groups were asked for in %v", time.Since(began))
+	}
 }
 
 // The benchmarks show how fast one operator's machine can go, however large the cluster.

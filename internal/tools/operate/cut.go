@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"tagalong/client"
 	"tagalong/internal/archives"
@@ -28,6 +29,7 @@ const (
 // Groups number the messages of each pair, so their archives show which of two was saved too early. That one is saved again.
 // A deleted group leaves its counts behind, and takes part like any other.
 type cut struct {
+	pace    *rate.Limiter                                                                          // may be nil
 	export  func(context.Context, call.Group, time.Duration) (state []byte, deleted bool, _ error) // after a hold, if not zero
 	archive *archiveWriter
 	failures

@@ -38,7 +38,9 @@ func (c *Cluster) saveFunctions(ctx context.Context, groups *cut, regionals int,
 
 func (c *Cluster) saveRound(ctx context.Context, groups *cut, regionals int, functions []client.Deployment, each func(context.Context, lister, client.Deployment, func(call.Group)) error) error {
 	return groups.round(ctx, 0, func(ctx context.Context, save func(call.Group)) (err error) {
-		living := c.newBatches(ctx, regionals, groups.inBulk(ctx, save))
+		job := groups.inBulk(ctx, save)
+		job.pace = groups.pace
+		living := c.newBatches(ctx, regionals, job)
 		add := func(g call.Group) {
 			if !groups.holds(g) {
 				_ = living.add(client.BulkItem{Group: g}) // an error ends its context
