@@ -14,7 +14,7 @@ const (
 	tallyVersion = 2
 	heatSpan     = 5 * time.Minute
 	busyHeat     = 6
-	returnHeat   = 10
+	returnHeat   = 2.5
 	hotHeat      = 30
 	passingTime  = 2 * time.Second // nobody crosses a cell in less
 	mostWavers   = 2

@@ -34,7 +34,7 @@ func TestOnlyABusyGroupGoesBackAfterAnOutage(t *testing.T) {
 			for forwarded < 20 && l.AnswerTo(cell, p.Group, "add").Node != cell.Name {
 				forwarded++
 			}
-			if forwarded < 5*i || forwarded > 11*i {
+			if forwarded < 2*i || forwarded > 3*i {
 				l.Failf("group %d is back after %d calls", i, forwarded)
 			}
 		}
