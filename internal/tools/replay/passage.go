@@ -25,7 +25,8 @@ func (b *blame) passage(res *result, sync time.Duration) (p report.Passage) {
 	if isRead(res.method) {
 		sync = 0
 	}
-	p.Floor = b.ideal(res) + sync
+	// A short cut overlaps the way to a far owner with its commit, and a team's owner may be nearer than its best one.
+	p.Floor = min(b.ideal(res), res.radio+b.net.roundTrips[res.cell][entry]+max(b.net.roundTrips[entry][runner], quorum)) + sync
 
 	left, timing := res.latency, res.reply.Timing
 	take := func(phase report.Phase, from *time.Duration, most time.Duration) {
