@@ -34,8 +34,16 @@ type pacer struct {
 	calls   sync.WaitGroup
 }
 
+// crowding is this part's players over the mean, and 1 at least. All parts wait for the most crowded.
+func (r *run) crowding() float64 {
+	if r.game == nil {
+		return 1
+	}
+	return max(float64(len(r.game.numbers)*r.Part.Of)/float64(r.game.world.Players), 1)
+}
+
 func (r *run) newPacer() *pacer {
-	window := min(windowPerEdge*len(r.net.edges)/r.Part.Of, widestWindow)
+	window := min(int(r.crowding()*float64(windowPerEdge*len(r.net.edges)/r.Part.Of)), widestWindow)
 	p := &pacer{window: make(chan struct{}, max(window, windowPerEdge)), cells: map[int]chan struct{}{}, perCell: windowPerCell}
 	if !r.ByMachine {
 		p.perCell = max(windowPerCell/r.Part.Of, windowPerEdge)
@@ -77,10 +85,11 @@ func (p *pacer) startIn(ctx context.Context, window *bulk.Window, call func()) b
 }
 
 // newBulkWindow gives this part its players' share of what the regionals can take, so that all parts end together.
+// A crowded one gets up to twice that, since a birth at a busy edge takes longer.
 func (r *run) newBulkWindow() *bulk.Window {
 	widest := bulk.PerRegional * (len(r.net.nodes) - len(r.net.edges))
 	if r.game != nil {
-		widest = widest * len(r.game.numbers) / r.game.world.Players
+		widest = int(min(r.crowding(), 2) * float64(widest*len(r.game.numbers)/r.game.world.Players))
 	}
 	return bulk.NewWindow(widest, bulk.Slow)
 }
