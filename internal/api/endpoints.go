@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/outbound"
 	"tagalong/internal/outbound/endpoint"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 const maxEndpointsBytes = 256 << 10 // every node keeps them
@@ -35,6 +36,11 @@ func (s *Server) setEndpoint(x *exchange) *call.Error {
 	name := x.names[0]
 	if err := outbound.CheckName(name); err != nil {
 		return call.Errorf(call.BadRequest, "%v", err)
+	}
+	if len(given.OAuth) > 0 {
+		if err := s.needs(x, version.Fourth, "OAuth"); err != nil { // an earlier regional would send no token
+			return err
+		}
 	}
 	var shown schema.Endpoint
 	err := s.changeEndpoints(x, func(table *outbound.Table) *call.Error {

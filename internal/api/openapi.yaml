@@ -743,6 +743,8 @@ paths:
                 url: {type: string}
                 headers: {type: object, additionalProperties: {type: string}}
                 signing_secrets: {type: array, maxItems: 2, items: {type: string}, description: "With none, it keeps those that it has, or is given one."}
+                oauth: {type: object, description: "Credentials with which regionals get and renew the requests' bearer tokens. Their type is service_account, client_credentials or apple."}
+                scopes: {type: array, items: {type: string}}
       responses:
         "200": {description: "The endpoint, with its signing secrets.", content: {application/json: {schema: {$ref: "#/components/schemas/Endpoint"}}}}
         default: {$ref: "#/components/responses/Problem"}

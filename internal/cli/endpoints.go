@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -57,15 +58,26 @@ func listEndpoints(cmd *cobra.Command, cluster *operate.Cluster) (client.Endpoin
 func setEndpointCommand(target *target) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "set NAME URL", Short: "Add an endpoint, or replace its URL and headers", Args: operands(2, 2),
-		Long: "Add an endpoint, or replace its URL and headers. Requests reach only that URL and the paths below it.\n" +
+		Long: "Add an endpoint, or replace its URL, headers and credentials. Requests reach only that URL and the paths below it.\n" +
 			"Without --secrets it keeps its signing secrets, or is given one, and they are printed.",
-		Example: `  tagalong endpoints set store https://store.example/v1 --headers store.headers`,
+		Example: `  tagalong endpoints set store https://store.example/v1 --headers store.headers
+  tagalong endpoints set push https://fcm.googleapis.com --oauth key.json --scope https://www.googleapis.com/auth/firebase.messaging`,
 	}
 	headers := cmd.Flags().String("headers", "", "a `file` of lines such as \"Authorization: Bearer KEY\", for every request; - is the standard input")
 	secrets := cmd.Flags().String("secrets", "", "a `file` with a signing secret, or with two lines of them during a rotation")
+	oauth := cmd.Flags().String("oauth", "", "a JSON `file` of credentials, such as a Google service account's key, with which regionals get and renew bearer tokens")
+	scopes := cmd.Flags().StringArray("scope", nil, "a `scope` of those tokens; may be repeated")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = target.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) (err error) {
-		settings := client.EndpointSettings{URL: args[1]}
+		settings := client.EndpointSettings{URL: args[1], Scopes: *scopes}
+		if *oauth != "" {
+			if settings.OAuth, err = readText(cmd, *oauth); err != nil {
+				return err
+			}
+			if !json.Valid(settings.OAuth) {
+				return fmt.Errorf(`%s must be JSON, such as {"type": "client_credentials", ...}`, *oauth)
+			}
+		}
 		if settings.Headers, err = readHeaders(cmd, *headers); err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ type Sender struct {
 	post      func(func())
 	transport *http.Transport // with no http.Client over it, since that is what follows redirects
 	budget    *budget
+	tokens    *tokens
 }
 
 // NewSender makes one that works until the context ends, and keeps up to so many files open. Post runs a function within a turn.
@@ -41,7 +42,7 @@ func NewSender(ctx context.Context, vault *Vault, files int, post func(func())) 
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = min(max(files/4, 1), 1024), 256, 64<<10
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: outbound.Timeout, PingTimeout: outbound.Timeout / 2} // or a dead connection is used for ever
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	return &Sender{ctx, vault, post, transport, budget}
+	return &Sender{ctx, vault, post, transport, budget, newTokens(ctx, transport)}
 }
 
 // Send implements env.Outbound.
@@ -69,11 +70,21 @@ func (s *Sender) exchange(sealed, encoded []byte) outbound.Response {
 	if err != nil {
 		return outbound.Response{Failure: "the request's path doesn't fit its endpoint's URL"}
 	}
+	var token string
+	if len(settings.OAuth) > 0 {
+		if token, err = s.tokens.get(sealed, settings); err != nil {
+			return outbound.Response{Failure: err.Error()}
+		}
+		request.Header.Set(authorization, "Bearer "+token)
+	}
 	answer, err := s.transport.RoundTrip(request)
 	if err != nil {
 		return failure(request.Host, err)
 	}
 	defer func() { _ = answer.Body.Close() }()
+	if answer.StatusCode == http.StatusUnauthorized && token != "" {
+		s.tokens.refused(sealed, token)
+	}
 	if answer.StatusCode < http.StatusOK { // after a 101 the body is the bare connection, which no context ends
 		return outbound.Response{Status: uint32(answer.StatusCode)}
 	}

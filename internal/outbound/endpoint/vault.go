@@ -37,15 +37,24 @@ func NewVault(authority []byte) *Vault {
 
 // Seal checks an endpoint's settings. Its error repeats no secret.
 func (v *Vault) Seal(s schema.EndpointSettings) (outbound.Endpoint, error) {
-	address, err := url.Parse(s.URL)
-	if err != nil || address.Scheme != "https" && address.Scheme != "http" || address.Hostname() == "" || strings.ContainsAny(s.URL, "# ") {
+	address, ok := parseURL(s.URL)
+	if !ok {
 		return outbound.Endpoint{}, errors.New(`the URL must be like https://HOST/PATH, with no space or "#"`)
 	}
-	if err := errors.Join(checkHeaders(s.Headers), checkSecrets(s.SigningSecrets)); err != nil {
+	if err := errors.Join(checkHeaders(s.Headers), checkSecrets(s.SigningSecrets), checkOAuth(s)); err != nil {
 		return outbound.Endpoint{}, err
 	}
+	names := slices.Sorted(maps.Keys(s.Headers))
+	if len(s.OAuth) > 0 {
+		names = append(names, authorization+" (OAuth)")
+	}
 	plain, _ := json.Marshal(s) // has nothing that could fail
-	return outbound.Endpoint{Origin: address.Scheme + "://" + address.Host, Headers: slices.Sorted(maps.Keys(s.Headers)), Sealed: v.cipher.Seal(nil, nil, plain, nil)}, nil
+	return outbound.Endpoint{Origin: address.Scheme + "://" + address.Host, Headers: names, Sealed: v.cipher.Seal(nil, nil, plain, nil)}, nil
+}
+
+func parseURL(text string) (_ *url.URL, ok bool) {
+	address, err := url.Parse(text)
+	return address, err == nil && (address.Scheme == "https" || address.Scheme == "http") && address.Hostname() != "" && !strings.ContainsAny(text, "# ")
 }
 
 // Open gives what was sealed.
