@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"io/fs"
@@ -33,6 +34,11 @@ func newMockService(t *testing.T) *mockService {
 		defer s.mu.Unlock()
 		body, _ := io.ReadAll(r.Body)
 		switch s.keys[r.Header.Get("Idempotency-Key")] = true; {
+		case r.URL.Path == "/token" && r.Header.Get("Authorization") == "Basic "+base64.StdEncoding.EncodeToString([]byte("game:"+serviceKey)):
+			w.Header().Set("Content-Type", "application/json")
+			_, _ = fmt.Fprintf(w, `{"access_token":%q,"expires_in":3600}`, serviceKey)
+		case r.URL.Path == "/v1/broken":
+			w.WriteHeader(http.StatusInternalServerError)
 		case r.Header.Get("Authorization") != "Bearer "+serviceKey || r.Header.Get("Webhook-Signature") == "":
 			w.WriteHeader(http.StatusUnauthorized)
 		case r.URL.Path != "/v1/echo":
@@ -108,9 +114,9 @@ func reachOut(t *testing.T, function string) {
 		t.Errorf("the signing secret isn't kept: %q, then %q", first, second)
 	}
 	wantNoted(11, echoed)
-	c.MustCall("e1", ann, "ask", `{"path":"/none","onResponse":"note","n":8}`)
+	c.MustCall("e1", ann, "ask", `{"path":"/none","onResponse":"note","n":8,"inOrder":true}`)
 	wantNoted(12, `{"status":404,"body":"","context":8}`)
-	for _, bad := range []string{`{"path":"/../admin"}`, `{"path":"/echo","onResponse":"ask"}`} {
+	for _, bad := range []string{`{"path":"/../admin"}`, `{"path":"/echo","onResponse":"ask"}`, `{"giveUpMs":-1}`, `{"giveUpMs":1,"inOrder":true}`} {
 		wantRefusal(t, c.Insist("e1", ann, "ask", bad), http.StatusUnprocessableEntity, "function_error")
 	}
 
@@ -121,6 +127,18 @@ func reachOut(t *testing.T, function string) {
 	if wantNoted(11, echoed); service.requests() != 2 {
 		t.Errorf("two requests came under %d keys", service.requests())
 	}
+
+	credentials := fmt.Sprintf("\uFEFF{\r\n"+`"type":"client_credentials","token_uri":"%s/token","client_id":"game","client_secret":%q}`, service.URL, serviceKey)
+	c.Must("endpoints", "set", "service", service.URL+"/v1", "--oauth", localtest.WriteFile(t, "key.json", credentials), "--scope", "echo")
+	c.MustCall("e1", ann, "ask", `{"path":"/broken","onResponse":"note"}`)
+	c.MustCall("e1", ann, "ask", echo)
+	wantNoted(12, echoed)
+	c.MustCall("e1", ann, "ask", `{"path":"/broken","onResponse":"note","n":9,"giveUpMs":500}`)
+	awaitCount(t, c, ann, 13, "e1")
+	wantMatch(t, string(c.MustCall("e1", ann, "count", "").Body), `{"status":0,"body":"","error":"(the endpoint answered 500|no answer by the deadline)","context":9}`)
+	awaitOutput(t, c, "failed", "the endpoint answered 500")
+	localtest.Eventually(t, func() error { return c.Do("r1", http.MethodDelete, "/v1/groups/"+ann, "").Failure() })
+	wantMatch(t, c.Must("logs", function), `(?s)given up at its deadline.*dropped with their group: 1`)
 
 	wantFailure(t, localtest.Run(t, "endpoints", "set", "other", service.URL, "--url", c.Node("e1").URL, "--token", c.Token), "ask a regional")
 	c.Must("backup", filepath.Join(c.Dir, "backup"))

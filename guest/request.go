@@ -1,6 +1,10 @@
 package guest
 
-import "tagalong/guest/internal/abi"
+import (
+	"time"
+
+	"tagalong/guest/internal/abi"
+)
 
 // Request is an HTTP request to an endpoint that the cluster's admin has named.
 type Request struct {
@@ -14,11 +18,20 @@ type Request struct {
 	OnResponse string
 	// Context is JSON that comes back with the response. The endpoint doesn't see it.
 	Context []byte
+	// GiveUpAfter, unless zero, ends a request that has no response by then. OnResponse then gets the status 0. It may still have arrived.
+	GiveUpAfter time.Duration
+	// InOrder has it wait for the group's earlier such requests to the endpoint, and for about 30 s behind one that fails. It can't be given up.
+	InOrder bool
 }
 
 // Request has a request sent once this call has committed: at least once, under one Idempotency-Key.
-// One that fails is kept and tried again, as a message is.
-func (c *Call) Request(r Request) { c.host.Request(abi.Request(r)) }
+// One that fails is kept and tried again, and holds up no other.
+func (c *Call) Request(r Request) {
+	if r.GiveUpAfter < 0 || r.GiveUpAfter > 0 && r.InOrder {
+		panic("guest: a request's GiveUpAfter can't be negative, or go with InOrder")
+	}
+	c.host.Request(abi.Request(r))
+}
 
 // SendOr is Send, but if the receiver has been deleted the message comes back: ifGone then gets a typed.Returned, exactly once.
 // It must be a write of this function that no player may call.

@@ -24,7 +24,12 @@ type chore struct {
 	http       *httpRequest // if the message is one
 }
 
-func (c *chore) due() int64 { return max(c.at, c.retryAt) }
+func (c *chore) due() int64 {
+	if c.http != nil && c.http.deadline != 0 {
+		return max(c.at, min(c.retryAt, c.http.deadline))
+	}
+	return max(c.at, c.retryAt)
+}
 
 // chores lists the messages, and then the timers, in an order that is the same in every run.
 func (w *World) chores() []*chore { return slices.Concat(w.messages, w.timers()) }
@@ -78,7 +83,11 @@ func (w *World) Deliver() bool {
 	var ready []*chore
 	now, blocked := w.now.UnixMilli(), map[[2]string]bool{}
 	for _, m := range w.messages {
-		if pair := [2]string{m.caller.ID, m.group}; !blocked[pair] && !w.feedIsFull(m.group) && !w.feedIsFull(m.caller.ID) {
+		pair := [2]string{m.caller.ID, m.group}
+		if m.http != nil && !m.http.InOrder {
+			pair[1] = m.http.key
+		}
+		if !blocked[pair] && !w.feedIsFull(m.group) && !w.feedIsFull(m.caller.ID) {
 			if m.due() <= now {
 				ready = append(ready, m)
 			}

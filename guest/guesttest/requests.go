@@ -22,11 +22,12 @@ func (w *World) Endpoint(name string, handler http.Handler) {
 	w.retry(endpoints)
 }
 
-// Delete ends FUNCTION/GROUP for good.
+// Delete ends FUNCTION/GROUP for good, with its requests that have failed.
 func (w *World) Delete(group string) {
 	if w.groups[group] != nil {
 		w.report(request{group: group, method: "$delete"}, nil)
 	}
+	w.messages = slices.DeleteFunc(w.messages, func(m *chore) bool { return m.http != nil && m.failures > 0 && m.caller.ID == group })
 	delete(w.groups, group)
 	w.deleted[group] = true
 }
@@ -46,7 +47,10 @@ func (h *host) Request(r abi.Request) {
 		h.fail("%w", err)
 	}
 	h.send(endpoints, r.Endpoint, r.Method, nil)
-	h.sent[len(h.sent)-1].http = &httpRequest{r, fmt.Sprintf("%016x", h.Uint64())}
+	sent := &httpRequest{Request: r, key: fmt.Sprintf("%016x", h.Uint64()), cause: outward.Unanswered}
+	if h.sent[len(h.sent)-1].http = sent; r.GiveUpAfter > 0 {
+		sent.deadline = h.Now() + r.Lifetime()
+	}
 }
 
 func (h *host) mustTakeReplies(name string) {
@@ -57,13 +61,30 @@ func (h *host) mustTakeReplies(name string) {
 
 type httpRequest struct {
 	abi.Request
-	key string
+	key      string
+	deadline int64  // or zero
+	cause    string // of its last failure
+}
+
+// request gives it up once its deadline has come.
+func (w *World) request(c *chore) error {
+	if r := c.http; r.deadline != 0 && r.deadline <= w.now.UnixMilli() {
+		if w.logf("a request of %s to %s was given up: %s", c.caller.ID, r.Endpoint, r.cause); r.OnResponse != "" {
+			w.reply(c, r.OnResponse, outward.GivenUp(r.cause, r.Context))
+		}
+		return nil
+	}
+	err := w.exchange(c)
+	if err != nil {
+		c.http.cause = err.Error()
+	}
+	return err
 }
 
 func (w *World) perform(c *chore) error {
 	switch {
 	case c.http != nil:
-		return w.exchange(c)
+		return w.request(c)
 	case c.ifGone != "" && w.deleted[c.group]:
 		function, name, _ := strings.Cut(c.group, "/")
 		w.reply(c, c.ifGone, outward.Returned(function, name, c.method, c.argument))

@@ -1,8 +1,10 @@
 package guesttest_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"tagalong/guest"
 	"tagalong/guest/guesttest"
@@ -31,5 +33,28 @@ func TestAMessageToADeletedGroupComesBackToAClosedMethod(t *testing.T) {
 	world.Want("giver/ann", "got", "", `{"function":"giver","group":"bob","method":"keep","argument":7}`)
 	if _, err := world.Call("giver/ann", "give", "open"); err == nil || !strings.Contains(err.Error(), "no player may call") {
 		t.Errorf("a method that players may call takes replies: %v", err)
+	}
+}
+
+func TestOnlyARequestThatGoesInOrderWaitsBehindOneThatFails(t *testing.T) {
+	world := guesttest.New(t, guest.Define("pusher", guest.Strict).Write("push", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
+		for _, path := range []string{"/broken", "/" + c.Group()} {
+			c.Request(guest.Request{Endpoint: "push", Path: path, InOrder: c.Group() == "ordered"})
+		}
+		return nil, nil
+	}))
+	arrived := ""
+	world.Endpoint("push", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/broken" {
+			w.WriteHeader(http.StatusGone)
+		} else {
+			arrived += r.URL.Path
+		}
+	}))
+	world.Want("pusher/ordered", "push", "", "")
+	world.Want("pusher/alone", "push", "", "")
+	world.Delete("pusher/alone")
+	if world.Advance(time.Minute); arrived != "/alone/ordered" || world.Failed() != 1 {
+		t.Errorf("%s have arrived, and %d have failed", arrived, world.Failed())
 	}
 }

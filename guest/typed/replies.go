@@ -2,10 +2,11 @@ package typed
 
 // Response is the argument of a request's OnResponse.
 type Response[Context any] struct {
-	Status    int     `json:"status"`
+	Status    int     `json:"status"` // 0 if the request was given up
 	Body      string  `json:"body"`
 	Binary    []byte  `json:"body_base64"` // in place of a Body that isn't UTF-8
 	Truncated bool    `json:"truncated"`   // the body passed the limit, and this is its beginning
+	Error     string  `json:"error"`       // why it was given up
 	Context   Context `json:"context"`
 }
 

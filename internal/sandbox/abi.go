@@ -54,6 +54,7 @@ var abi = map[string]hostFunction{
 	"send":          {"iiiiiiii", "", func(in *instance, a []uint64) { in.record(in.message(a)) }},
 	"send_or":       {"iiiiiiiiii", "", (*instance).sendOr},
 	"request":       {"iiiiiiiiiiiiii", "", (*instance).request},
+	"request_alone": {"iiiiiiiiiiiiiiI", "", (*instance).requestAlone},
 	"set_timer":     {"iiiiiiII", "", (*instance).setTimer},
 	"cancel_timer":  {"ii", "", (*instance).cancelTimer},
 	"json_decode":   {"iiiii", "i", (*instance).decodeJSON},

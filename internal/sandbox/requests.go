@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"math"
 
 	"github.com/google/uuid"
 
@@ -20,6 +21,23 @@ func (in *instance) sendOr(a []uint64) {
 }
 
 func (in *instance) request(a []uint64) {
+	effect, _ := in.requestIn(a)
+	in.record(effect)
+}
+
+func (in *instance) requestAlone(a []uint64) {
+	effect, key := in.requestIn(a)
+	lifetime, deadline := int64(a[14]), int64(0)
+	if lifetime < 0 {
+		in.fail("a request can't be given up after %d ms", lifetime)
+	} else if lifetime > 0 {
+		deadline = in.now().UnixMilli() + min(lifetime, math.MaxInt64/2)
+	}
+	effect.To.Name = outbound.Alone(effect.To.Name, key, len(in.effects), in.inv.Now.UnixMilli(), deadline)
+	in.record(effect)
+}
+
+func (in *instance) requestIn(a []uint64) (_ function.Effect, key string) {
 	endpoint := in.name(a[0], a[1], "endpoint")
 	r := outbound.Request{
 		Key:         in.requestKey(),
@@ -36,7 +54,7 @@ func (in *instance) request(a []uint64) {
 	if uint32(a[11]) != 0 {
 		effect.Key = in.replyMethod(a[10], a[11])
 	}
-	in.record(effect)
+	return effect, r.Key
 }
 
 // requestKey is random, since a count would be used again after a restore. The function can't see it, so its run may still be blind.

@@ -51,7 +51,7 @@ func note(c *guest.Call, o order) {
 func pay(c *guest.Call, o order) {
 	note(c, o)
 	c.Send(o.Function, o.To, "credit", c.Argument())
-	c.Request(guest.Request{Endpoint: "bank", Path: "/paid", Body: c.Argument(), OnResponse: "cleared", Context: c.Argument()})
+	c.Request(guest.Request{Endpoint: "bank", Path: "/paid", Body: c.Argument(), OnResponse: "cleared", Context: c.Argument(), InOrder: true})
 	c.After(o.Who+string(decimal(o.N)), lifetime, "ring", c.Argument())
 	end := decimal(c.Now().Add(lifetime).UnixMilli())
 	c.PutFor("lease/"+o.Who, end, lifetime)

@@ -1,4 +1,4 @@
-import { define, type HttpResponse, Refusal, type Returned, read, write } from "tagalong";
+import { define, type HttpRequest, type HttpResponse, Refusal, type Returned, read, write } from "tagalong";
 
 define("courier-ts", {
   consistency: "causal",
@@ -9,8 +9,8 @@ define("courier-ts", {
     take: write("none", (call, n: number) => {
       if (call.add("count", 1) !== n) throw new Refusal(`message ${n} is out of its turn`);
     }),
-    ask: write("any", (call, { path, onResponse, n }: { path: string; onResponse: string; n: number }) => {
-      call.request("service", { path, body: ["é"], onResponse, context: n });
+    ask: write("any", (call, { n, ...request }: HttpRequest & { n: number }) => {
+      call.request("service", { ...request, body: ["é"], context: n });
     }),
     note: write("none", (call, outcome: HttpResponse<number> | Returned<number>) => {
       call.add("count", 1);

@@ -4,6 +4,7 @@ package main
 import (
 	"fmt"
 	"strconv"
+	"time"
 
 	"tagalong/guest"
 	"tagalong/guest/typed"
@@ -11,7 +12,8 @@ import (
 
 type order struct {
 	To, Path, OnResponse string
-	N                    int64
+	N, GiveUpMs          int64
+	InOrder              bool
 }
 
 var _ = guest.Define("courier", guest.Strict).
@@ -28,7 +30,10 @@ var _ = guest.Define("courier", guest.Strict).
 		return typed.None{}, nil
 	})).
 	Write("ask", guest.AnyPlayer, typed.Handler(func(c *guest.Call, o order) (typed.None, error) {
-		c.Request(guest.Request{Endpoint: "service", Path: o.Path, Body: []byte(`["é"]`), OnResponse: o.OnResponse, Context: typed.JSON(o.N)})
+		c.Request(guest.Request{
+			Endpoint: "service", Path: o.Path, Body: []byte(`["é"]`), OnResponse: o.OnResponse, Context: typed.JSON(o.N),
+			GiveUpAfter: time.Duration(o.GiveUpMs) * time.Millisecond, InOrder: o.InOrder,
+		})
 		return typed.None{}, nil
 	})).
 	Write("note", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {

@@ -83,6 +83,19 @@ func Response(status int, body []byte, truncated bool, context []byte) []byte {
 	return encode(response)
 }
 
+// Unanswered is why a request was given up at which no attempt had failed.
+const Unanswered = "no answer by the deadline"
+
+// GivenUp is Response for a request that has met its deadline.
+func GivenUp(cause string, context []byte) []byte {
+	return encode(struct {
+		Status  int             `json:"status"`
+		Body    string          `json:"body"`
+		Error   string          `json:"error"`
+		Context json.RawMessage `json:"context,omitempty"`
+	}{Error: cause, Context: context})
+}
+
 // wholeCharacters drops a last one that a cut has split.
 func wholeCharacters(text []byte) []byte {
 	for i := max(len(text)-utf8.UTFMax, 0); i < len(text); i++ {

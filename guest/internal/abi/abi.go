@@ -1,7 +1,10 @@
 // Package abi is the host as the SDK sees it: the platform's imports in WebAssembly, and guesttest elsewhere.
 package abi
 
-import "unsafe"
+import (
+	"time"
+	"unsafe"
+)
 
 // Field is one of a call's inputs.
 type Field uint32
@@ -37,6 +40,13 @@ type Request struct {
 	Body                                []byte
 	OnResponse                          string
 	Context                             []byte
+	GiveUpAfter                         time.Duration
+	InOrder                             bool
+}
+
+// Lifetime is GiveUpAfter in milliseconds, rounded up.
+func (r *Request) Lifetime() int64 {
+	return r.GiveUpAfter.Milliseconds() + int64(min(r.GiveUpAfter%time.Millisecond, 1))
 }
 
 // Host serves one call. Times are Unix milliseconds. A method that passes a limit doesn't return.

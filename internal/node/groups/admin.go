@@ -50,8 +50,9 @@ func (s *Server) delete(g *group, c *route.Call) {
 	if v := s.admit(g, c, changeKeys); v == stop {
 		return
 	}
-	if state.HasMessages(g.Keys()) {
-		s.Router.Answer(c, route.NotNow(call.Conflict, "%q has messages that are yet to be delivered; `tagalong failed` lists any that have failed", g.Group))
+	owes, stuck := state.OwesMessages(g.Keys())
+	if owes {
+		s.Router.Answer(c, route.NotNow(call.Conflict, "%q has messages that are yet to be delivered, or requests yet to be tried; `tagalong failed` lists any that have failed", g.Group))
 		return
 	}
 	buried := state.BarrierOf(g.Keys()) == state.Barrier{Version: c.Began, Imported: true} // a restore's counts have been in a directory before
@@ -60,6 +61,7 @@ func (s *Server) delete(g *group, c *route.Call) {
 		s.Router.Answer(c, route.Refusal(call.Conflict, "%q has over %d MiB of message counts, which is too much to leave in the directory. It forgets the idle ones within minutes: try again then", g.Group, state.MaxRemainsBytes>>20))
 		return
 	}
+	s.Failures.ReportDropped(g.Group, stuck)
 	s.markDeleted(g)
 	c.Tainted = true
 	s.publish(g, func(ok bool) { s.settle(g, c, ok, route.Ended(c.Group)) })

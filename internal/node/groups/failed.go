@@ -138,7 +138,7 @@ func (s *Server) describeFailed(group state.Group, f state.Failed) service.Faile
 	case f.OutboxMessage != nil && f.OutboxMessage.To.Endpoint():
 		var r outbound.Request
 		_ = wire.Decode(f.OutboxMessage.Argument, &r) // or the cause says so
-		item.Kind, item.To, item.Method, argument = "request", f.OutboxMessage.To.Public(), strings.TrimSpace(r.Method+" "+r.Path), r.Body
+		item.Kind, item.To, item.Method, argument = "request", f.OutboxMessage.To.Common().Public(), strings.TrimSpace(r.Method+" "+r.Path), r.Body
 	case f.OutboxMessage != nil:
 		item.Kind, item.To, item.Method, argument = "message", f.OutboxMessage.To.Public(), f.OutboxMessage.Method, f.OutboxMessage.Argument
 	default:

@@ -47,12 +47,18 @@ func (m *Call) Bytes() int {
 
 // Errand asks a regional to send a request. Its answer's Result is an outbound.Response.
 type Errand struct {
-	Endpoint string
+	Endpoint string // with its ticket, from version.Fourth
 	Request  outbound.Request
 	Catalog  uint64 // the least version that the regional must know
 	// From and Attempt let the regional ask whether the request is still wanted.
 	From    state.Group
 	Attempt uint64
+}
+
+// Name is the endpoint's.
+func (e *Errand) Name() string {
+	name, _ := outbound.CutTicket(e.Endpoint)
+	return name
 }
 
 // Code implements wire.Value.

@@ -90,7 +90,7 @@ func (d *Draft) importMessage(from *Archive, ch Change, now int64) {
 		message.Unposted = false // it may have left since
 		ch.Value = wire.Encode(&message)
 	}
-	own, exists := channelTo(d, message.To)
+	own, exists := channelTo(d, message.To.Common())
 	if !exists {
 		own.Own = ledgerOf(d).Floor
 	} else if ch.Key[:1] == failedKeys { // they come before the archive's channels

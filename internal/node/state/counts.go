@@ -211,11 +211,12 @@ func (d *Draft) Tidy(t *Tidying, now int64) {
 // HasHeard reports whether a sender has taken in the outcome of every attempt up to a number. Once true, it stays so.
 func HasHeard(keys Keys, to Group, number uint64) bool {
 	ch, exists := channelTo(keys, to)
-	if !exists {
+	alone := to.Ticket() != ""
+	if !exists && !alone {
 		return number <= ledgerOf(keys).floor()
 	}
 	if first := firstMessage(keys, outboxKeys, to, 0); first != nil {
 		return number < ch.numberOf(first)
 	}
-	return number <= max(ch.Sent, ch.Used)
+	return alone || number <= max(ch.Sent, ch.Used)
 }

@@ -93,6 +93,9 @@ func RetriesArePutOff(keys Keys, now int64) bool { return ledgerOf(keys).Planned
 // Jammed reports whether a receiver has so many failed messages that it may be sent no more.
 // Once a second one holds up the others, those that wait count too, since each may take as long.
 func Jammed(keys Keys, to Group) bool {
+	if to.Ticket() != "" {
+		return jammedAlone(keys, to)
+	}
 	ch, _ := channelTo(keys, to)
 	return ch.FailedBytes > MaxFailedBytes ||
 		ch.Young != 0 && ch.FailedBytes+ch.Waiting > MaxFailedBytes && passesFailed(keys, &OutboxMessage{To: to, Number: ch.Young})
@@ -101,7 +104,7 @@ func Jammed(keys Keys, to Group) bool {
 // StillFails reports whether a receiver's first failed messages have failed under a version, and by their own fault.
 // If not, they may be waiting for nothing but this group, which the receiver is jammed toward in its turn.
 func StillFails(keys Keys, to Group, version uint64) (fails bool) {
-	queue, looks := queueOf(failedKeys, to), 64
+	queue, looks := queuesOf(failedKeys, to), 64
 	keys.Scan(queue, after(queue), func(_, value []byte) bool {
 		var l OutboxMessage
 		wire.MustDecode(value, &l)
@@ -149,7 +152,9 @@ func (d *Draft) failMessage(ch *channel, l *OutboxMessage, bounce *Bounce, now i
 	if bounce.Missing && missingForLong(d, l, now) { // so this message has been bound to fail ever since it was sent
 		wait = min(wait, int64(l.Number/numbersPerMilli)+holdFor-now)
 	}
-	wait = max(wait, min(bounce.Wait, longestBackoff))
+	if wait = max(wait, min(bounce.Wait, longestBackoff)); l.To.Ticket() != "" {
+		wait = l.holdAlone(bounce.Wait, now)
+	}
 	if wait > 0 && !mutant.On("failed message holds up nothing") {
 		ch.Held, ch.Young, ch.HeldUntil = l.Number, max(ch.Young, l.Number), d.planRetry(sentKeys+string(l.To), now, wait)
 	}

@@ -139,6 +139,10 @@ func channelTo(keys Keys, to Group) (ch channel, exists bool) {
 }
 
 func (d *Draft) setChannel(to Group, ch *channel) {
+	if to.Ticket() != "" && ch.FailedBytes == 0 {
+		d.delete(sentKeys + string(to))
+		return
+	}
 	ch.Age, ch.Era = d.Header.Requests.Age, cmp.Or(ch.Era, d.Header.Epoch+1)
 	d.set(sentKeys+string(to), wire.Encode(ch))
 }
@@ -148,14 +152,14 @@ func (ch *channel) numberOf(first *OutboxMessage) uint64 { return max(first.Numb
 
 // Send puts a message at the end of the outbox, as a new one.
 func (d *Draft) Send(l OutboxMessage, now int64) (key string) {
-	to := l.To
+	to := l.To.Common()
 	ch, exists := channelTo(d, to)
 	if !exists {
 		ch.Sent, ch.Untaken = d.addCount(now).floor(), true
 	}
 	ch.Sent = max(ch.Sent+1, uint64(min(max(now, 0), endOfTime))*numbersPerMilli)
-	message := OutboxMessage{To: to, Number: ch.Sent, Method: l.Method, Argument: l.Argument, Reply: l.Reply}
-	if ch.FailedBytes > 0 {
+	message := OutboxMessage{To: l.To, Number: ch.Sent, Method: l.Method, Argument: l.Argument, Reply: l.Reply}
+	if ch.FailedBytes > 0 && to == l.To {
 		ch.Waiting += message.bytes()
 	}
 	d.setChannel(to, &ch)

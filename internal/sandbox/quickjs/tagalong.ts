@@ -27,11 +27,18 @@ export interface HttpRequest {
   onResponse?: string;
   /** Comes back with the response. The endpoint doesn't see it. */
   context?: unknown;
+  /** Ends a request that has no response by then. onResponse then gets the status 0. It may still have arrived. */
+  giveUpMs?: number;
+  /** Has it wait for the group's earlier such requests to the endpoint, and for about 30 s behind one that fails. It can't be given up. */
+  inOrder?: boolean;
 }
 
 export interface HttpResponse<Context = undefined> {
+  /** 0 if the request was given up. */
   status: number;
   body: string;
+  /** Why it was given up. */
+  error?: string;
   /** In place of a body that isn't UTF-8. */
   body_base64?: string;
   /** The body passed the limit, and this is its beginning. */
@@ -351,11 +358,14 @@ export class Call {
   }
 
   /** Has an HTTP request sent to an endpoint that the admin has named, once this call has committed: at least once, under one Idempotency-Key. */
-  request(endpoint: string, request: HttpRequest = {}): void {
-    const { method = "", path = "", contentType = "", body = "", onResponse = "", context, ...others } = request;
+  request(endpoint: string, parts: HttpRequest = {}): void {
+    const { method = "", path = "", contentType = "", body = "", onResponse = "", context, giveUpMs, inOrder, ...others } = parts;
     const [stray] = Object.keys(others);
-    if (stray) throw new TypeError(`a request has no ${stray}: use method, path, contentType, body, onResponse, context`);
-    host.request(text(endpoint), text(method), text(path), text(contentType), typeof body === "string" ? wellFormed(body) : json(body), text(onResponse), context);
+    if (stray) throw new TypeError(`a request has no ${stray}: use method, path, contentType, body, onResponse, context, giveUpMs, inOrder`);
+    const lasts = lifetime(giveUpMs);
+    if (lasts !== undefined && (lasts <= 0 || inOrder)) throw new RangeError("a request's giveUpMs must be above 0, and can't go with inOrder");
+    const sent = typeof body === "string" ? wellFormed(body) : json(body);
+    host.request(text(endpoint), text(method), text(path), text(contentType), sent, text(onResponse), context, inOrder ? undefined : (lasts ?? 0));
   }
 
   /** Sets a durable timer that calls one of this group's writes once. It replaces any timer of the same name. */
@@ -411,7 +421,8 @@ interface Host {
   rank(prefix: string, key: string, leastFirst: boolean): number;
   near<Value>(prefix: string, lat: number, lon: number, radius: number, limit: number): [string, Value][];
   send(fn: string, group: string, method: string, argument: unknown, ifGone: string | undefined): void;
-  request(endpoint: string, method: string, path: string, contentType: string, body: string, onResponse: string, context: unknown): void;
+  /** With no lifetime it goes in order. Zero is for ever. */
+  request(endpoint: string, method: string, path: string, contentType: string, body: string, onResponse: string, context: unknown, lifetimeMs?: number): void;
   setTimer(name: string, method: string, argument: unknown, at: number, period: number): void;
   cancelTimer(name: string): void;
   log(line: string): void;

@@ -62,7 +62,7 @@ func compileScript(ctx context.Context, dir string) ([]byte, error) {
 // unusedImports gives the newest imports, except those whose methods a bundle takes as properties. zod has a function called config.
 func unusedImports(script []byte) (unused []string, err error) {
 	tokens, err := tokensOf(script)
-	taken := map[string]int{"config": -1} // the SDK takes that from its host
+	taken := map[string]int{"config": -1, "request": -1} // the SDK takes those from its host
 	for i := 1; i+1 < len(tokens); i++ {
 		before, name, after := tokens[i-1].text, tokens[i].text, tokens[i+1].text
 		unpacked := (before == "{" || before == ",") && (after == "}" || after == "," || after == ":" || after == "=")
@@ -72,7 +72,7 @@ func unusedImports(script []byte) (unused []string, err error) {
 			taken[name]++
 		}
 	}
-	for _, each := range [][]string{{"config", "config"}, {"top_after", "topFrom", "bottomFrom"}, {"count_ahead", "countAbove", "countBelow"}} {
+	for _, each := range [][]string{{"config", "config"}, {"request_alone", "request"}, {"top_after", "topFrom", "bottomFrom"}, {"count_ahead", "countAbove", "countBelow"}} {
 		if !slices.ContainsFunc(each[1:], func(method string) bool { return taken[method] > 0 }) {
 			unused = append(unused, each[0])
 		}

@@ -32,6 +32,7 @@ type Plan struct {
 	Fed         bool // every function has a feed
 	visited     bool // see SheetsFrom
 	trades      bool // there are traders
+	tickets     bool // see TicketsFrom
 	otherLevels bool // see LevelsFrom
 	recovers    bool // see RecoveriesFrom
 	twoBadDisks bool // at a time, and not one

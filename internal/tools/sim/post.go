@@ -166,6 +166,7 @@ func (p *postOffice) woke(group, key string) {
 // acknowledged notes what a write has promised.
 func (p *postOffice) acknowledged(g *TrackedGroup, method string, arg Argument) {
 	switch {
+	case g.Function == trader && method == "tell" && arg.Lat > 0: // it may be given up, and nobody is told
 	case g.Function == trader:
 		p.promised = append(p.promised, g.Name+" "+strconv.Itoa(arg.Tag))
 	case method == "send":

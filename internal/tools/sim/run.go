@@ -64,6 +64,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		p = p.withOtherLevels(rng)
 	case seed >= TradeFrom:
 		p = p.withTraders(rng).withPursuedUpgrade(seed)
+		p.tickets = seed >= TicketsFrom
 	case seed >= FedFrom:
 		p = p.withFeeds(seed)
 	case seed >= TrustedDisksFrom:

@@ -20,6 +20,9 @@ import (
 // TradeFrom is the first of the seeds with traders (trader.go), whose requests and batches of messages meet the faults. Every function has a feed too.
 const TradeFrom = 4 * TwoDisksFrom
 
+// TicketsFrom is the first of those in which most requests go alone, once any upgrade is finished. Some have deadlines, and some of those never get through.
+const TicketsFrom = 5 * TwoDisksFrom
+
 // An operator now and then removes the second endpoint for a while.
 const steadyEndpoint, fickleEndpoint = "store", "push"
 
@@ -140,7 +143,7 @@ func (t *trade) admit(p parcel, key string) {
 		t.Failf("the request %s has left under two keys", p)
 	case repeats:
 		t.Stats["requests repeated"]++
-	case p.Number > 1 && p.Receiver == steadyEndpoint && t.keys[p.previous().String()] == "":
+	case p.Number > 1 && !p.Alone && p.Receiver == steadyEndpoint && t.keys[p.previous().String()] == "":
 		t.Failf("the request %s leaves out of order", p)
 	default:
 		t.Stats["requests sent"]++
@@ -189,8 +192,10 @@ func (t *trade) owed(values map[string]string, counts map[string]int64) (owed st
 			t.Failf("at a trader, %s", p)
 		case (kind == "answered" || kind == "ended") && counts[key] > 1:
 			t.Failf("%s was %s %d times", p, kind, counts[key])
-		case kind == "asked" && t.keys[p] == "":
+		case kind == "asked" && t.keys[p] == "" && counts["limited/"+p] == 0:
 			owed = fmt.Sprintf("the request %s has committed, and not left", p)
+		case kind == "responded" && t.keys[p] == "":
+			t.Failf("the request %s has a response, and has not left", p)
 		case kind == "awaited" && counts["answered/"+p] == 0:
 			owed = fmt.Sprintf("the response to %s has not run", p)
 		case kind == "sent" && counts["ended/"+p] == 0:

@@ -3,11 +3,14 @@ package sim
 import (
 	"encoding/json"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 
 	"tagalong/guest/typed"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/node/state"
 	"tagalong/internal/outbound"
 )
 
@@ -17,16 +20,26 @@ import (
 //	asked/PARCEL       a request's idempotency key
 //	awaited/PARCEL     is there if a method takes its response
 //	answered/PARCEL    how often that has run
+//	limited/PARCEL     counts if it has a deadline
+//	responded/PARCEL   counts if such a one was not given up
 //	sent/PARCEL        a message
 //	ended/PARCEL       how often it has run at its receiver, or come back to its sender
 //	wrong/WHY          anything that should never happen
 const trader = "trader"
 
+// A call that names this player makes requests that go alone. Its latitude is their lifetime, if any.
+const goesAlone = "alone"
+
+// stuck is the Failures of a request that never gets through.
+const stuck = math.MaxInt32
+
 type parcel struct {
 	Sender, Receiver, Stream string
 	Number                   int64
-	Failures                 int // that it meets before it gets through
-	Tag                      int `json:"shows"` // see durable.go
+	Failures                 int   // that it meets before it gets through
+	Tag                      int   `json:"shows"` // see durable.go
+	Alone                    bool  `json:",omitempty"`
+	Deadline                 int64 `json:",omitempty"`
 }
 
 func (p parcel) String() string {
@@ -48,8 +61,15 @@ func init() {
 			c.Emit(function.Effect{Op: function.Send, To: call.Group{Function: trader, Name: p.Receiver}, Method: "receive", Value: Encode(p), Key: "returned"})
 		}),
 		"answered": taking(func(c *Invocation, r typed.Response[parcel]) parcel {
-			if r.Body != r.Context.String() {
+			switch p := r.Context; {
+			case r.Status == 0 && (p.Deadline == 0 || c.Now.UnixMilli() < p.Deadline-state.ClockSlack):
+				c.Add("wrong/a request was given up early: "+p.String(), 1)
+			case r.Status == 0:
+				c.World.Stats["requests given up"]++
+			case r.Body != p.String():
 				c.Add("wrong/a response is another request's", 1)
+			case p.Deadline != 0:
+				c.Add("responded/"+p.String(), 1)
 			}
 			c.Add("answered/"+r.Context.String(), 1)
 			return r.Context
@@ -92,8 +112,16 @@ func requesting(onResponse string) func(*Invocation, parcel) {
 		if c.Put("asked/"+p.String(), key); onResponse != "" {
 			c.Put("awaited/"+p.String(), "")
 		}
+		to := p.Receiver
+		if p.Alone = c.Arg.Player == goesAlone; p.Alone {
+			if c.Arg.Lat > 0 {
+				p.Deadline = c.Now.UnixMilli() + c.Arg.Lat
+				c.Add("limited/"+p.String(), 1)
+			}
+			to = outbound.Alone(to, key, len(c.Effects), c.Now.UnixMilli(), p.Deadline)
+		}
 		r := outbound.Request{Key: key, Method: "POST", Path: "/" + onResponse, Body: Encode(p), Context: Encode(p)}
-		c.Emit(function.Effect{Op: function.Send, To: call.Group{Function: outbound.Function, Name: p.Receiver}, Method: r.Method, Value: r.Bytes(), Key: onResponse})
+		c.Emit(function.Effect{Op: function.Send, To: call.Group{Function: outbound.Function, Name: to}, Method: r.Method, Value: r.Bytes(), Key: onResponse})
 	}
 }
 
@@ -105,7 +133,7 @@ func taking[T any](take func(*Invocation, T) parcel) Method {
 			c.World.Failf("%s of %s is given %q: %v", c.Method, c.Group, c.Argument, err)
 		}
 		p := take(c, in)
-		if c.World.Post.refuses(c.Method+p.String(), p.Failures) {
+		if c.World.Post.refuses(c.Method+p.String(), p.Failures%stuck) {
 			return nil
 		}
 		c.World.Post.woke(p.Sender, strconv.Itoa(p.Tag))
@@ -122,6 +150,12 @@ func (c *Client) traderCall(g *TrackedGroup) (string, Argument) {
 		arg.Limit = Pick(c.Rand, 1, 1, 2)
 	}
 	if c.Chance(0.6) {
+		if c.tickets && (!slices.Contains(c.Faults, "upgrade") || c.Stats["upgrades finished"] > 0) && c.Chance(0.8) {
+			arg.Player, arg.Item, arg.N, arg.Lat = goesAlone, strconv.Itoa(c.Unique()), Pick[int64](c.Rand, 1, 1, 2, 20), Pick[int64](c.Rand, 0, 0, 30, 300, 3000)
+			if arg.Lat > 0 && c.Chance(0.3) {
+				arg.Limit = stuck
+			}
+		}
 		return Pick(c.Rand, "ask", "ask", "tell"), arg
 	}
 	if arg.Key, arg.N = Pick(c.Rand, c.GroupsOf(trader)...).Name, Pick[int64](c.Rand, 1, 3, 12); c.Chance(0.2) {

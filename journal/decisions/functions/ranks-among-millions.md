@@ -43,6 +43,9 @@ The shards follow their callers, and so may all come to one regional. At 16 GiB 
 | Before | 158 bytes | 872, 256, 274, 260 | 218 | 503 | 5,061 MiB |
 | Packed | 110 | 381, 17, 16, 18 | 21 | 26 | 2,335 MiB |
 
+Two more runs of the packed index gave medians of 23 and 24, with 85 and 87 µs for a shard's whole run. With 3,200 players they gave 19 ms and 44 µs, so most of a look is its two rounds of calls.
+Among 100,000 counters, with no guest, a count takes 3 µs and 20 from the 500th rank 6 to 12. By a scan they take 9 and 11 ms.
+
 The cliff is still there, at 4.8 million on that node. Placement doesn't know of indexes, and `status` doesn't say that one has no room.
 
 On a machine with eight times as much work as cores, the first look timed out after 5 s: it waits for 32 scans of 125,000 keys, and the next for 32 builds.

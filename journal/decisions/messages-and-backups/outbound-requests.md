@@ -20,7 +20,7 @@ None of the other options was built or timed.
 | What ends a request | 2xx, and a 4xx that a method will hear of | Any status. An expired key's 401 would then tell every buyer that its receipt is false |
 | Order | One at a time for a group and an endpoint | Many at once. It needs an outcome for each letter, not one for the pair |
 
-The last is a real limit: one group's rate is one over the service's time, a trip to a regional and a commit.
+The last is a real limit: one group's rate is one over the service's time, a trip to a regional and a commit. Requests [now go alone](requests-that-go-alone.md), unless they ask for order.
 
 ## What to watch
 

@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"time"
 
 	"tagalong/guest"
 	"tagalong/guest/typed"
@@ -14,6 +15,8 @@ var shop = guest.Define("shop", guest.Strict).
 	Write("redeem", guest.AnyPlayer, typed.Handler(redeem)).
 	Write("checked", guest.NoPlayers, typed.Handler(checked)).
 	Read("state", guest.AnyPlayer, typed.Handler(state))
+
+const patience = 10 * time.Minute
 
 // A Claim is what the store is asked.
 type Claim struct {
@@ -40,13 +43,19 @@ func redeem(c *guest.Call, _ typed.None) (typed.None, error) {
 	}
 	if !paid(c, claim.Player) {
 		c.Put("claim/"+claim.Player, []byte("checking"))
-		c.Request(guest.Request{Endpoint: "store", Path: "/verify", Body: typed.JSON(claim), OnResponse: "checked", Context: typed.JSON(claim)})
+		c.Request(guest.Request{
+			Endpoint: "store", Path: "/verify", Body: typed.JSON(claim), OnResponse: "checked", Context: typed.JSON(claim), GiveUpAfter: patience,
+		})
 	}
 	return typed.None{}, nil
 }
 
 func checked(c *guest.Call, r typed.Response[Claim]) (typed.None, error) {
 	if paid(c, r.Context.Player) {
+		return typed.None{}, nil
+	}
+	if r.Status == 0 { // the phone keeps its receipt, and may redeem it later
+		c.Put("claim/"+r.Context.Player, []byte("unanswered"))
 		return typed.None{}, nil
 	}
 	if r.Status != 200 || c.Add("confirmed", 1) > 1 {

@@ -65,3 +65,20 @@ func TestAPurchaseThatTheStoreConfirmsLateIsPaidOnce(t *testing.T) {
 		t.Errorf("the claim is %s", got)
 	}
 }
+
+func TestAPlayerIsToldThatTheStoreIsNotAnswering(t *testing.T) {
+	world := guesttest.New(t, shop, inventory)
+	_, _ = world.CallAs("ann", "shop/r1", "redeem", ``)
+	for _, step := range []struct {
+		wait time.Duration
+		want string
+	}{{patience - time.Millisecond, `"checking"`}, {time.Millisecond, `"unanswered"`}} {
+		world.Advance(step.wait)
+		if got, _ := world.CallAs("ann", "shop/r1", "state", ``); got != step.want {
+			t.Errorf("the claim is %s, not %s", got, step.want)
+		}
+	}
+	if world.Failed() != 0 {
+		t.Error("the request is still kept")
+	}
+}

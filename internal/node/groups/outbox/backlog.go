@@ -73,5 +73,5 @@ func (o *Outbox) Describe(from state.Group, w state.Waiting) *service.Backlog {
 	if w.OutboxMessages == 0 {
 		return nil
 	}
-	return &service.Backlog{Messages: w.OutboxMessages, OldestMs: max(o.Time.Now().UnixMilli()-w.Since, 0), From: string(from), To: string(w.To)}
+	return &service.Backlog{Messages: w.OutboxMessages, OldestMs: max(o.Time.Now().UnixMilli()-w.Since, 0), From: string(from), To: string(w.To.Common())}
 }

@@ -27,7 +27,7 @@ const (
 	wantedFor = time.Second
 )
 
-// errands are those under way, by endpoint and sender. A request's key stands for a sender that isn't named.
+// errands are those under way, by endpoint, and by ticket and sender. A request's key stands for a sender that isn't named.
 type errands map[string]map[string]*errand
 
 type errand struct {
@@ -41,10 +41,11 @@ func (o *Outbox) SendOut(shard *core.Replica, c *route.Call, e *route.Errand) {
 		o.Router.Answer(c, refusal)
 		return
 	}
-	if o.errands[e.Endpoint] == nil {
-		o.errands[e.Endpoint] = map[string]*errand{}
+	name, ticket := outbound.CutTicket(e.Endpoint)
+	if o.errands[name] == nil {
+		o.errands[name] = map[string]*errand{}
 	}
-	inFlight, sender := o.errands[e.Endpoint], cmp.Or(string(e.From), e.Request.Key)
+	inFlight, sender := o.errands[name], string(ticket)+cmp.Or(string(e.From), e.Request.Key)
 	running := inFlight[sender]
 	if running == nil && len(inFlight) >= o.Part(mostToEndpoint) || running != nil && running.key != e.Request.Key {
 		o.Router.Answer(c, tooMany(e))
@@ -67,7 +68,7 @@ func (o *Outbox) SendOut(shard *core.Replica, c *route.Call, e *route.Errand) {
 // checkErrand gives the answer to one that the catalog doesn't let go.
 func (o *Outbox) checkErrand(e *route.Errand) *route.Answer {
 	table := o.Catalog.Endpoints()
-	_, named := table.Endpoints[e.Endpoint]
+	_, named := table.Endpoints[e.Name()]
 	switch {
 	case o.Outbound == nil:
 		return route.NotNow(call.NoQuorum, "%s is no regional", o.Links.Name(o.Self))
@@ -80,7 +81,7 @@ func (o *Outbox) checkErrand(e *route.Errand) *route.Answer {
 		// The change may have undone this request, or mended earlier ones that must go first.
 		return route.Refusal(call.Stale, "the request's sender has yet to hear the latest of endpoints and restores")
 	case !named:
-		return unsent(fmt.Sprintf("there is no endpoint %q: `tagalong endpoints set` names one", e.Endpoint))
+		return unsent(fmt.Sprintf("there is no endpoint %q: `tagalong endpoints set` names one", e.Name()))
 	case table.Held(o.Catalog.Barrier()) && !mutant.On("a request leaves a restored cluster"):
 		return unsent("requests are held since a restore: `tagalong endpoints release` lets them go")
 	}
@@ -93,7 +94,7 @@ func (o *Outbox) runErrand(shard *core.Replica, e *route.Errand, answer func(*ro
 			answer(refusal)
 			return
 		}
-		to := o.Catalog.Endpoints().Endpoints[e.Endpoint]
+		to := o.Catalog.Endpoints().Endpoints[e.Name()]
 		request := wire.Encode(&e.Request)
 		o.AtHub(func() {
 			o.Outbound.Send(to.Sealed, request, func(response []byte) {
@@ -139,7 +140,7 @@ func (o *Outbox) askSender(e *route.Errand, within time.Duration, done func(refu
 }
 
 func tooMany(e *route.Errand) *route.Answer {
-	return route.Refusal(call.Overloaded, "too many requests to %q are under way", e.Endpoint)
+	return route.Refusal(call.Overloaded, "too many requests to %q are under way", e.Name())
 }
 
 func unsent(cause string) *route.Answer {

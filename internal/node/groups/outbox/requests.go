@@ -2,6 +2,8 @@ package outbox
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"tagalong/guest/entry/outward"
 	"tagalong/internal/call"
@@ -22,6 +24,43 @@ func awaitsResponses(g *Group, l *state.OutboxMessage) bool {
 		!mutant.On("requests leave while responses pile up")
 }
 
+// requestAlone begins attempts at one endpoint's tickets, from the first. One that is overdue needs no place, since it won't leave.
+func (o *Outbox) requestAlone(g *Group, first state.Group) {
+	endpoint, open := first.Common(), 0
+	sameEndpoint := func(to state.Group) bool { return to != endpoint && to.Common() == endpoint }
+	for _, to := range g.delivering {
+		if sameEndpoint(to) {
+			open++
+		}
+	}
+	for to := first; sameEndpoint(to) && open < 2*state.MostAlone; to = state.NextReceiver(g.Keys(), to) {
+		if slices.Contains(g.delivering, to) {
+			continue
+		}
+		overdue := o.timeLeft(to) <= 0
+		if !overdue && (open >= state.MostAlone || !o.deliveries.roomAt(endpoint, o.Now())) {
+			return
+		}
+		if batch := state.NextBatch(g.Keys(), to); batch != nil {
+			if !overdue && awaitsResponses(g, batch[0].OutboxMessage) {
+				return
+			}
+			o.attempt(g, batch)
+			open++
+		}
+	}
+}
+
+// timeLeft is how long an attempt may take. A node that doesn't know the time gives up no request.
+func (o *Outbox) timeLeft(to state.Group) time.Duration {
+	const most = outbound.Timeout + call.DefaultTimeout
+	deadline := to.Ticket().Deadline()
+	if deadline == 0 || !o.Time.Known() || mutant.On("a request outlasts its deadline") {
+		return most
+	}
+	return min(time.UnixMilli(deadline).Sub(o.Time.Now()), most)
+}
+
 // request is post for a message to an endpoint.
 func (o *Outbox) request(p *posting) {
 	attempt, version := p.batch[0], o.VersionOf(p.to)
@@ -34,16 +73,22 @@ func (o *Outbox) request(p *posting) {
 		p.bounce(state.Bounce{Version: version})
 		return
 	}
-	context, reply := errand.Request.Context, attempt.OutboxMessage.Reply
+	context, reply, left := errand.Request.Context, attempt.OutboxMessage.Reply, o.timeLeft(p.to)
+	if left <= 0 {
+		p.giveUp(context)
+		return
+	}
 	if errand.Request.Context = nil; mutant.On("a request's key is its attempt's") {
 		errand.Request.Key += fmt.Sprint("/", attempt.Number)
 	}
 	c := &route.Call{Group: directory.Parent(p.from), Op: route.Request, Argument: wire.Encode(&errand)}
-	o.Router.Send(c, route.Options{Create: call.Strict, Timeout: outbound.Timeout + call.DefaultTimeout}, func(a *route.Answer) {
+	o.Router.Send(c, route.Options{Create: call.Strict, Timeout: left}, func(a *route.Answer) {
 		var r outbound.Response
 		switch {
 		case a.Err != nil && mutant.On("a request counts as sent unanswered"):
 			p.finish(new(state.Progress))
+		case a.Err != nil && o.timeLeft(p.to) <= 0:
+			p.giveUp(context)
 		case a.Err != nil || wire.Decode(a.Result, &r) != nil:
 			p.finish(nil)
 		case r.Failure != "":
@@ -61,6 +106,18 @@ func (o *Outbox) request(p *posting) {
 			p.finish(new(state.Progress))
 		}
 	})
+}
+
+// giveUp ends a request as a response would, so its function hears of it once.
+func (p *posting) giveUp(context []byte) {
+	l := p.batch[0].OutboxMessage
+	if p.givenUp = outward.Unanswered; l.Failure != nil {
+		p.givenUp = l.Failure.Cause
+	}
+	if l.Reply != "" && !mutant.On("a request is given up untold") {
+		p.reply(l.Reply, outward.GivenUp(p.givenUp, context))
+	}
+	p.finish(new(state.Progress))
 }
 
 // errandFor leaves the request to be filled in.

@@ -55,10 +55,12 @@ func (o *Outbox) search(g *Group) {
 		if to == first || looks == 0 && state.MessagesHeld(g.Keys(), o.Time.Now().UnixMilli()) {
 			return
 		}
-		if g.lastReceiver = to; looks == 0 {
+		if g.lastReceiver = to.LastTicket(); looks == 0 {
 			first = to
 		}
-		if !slices.Contains(g.delivering, to) && o.deliveries.roomAt(to, o.Now()) {
+		if to.Ticket() != "" {
+			o.requestAlone(g, to)
+		} else if !slices.Contains(g.delivering, to) && o.deliveries.roomAt(to, o.Now()) {
 			if batch := state.NextBatch(g.Keys(), to); batch != nil && !awaitsResponses(g, batch[0].OutboxMessage) {
 				o.attempt(g, batch)
 			}
@@ -78,6 +80,7 @@ type posting struct {
 	barrier   state.Barrier         // the sender's
 	senderMiB uint8                 // as route.OutboxMessage has it
 	replies   []state.OutboxMessage // that the sender sends itself as it takes in the outcome
+	givenUp   string                // why a request has met its deadline
 	cleared   bool                  // its unposted messages may leave, once that has committed
 	finish    func(*state.Progress) // with nil if no outcome has come
 }
@@ -118,7 +121,7 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 	for _, a := range batch {
 		bytes += len(a.OutboxMessage.Argument)
 	}
-	end := o.deliveries.begin(to, bytes, o.Now())
+	end := o.deliveries.begin(to.Common(), bytes, o.Now())
 	p.finish = func(progress *state.Progress) {
 		end()
 		o.owner.WhenIdle(g.Replica, func() {
@@ -260,6 +263,9 @@ func (o *Outbox) noteOutcomes(g *Group, d *state.Draft, p *posting, progress sta
 		if failure.Version < o.VersionOf(last.To) { // a deploy has overtaken the answer
 			o.failures.Check(g.Group)
 		}
+	}
+	if p.givenUp != "" {
+		o.failures.ReportGivenUp(g.Group, last, p.givenUp)
 	}
 	for _, reply := range mutant.Zero("a reply is not sent", p.replies) {
 		d.Send(reply, now)

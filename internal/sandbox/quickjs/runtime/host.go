@@ -37,7 +37,7 @@ func newHost() value {
 	offer(host, cString("rank"), 3, functionPointer(hostRank))
 	offer(host, cString("near"), 5, functionPointer(hostNear))
 	offer(host, cString("send"), 5, functionPointer(hostSend))
-	offer(host, cString("request"), 7, functionPointer(hostRequest))
+	offer(host, cString("request"), 8, functionPointer(hostRequest))
 	offer(host, cString("setTimer"), 5, functionPointer(hostSetTimer))
 	offer(host, cString("cancelTimer"), 1, functionPointer(hostCancelTimer))
 	offer(host, cString("collate"), 3, functionPointer(hostCollate))

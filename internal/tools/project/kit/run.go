@@ -50,8 +50,10 @@ func apply(e function.Effect, r guesttest.Run) {
 		r.Add(e.Key, e.N, e.At)
 	case e.Op == function.Send && e.To.Function == outbound.Function:
 		sent := outbound.RequestIn(e.Value)
+		endpoint, ticket := outbound.CutTicket(e.To.Name)
 		r.Request(guest.Request{
-			Endpoint: e.To.Name, Method: sent.Method, Path: sent.Path, ContentType: sent.ContentType, Body: sent.Body, OnResponse: e.Key, Context: sent.Context,
+			Endpoint: endpoint, Method: sent.Method, Path: sent.Path, ContentType: sent.ContentType, Body: sent.Body, OnResponse: e.Key, Context: sent.Context,
+			InOrder: ticket == "", GiveUpAfter: max(time.UnixMilli(ticket.Deadline()).Sub(time.UnixMilli(r.Now())), 0),
 		})
 	case e.Op == function.Send && e.Key == "":
 		r.Send(e.To.Function, e.To.Name, e.Method, e.Value)

@@ -96,6 +96,18 @@ test("a handler plays an endpoint, and a failed request is tried again under its
   expect(await world.failed()).toBe(0);
 });
 
+test("a request that keeps failing is given up at its deadline", async () => {
+  await world.endpoint("store", () => new Response(null, { status: 500 }));
+  await walletOf("ann").call("buy", { receipt: "r1" });
+  await world.advance(59_999);
+  expect(await world.failed()).toBe(1);
+  await world.advance(1);
+  expect(await walletOf("ann").dump()).toMatchObject({
+    "receipt/r1": { status: 0, error: "the endpoint answered 500" },
+  });
+  expect(await world.failed()).toBe(0);
+});
+
 test("a handler's mistake fails the test, and the world goes on", async () => {
   await world.endpoint("store", async () => Response.json(await walletOf("ann").dump()));
   await expect(walletOf("ann").call("buy", { receipt: "r1" })).rejects.toThrow("can't use its world");

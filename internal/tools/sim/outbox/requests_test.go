@@ -18,3 +18,14 @@ func TestSeedsWithTraders(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedsWithRequestsThatGoAlone(t *testing.T) {
+	t.Parallel()
+	summary := stage.Sweep(t, sim.TicketsFrom, *stage.Seeds/10)
+	t.Logf("\n%s", summary)
+	for _, name := range []string{"requests sent", "requests failed", "requests given up", "moves", "takeovers"} {
+		if summary.Stats[name] == 0 {
+			t.Errorf("no seed had %s", name)
+		}
+	}
+}

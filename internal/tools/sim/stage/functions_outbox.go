@@ -75,6 +75,25 @@ func init() {
 			c.Add("wrong/a response came twice, or for another request", 1)
 		}
 	})}
+	// try makes N requests that go alone, to the path in its key. Limit is their lifetime in milliseconds, if any.
+	busyPost["try"] = sim.Method{Write: true, Run: sim.Current(func(c *sim.Invocation) {
+		now, deadline := c.Now.UnixMilli(), int64(0)
+		if c.Arg.Limit > 0 {
+			deadline = now + int64(c.Arg.Limit)
+		}
+		for i := range int(c.Arg.N) {
+			key := fmt.Sprint(c.Seed, "-", i)
+			r := outbound.Request{Key: key, Method: "POST", Path: c.Arg.Key, Context: sim.Encode(deadline)}
+			c.Emit(function.Effect{Op: function.Send, To: Named(outbound.Function, outbound.Alone("store", key, i, now, deadline)), Method: r.Method, Value: r.Bytes(), Key: "tried"})
+		}
+	})}
+	busyPost["tried"] = sim.Method{Write: true, Run: sim.Current(func(c *sim.Invocation) {
+		var r typed.Response[int64]
+		if json.Unmarshal(c.Argument, &r) != nil || r.Status == 0 && (r.Context == 0 || c.Now.UnixMilli() < r.Context-100) {
+			c.Add("wrong/a request was given up early", 1)
+		}
+		c.Add(fmt.Sprint("status/", r.Status), 1)
+	})}
 	busyPost["give"] = sim.Method{Write: true, Run: sim.Current(func(c *sim.Invocation) {
 		for n := range c.Arg.N {
 			c.Emit(function.Effect{Op: function.Send, To: Named("post", c.Arg.Key), Method: "keep", Value: sim.Encode(sim.Argument{N: n}), Key: "returned"})

@@ -23,10 +23,16 @@ export const wallet = define("wallet", {
     }),
     refund: write("none", (call, { argument }: Returned<{ n: number }>) => pay(call, argument.n)),
     buy: write("own", z.object({ receipt: z.string() }), (call, body) => {
-      call.request("store", { path: "/verify?v=2", body, onResponse: "verified", context: body.receipt });
+      call.request("store", {
+        path: "/verify?v=2",
+        body,
+        onResponse: "verified",
+        context: body.receipt,
+        giveUpMs: 60_000,
+      });
     }),
-    verified: write("none", (call, { status, body, truncated, context }: HttpResponse<string>) => {
-      call.put(`receipt/${context}`, { status, length: body.length, truncated });
+    verified: write("none", (call, { status, body, truncated, error, context }: HttpResponse<string>) => {
+      call.put(`receipt/${context}`, { status, length: body.length, truncated, error });
     }),
     invest: write("own", (call) => {
       call.every("interest", 60_000, "grant", { n: 1 });
