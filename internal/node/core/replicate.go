@@ -37,7 +37,7 @@ func (r *Replica) replicate(all bool) {
 		}
 		if !t.Live(k.voter) {
 			if k.sentSeq < header.Position.Seq {
-				r.skip(k)
+				t.returns.skip(r, k)
 			}
 			continue
 		}
@@ -272,7 +272,7 @@ func (r *Replica) resend() {
 		case !t.Live(k.voter) || k.resends >= maxResends && (!needed || k.isCopy()):
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
-			r.skip(k)
+			t.returns.skip(r, k)
 		case now-k.askedAt > k.transfer.allowance()+t.Health.Timeout(k.voter.Node)<<min(k.resends, 3):
 			t.Health.Probe(k.voter.Node)
 			k.askedAt, k.resends, late = now, min(k.resends+1, maxResends), true
@@ -300,12 +300,4 @@ func (r *Replica) Refresh() {
 		}
 	}
 	r.atEndOfTurn()
-}
-
-// skip notes a voter to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.
-func (r *Replica) skip(k *link) {
-	const most = 100_000
-	if groups := r.table.skipped[k.voter.Node]; !k.skipped && !k.isCopy() && len(groups) < most && !r.table.Health.Up(k.voter.Node) {
-		k.skipped, r.table.skipped[k.voter.Node] = true, append(groups, r.Group)
-	}
 }

@@ -15,7 +15,8 @@ import (
 type residents struct {
 	places      []place // open addressing, at most half full
 	count       int
-	first, last *Replica // least recently used first
+	first, last *Replica    // least recently used first
+	cursors     []**Replica // of walks from the last to the first. Each passes over the replicas that are used meanwhile
 	warmed      byte
 	voters      [256][]state.VoterID // by hash
 }
@@ -122,6 +123,11 @@ func (s *residents) link(r *Replica) {
 }
 
 func (s *residents) unlink(r *Replica) {
+	for _, cursor := range s.cursors {
+		if *cursor == r {
+			*cursor = r.before
+		}
+	}
 	if r.before != nil {
 		r.before.after = r.after
 	} else {

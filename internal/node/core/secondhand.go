@@ -8,7 +8,6 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/turn"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -17,16 +16,24 @@ import (
 // or as the candidate. So a follower sends it the state at second hand. To the protocol that is an update of the owner's which took
 // a longer way. docs/protocol.md has the rules, and journal/decisions/outages/second-hand.md the figures.
 const (
-	lagChecksPerTick = 512
-	lagCheckBytes    = 16 << 10        // of a group's state, which count as one more
-	ownersCatchUpIn  = 2 * time.Second // after a return
+	ownersCatchUpIn = 10 * time.Second // after a return
+	searchedAtOnce  = 32               // replicas
+	// A bid brings a voter what it lacks, so only the candidate is in a hurry. A check of any other counts as this many.
+	costOfAnotherVoter = 8
 )
 
 type secondHand struct {
 	table     *Table
 	absences  []absentNode
-	unchecked []lagCheck
-	allowance int // of those, until the next tick. While there is any, a chore is under way
+	searches  []*lagSearch
+	unsettled map[state.Group]bool // includes all that the guard's EarlyPromises would give. It is nil between searches
+}
+
+// A lagSearch is for the groups of owners that are out which may have been written while another node was, the latest first.
+type lagSearch struct {
+	absentNode
+	next   *Replica // nil at the end
+	ration ration
 }
 
 // absentNode is out, or has just come back.
@@ -49,9 +56,6 @@ func (m *lagCheck) Code(c *wire.Coder) {
 	wire.Optional(c, &m.Held)
 }
 
-// OnVerdict hears that a node is out of reach, or back.
-func (t *Table) OnVerdict(node member.ID, up bool) { t.secondHand.onVerdict(node, up) }
-
 func (s *secondHand) onVerdict(node member.ID, up bool) {
 	t, now := s.table, s.table.Now()
 	s.absences = slices.DeleteFunc(s.absences, func(a absentNode) bool { return a.until != 0 && now-a.until > ownersCatchUpIn })
@@ -68,30 +72,73 @@ func (s *secondHand) onVerdict(node member.ID, up bool) {
 		return
 	}
 	for _, a := range s.absences {
-		if a.until != 0 && up && a.node == node {
-			s.list(a, func(owner member.ID) bool { return !t.Health.Up(owner) })
-		} else if a.until != 0 && !up {
-			s.list(a, func(owner member.ID) bool { return owner == node })
+		if a.until != 0 && (!up || a.node == node) && t.Health.Timely(a.node) { // no call waits for a node that is far
+			s.begin(a)
 		}
 	}
-	s.tick()
+	if len(s.searches) > 0 {
+		s.unsettled = t.Guard.EarlyPromises()
+	}
+	s.tick(t.Part(ReturnsPerTick))
 }
 
-// list queues the groups of some owners that may have been written while a node was out, the latest first.
-func (s *secondHand) list(a absentNode, isOut func(owner member.ID) bool) {
+// begin starts a node's search, or starts it again.
+func (s *secondHand) begin(a absentNode) {
+	residents := &s.table.resident
+	i := slices.IndexFunc(s.searches, func(search *lagSearch) bool { return search.node == a.node })
+	if i < 0 {
+		i, s.searches = len(s.searches), append(s.searches, new(lagSearch))
+		residents.cursors = append(residents.cursors, &s.searches[i].next)
+	}
+	s.searches[i].absentNode, s.searches[i].next = a, residents.last
+}
+
+func (s *secondHand) noteEarlyPromise(group state.Group) {
+	if s.unsettled != nil {
+		s.unsettled[group] = true
+	}
+}
+
+func (s *secondHand) tick(amount int) {
+	if !slices.ContainsFunc(s.searches, func(search *lagSearch) bool { return search.next != nil }) {
+		s.searches, s.unsettled, s.table.resident.cursors = nil, nil, nil
+	}
+	for _, search := range s.searches {
+		search.ration.give(s.table.Agenda, amount, func() (int, bool) {
+			cost := s.checkNext(search)
+			return cost, search.next != nil
+		})
+	}
+}
+
+// checkNext asks the node about the search's next group, if one is near.
+func (s *secondHand) checkNext(search *lagSearch) (cost int) {
 	t := s.table
-	if !t.Health.Timely(a.node) { // no call waits for it
-		return
-	}
-	unsettled := t.Guard.EarlyPromises()
-	for r := t.resident.last; r != nil && r.used+lazyAllowance >= a.from; r = r.before {
-		if !isOut(r.Leader().Owner) || r.Group.System() || unsettled[r.Group] && !mutant.On("a bid is passed on before its promises are durable") {
-			continue
+	for range searchedAtOnce {
+		r := search.next
+		if r == nil || r.used+lazyAllowance < search.from {
+			search.next = nil
+			break
 		}
-		if voter := r.liveVoter(a.node); voter.Node != 0 && s.sender(r, a.node) == r.ID && r.mayBid() {
-			s.unchecked = append(s.unchecked, lagCheck{address: address{r.Group, voter, r.Header.Position.Ballot}, Position: r.Header.Position})
+		search.next = r.before
+		if voter := s.laggard(r, search.node); voter.Node != 0 {
+			t.Links.Send(voter.Node, &lagCheck{address: address{r.Group, voter, r.Header.Position.Ballot}, Position: r.Header.Position})
+			if cost = 1 + int(min(r.Header.SnapshotBytes(), maxBidBytes)/(4*returnBytes)); t.Successor(&r.Header.Config, 0) != voter.Node {
+				cost *= costOfAnotherVoter
+			}
+			break
 		}
 	}
+	return cost
+}
+
+// laggard gives a node's voter if this one is to catch it up, or the zero VoterID.
+func (s *secondHand) laggard(r *Replica, node member.ID) state.VoterID {
+	if s.table.Health.Up(r.Leader().Owner) || r.Group.System() || s.unsettled[r.Group] && !mutant.On("a bid is passed on before its promises are durable") ||
+		s.sender(r, node) != r.ID || !r.mayBid() {
+		return state.VoterID{}
+	}
+	return r.liveVoter(node)
 }
 
 // sender is the last edge in the order of succession, since the first has the outage's calls. With two voters out, every commit has needed it.
@@ -104,30 +151,7 @@ func (s *secondHand) sender(r *Replica, to member.ID) (sender state.VoterID) {
 	return sender
 }
 
-func (s *secondHand) tick() {
-	if len(s.unchecked) == 0 {
-		return
-	}
-	if s.allowance <= 0 {
-		s.table.AddChore("", s.checkNext)
-	}
-	s.allowance = s.table.Part(lagChecksPerTick)
-}
-
-func (s *secondHand) checkNext() (more bool) {
-	m := turn.Shift(&s.unchecked)
-	s.allowance--
-	if r := s.holder(&m); r != nil && s.table.Live(m.Voter) {
-		s.allowance -= int(min(r.Header.SnapshotBytes(), maxBidBytes) / lagCheckBytes)
-		s.table.Links.Send(m.Voter.Node, &m)
-	}
-	if len(s.unchecked) == 0 {
-		s.unchecked, s.allowance = nil, 0
-	}
-	return s.allowance > 0
-}
-
-// holder gives this node's voter if it is still at the position that was listed.
+// holder gives this node's voter if it is still at the position that was checked.
 func (s *secondHand) holder(m *lagCheck) *Replica {
 	if r := s.table.resident.get(m.Group); r != nil && r.Header.Position == m.Position && r.Header.Config.Has(m.Voter) && r.mayBid() {
 		return r
@@ -138,7 +162,10 @@ func (s *secondHand) holder(m *lagCheck) *Replica {
 func (s *secondHand) onLagCheck(from frames.Sender, m *lagCheck) {
 	t := s.table
 	if m.Held != nil {
-		s.send(m)
+		t.AddChore("", func() bool {
+			s.send(m)
+			return false
+		})
 	} else if t.Cold(m.Group) {
 		return // it has had no call here for long
 	} else if r := t.Get(m.Group); r != nil && r.ID == m.Voter && r.Header.Position.Less(m.Position) && !m.Ballot.Less(r.Promised) {

@@ -93,7 +93,7 @@ type Table struct {
 	pending            []*Replica // with work for the end of this turn
 	active             []*Replica // with work for the next tick
 	outsized           []outsized
-	skipped            map[member.ID][]state.Group
+	returns            returns
 	floors             notes[floor, *floor]
 	vetted             map[state.Group]vetting
 	enlisted           map[state.Group]bool // see vouchedFor
@@ -132,7 +132,7 @@ type Table struct {
 func NewTable(view shared.View, memoryBytes int64) *Table {
 	t := &Table{
 		View:  view,
-		Store: state.OpenStore(view.Disk), skipped: map[member.ID][]state.Group{}, budget: memoryBytes, tickedAt: view.Now(), lastWake: math.MaxInt64,
+		Store: state.OpenStore(view.Disk), budget: memoryBytes, tickedAt: view.Now(), lastWake: math.MaxInt64,
 	}
 	t.failing = failingVoters{names: map[state.Group]bool{}, whole: t.Store.Voters == 0}
 	t.siblings = turn.Siblings(view.Agenda, t)
@@ -147,7 +147,7 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 	frames.Handle(view.Links.Inbox, heard(t, t.onPoll))
 	frames.Handle(view.Links.Inbox, heard(t, t.onPolled))
 	t.updateChores.of = map[state.Group][]func(){}
-	t.secondHand.table = t
+	t.secondHand.table, t.returns = t, returns{table: t, skipped: map[member.ID]*byPlace{}}
 	frames.Handle(view.Links.Inbox, heard(t, t.secondHand.onLagCheck))
 	t.openChecks()
 	t.openFloors()
@@ -299,7 +299,6 @@ func (t *Table) Tick() {
 		r.active = r.tick()
 		return r.active
 	})
-	t.secondHand.tick()
 	t.tickReleases()
 	t.tickPrefetches()
 	t.tickChecks()
@@ -346,13 +345,6 @@ func (t *Table) Recent(n int, visit func(*Replica)) {
 	for r := t.resident.last; r != nil && n > 0; r, n = r.before, n-1 {
 		visit(r)
 	}
-}
-
-// Skipped lists, once, the groups whose owner here has left out a node's voter while the node was down.
-func (t *Table) Skipped(node member.ID) []state.Group {
-	groups := t.skipped[node]
-	delete(t.skipped, node)
-	return groups
 }
 
 // Scan visits up to limit stored voters from a group on, and gives the group to go on from, or "" at the end. Visit must not use the table.
