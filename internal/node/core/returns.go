@@ -62,7 +62,7 @@ func (r *ration) give(a *turn.Agenda, amount int, next func() (cost int, more bo
 // OnVerdict hears that a node is out of reach, or back.
 func (t *Table) OnVerdict(node member.ID, up bool) {
 	if t.secondHand.onVerdict(node, up); up {
-		t.hedges.lagging[node] = t.Now() + laggingFor
+		t.hedges.lagging[node], t.hedges.slow[node] = t.Now()+laggingFor, t.Now()+laggingFor
 		t.returns.onUp(node)
 	}
 }

@@ -128,15 +128,19 @@ func (e *pendingCall) choose() member.ID {
 		return owner
 	}
 	// An edge that has a voter takes the group itself, so a cell's groups spread over its neighbours as its callers do.
+	// But one that has missed an election would lose, and may even take itself for the owner.
+	var outdated member.ID
 	if owner := e.route.Owner; owner != 0 && (!r.Health.Up(owner) || r.Health.Diverting(owner)) && e.failures == 0 && !r.Health.Regional() && !slices.Contains(e.missed, r.Self) {
-		if own, voting := r.Groups.Where(e.call.Group); voting && slices.Contains(own.Voters, r.Self) {
+		if own, voting := r.Groups.Where(e.call.Group); voting && own.Epoch < e.route.Epoch {
+			outdated = r.Self
+		} else if voting && slices.Contains(own.Voters, r.Self) {
 			return r.Self
 		}
 	}
 	for _, usable := range []func(member.ID) bool{r.Health.Steady, r.Health.Up, func(member.ID) bool { return true }} {
 		var nodes []member.ID
 		for _, node := range append([]member.ID{e.route.Owner}, e.route.Voters...) {
-			if r.Links.Name(node) != "" && usable(node) && !slices.Contains(e.missed, node) && !slices.Contains(nodes, node) {
+			if r.Links.Name(node) != "" && usable(node) && node != outdated && !slices.Contains(e.missed, node) && !slices.Contains(nodes, node) {
 				nodes = append(nodes, node)
 			}
 		}
