@@ -178,12 +178,23 @@ func (b *books) balance(c *cluster, when string, least func(*payer) int) {
 		b.bank.reconcile(c, when, p)
 	})
 	each(ledgers, func(function string) {
-		idle, dormant := c.page(b.everyone[0], function+"/idle"), c.page(b.everyone[0], function+"/dormant")
+		var idle, dormant page
+		read := func() bool {
+			idle, dormant = c.page(b.everyone[0], function+"/idle"), c.page(b.everyone[0], function+"/dormant")
+			return idle != nil && dormant != nil
+		}
+		answered := within(30*time.Second, read)
+		if b.try(answers, answered, "%s, the idle ledgers of %s", when, function); !answered {
+			return
+		}
 		b.try(migrates, idle["log/once"] == " 1", "%s, %s/idle has %v", when, function, idle)
 		b.examine(dormant, "%s, %s/dormant", when, function)
 		b.eventually(delivers, 30*time.Second, when+", the repeating timer of "+function, func() error {
-			if p := c.page(b.everyone[0], function+"/dormant"); p.number("ticks") <= dormant.number("ticks") {
-				return fmt.Errorf("it stands at %v", p)
+			if p := c.page(b.everyone[0], function+"/dormant"); p == nil {
+				return errors.New("its group doesn't answer")
+			} else if p.number("ticks") <= dormant.number("ticks") {
+				failed, _ := c.command("failed", function+"/dormant") // as when bad code could not be replaced
+				return fmt.Errorf("it stands at %v\n%s", p, failed)
 			}
 			return nil
 		})
