@@ -55,7 +55,4 @@ func (r *replica) hear(a *route.Answer) {
 	if past := &a.Token.Past; past.Born != r.answered.born || past.Seq > r.answered.seq {
 		r.answered = answered{past.Born, past.Seq}
 	}
-	if a.Saved != 0 {
-		r.keeper.DirtyLazily() // for the copy to show the write after a crash, on a node that has no other cause to sync
-	}
 }

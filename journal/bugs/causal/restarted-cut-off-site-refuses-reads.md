@@ -8,8 +8,11 @@
 
 **Fix.** Such a copy serves reads while its owner is out of reach. Just after a restart a read waits, for 2 s at most, to learn whether it is. A site's opening asks for a sync.
 
-**Test.** The simulator's story "a site with no pending write restarts while it is cut off".
-
 **What we got wrong.** Serving reads from the copy wasn't enough: the copy wasn't on the disk.
 
-**Cost.** A lazy sync for each new site.
+**It came back** when sheets replaced streams, since that sync and its story went with the streams. Only a write through the site still asked for one. Another tester (a model) saw it in 3 runs of 3, and no release had it.
+Now each change of a causal copy asks for a lazy sync, so a restarted site also meets the sessions that it has served.
+
+**Cost.** A node that has no other cause to sync makes a lazy one after each such change.
+
+**Test.** The story "a site that has only read goes on after its process has ended".

@@ -386,6 +386,21 @@ var _ = Stories.Tell(
 		mustEndWith(q, want, ann, bob)
 	}),
 
+	stage.OnSquare("a site that has only read goes on after its process has ended", func(q stage.Square) {
+		q.KeepsMemory = true
+		want, reader := map[string]*sim.Move{}, q.At(q.C, "")
+		for _, name := range []string{"ann", "bob"} { // the second comes once the node has no other cause to sync
+			want[name] = q.Set(q.At(q.Owner, name), stage.Yes)
+			q.Look(reader)
+			q.Pass(3 * time.Second)
+		}
+		mustSee(q, reader, want)
+		q.Isolate(q.C)
+		q.Restart(q.C)
+		q.Pass(5 * time.Second)
+		mustSee(q, reader, want)
+	}, "a site never syncs its copy"),
+
 	stage.OnSquare("a site whose disk may be old answers nothing, and hands its sheet in", func(q stage.Square) {
 		cut(q, q.C)
 		ann := q.At(q.C, "ann")
