@@ -15,4 +15,7 @@ Release 4ac7e012 sets the same five stores aside.
 **To try.** Store the history with each count, and believe none from an earlier history. Then have each group's first election in a new history wait for all its voters, and go on from the latest replica, as `recover` does. The root must go first, and groups that moved or were born between the copies need their directory entries rebuilt from the replicas.
 A smaller step is for a stamped node that is accused by a count from before the stamp to stop with a clear error, and leave its store in place. Neither has been built.
 
+A second look, by reading, found two more needs. Ballots must leap with the history, or a later copy would win a later election and undo new writes. And a group that moved between the copies may have a quorum of both its configs, or no replica at all, so no group could be served until every disk had been searched.
+The safer way is to start no cluster from such folders: a command would read the stopped stores, take each group's latest replica, doubt its messages, and write a backup. It needs a second way to read the catalog, the modules and the archives.
+
 **Tests.** `TestALossIsAcceptedOnCopiesTakenSecondsApart` is expected to fail. `TestALossIsAcceptedOnCopiesOfOneInstant` is its control.
