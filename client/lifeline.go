@@ -32,6 +32,7 @@ type lifeline struct {
 	timer     *time.Timer
 	since     time.Time // when it began to keep watch; zero while it doesn't
 	asked     time.Time // of the ping that nothing has followed, if there is one
+	excused   time.Time // when its entry was last known to be out. Only a probe uses it, and needs no lock
 	roundTrip time.Duration
 	rest      time.Duration // that a crowded entry has asked of those who only watch
 	unheard   int           // bytes sent since the entry last spoke
@@ -151,10 +152,13 @@ func (l *link) ask() {
 
 // probe drops a connection that is still silent after the entry has answered on another, and tests the Pool's others.
 func (l *link) probe(c *connection, asked time.Time) {
-	next := soundEvery
+	next, owed := soundEvery, asked
+	if l.lifeline.excused.After(asked) { // or a cell's probes would all leave as its entry resumes
+		owed = l.lifeline.excused
+	}
 	if l.knownToBeOut() {
-		next = time.Second
-	} else if l.warnWatchers(); time.Since(asked) < aloneFor+rand.N(aloneFor) && l.silentAlone(asked) {
+		next, l.lifeline.excused = time.Second, time.Now()
+	} else if l.warnWatchers(); time.Since(owed) < aloneFor+rand.N(aloneFor) && l.silentAlone(owed) {
 		next = soundAfter
 	} else if l.awaits(asked) && l.answersAfresh() {
 		time.Sleep(soundEvery / 2) // an entry that has just resumed answers both at once

@@ -130,7 +130,7 @@ func standbyFallsSilentToo(s *stage, watching bool) {
 	watch.shows("c")
 }
 
-// A silent entry is left alone for 3 s at least while its standby answers, and for good once that has reported it.
+// A silent entry is left alone for 3 s at least while its standby answers, and for as long again after that has reported it.
 func silentEntryIsNotProbed(s *stage, reported bool, lasts time.Duration) {
 	for range outages {
 		s.a.forget()
@@ -140,7 +140,10 @@ func silentEntryIsNotProbed(s *stage, reported bool, lasts time.Duration) {
 		put := p.start(g, "put", "1")
 		s.b.report(s.a, !reported)
 		put.must()
-		time.Sleep(lasts)
+		if time.Sleep(lasts); reported { // one that has just resumed has a crowd's pings to answer
+			s.b.report(s.a, true)
+			time.Sleep(1500 * time.Millisecond)
+		}
 		probed := s.a.connections() > before
 		resume()
 		if p.do("close"); !probed {

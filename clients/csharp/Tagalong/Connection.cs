@@ -76,6 +76,9 @@ namespace Tagalong
         /// <summary>The silence that a crowded entry has asked it to bear, if it only watches.</summary>
         public double RestMs => calls > 0 ? 0 : restMs;
 
+        /// <summary>When its entry was last known to be out.</summary>
+        public double ExcusedAt { get; set; }
+
         /// <summary>Whether the answer to its sounding is late.</summary>
         public bool Late => Now - soundedAt - Math.Max(PongWithinMs, 2 * roundTripMs) is >= 0 and var lateMs && lateMs >= BusyMs;
 
@@ -159,7 +162,8 @@ namespace Tagalong
         /// <summary>Ends the connection if it is still silent after the entry has answered on another.</summary>
         public void Probe(IEnumerable<Connection> all)
         {
-            if (Now - soundedAt < aloneMs && all.Any(other => other.dialledAt < soundedAt && !other.Late)) return;
+            var owedAt = Math.Max(soundedAt ?? 0, ExcusedAt);
+            if (Now - owedAt < aloneMs && all.Any(other => other.dialledAt < owedAt && !other.Late)) return;
             if (Now - probedAt < ProbeEveryMs) return;
             var unanswered = soundedAt;
             probe?.Dispose();

@@ -29,8 +29,10 @@ namespace Tagalong
         private void Sound()
         {
             var connections = context.Routes.Connections.ToList();
-            // A cell's probes would all be waiting when an entry that is out resumes.
-            var late = context.Routes.Links.Where(link => link.Connection?.Late == true && !context.Routes.KnownToBeOut(link)).ToList();
+            // A cell's probes would all be waiting, or all leave, when an entry that is out resumes.
+            var silent = context.Routes.Links.Where(link => link.Connection?.Late == true).ToLookup(context.Routes.KnownToBeOut);
+            foreach (var link in silent[true]) link.Connection!.ExcusedAt = context.Loop.Now;
+            var late = silent[false].ToList();
             foreach (var connection in connections)
             {
                 var silentMs = context.Loop.Now - Math.Max(connection.HeardAt, since ?? 0);

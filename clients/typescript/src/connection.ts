@@ -76,6 +76,8 @@ export class Connection {
   #pingedAt = performance.now();
   /** Of the sounding that nothing has followed. */
   #soundedAt: number | undefined;
+  /** When its entry was last known to be out. */
+  excusedAt = 0;
   #roundTripMs = 0;
   #probedAt = -Infinity;
   /** While the others answer, the address has not changed, and the entry is more likely slow. A crowd's handshakes would keep it so. */
@@ -190,8 +192,9 @@ export class Connection {
   /** Ends the connection if it is still silent after the entry has answered on another. */
   probe(all: readonly Connection[]): void {
     const soundedAt = this.#soundedAt ?? 0;
-    const alone = all.some((other) => other.dialledAt < soundedAt && !other.late);
-    if (alone && performance.now() - soundedAt < this.#aloneMs) return;
+    const owedAt = Math.max(soundedAt, this.excusedAt);
+    const alone = all.some((other) => other.dialledAt < owedAt && !other.late);
+    if (alone && performance.now() - owedAt < this.#aloneMs) return;
     if (performance.now() - this.#probedAt < probeEveryMs) return;
     hangUp(this.#probe);
     const probe = dial(this.url);

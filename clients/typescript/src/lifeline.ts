@@ -32,8 +32,10 @@ export class Lifeline {
     const now = performance.now();
     const { routes } = context;
     const connections = routes.links.flatMap((link) => link.connection ?? []);
-    // A cell's probes would all be waiting when an entry that is out resumes.
-    const late = routes.links.filter((link) => link.connection?.late && !routes.knownToBeOut(link));
+    // A cell's probes would all be waiting, or all leave, when an entry that is out resumes.
+    for (const link of routes.links)
+      if (link.connection?.late && routes.knownToBeOut(link)) link.connection.excusedAt = now;
+    const late = routes.links.filter((link) => link.connection?.late && link.connection.excusedAt !== now);
     for (const connection of connections) {
       const silentMs = now - Math.max(connection.heardAt, this.#since);
       const quiet = connection.owesAnswers && silentMs >= Math.max(soundAfterMs, connection.restMs);
