@@ -27,7 +27,7 @@ var layers = []layer{
 	{"simulator", "tools/sim cmd/simulate", "model node lane calls shared formats tokens policy sandbox guest contracts entries requests"},
 	{"process", "server server/store server/transport server/loop server/pki", "api node shared policy sandbox guest sockets crew contracts"},
 	{"api", "api api/console outbound/endpoint", "client archives sockets crew contracts requests outward"},
-	{"sockets", "eager hosts openfiles server/cgroup", ""},
+	{"sockets", "eager hosts openfiles server/cgroup api/turnstile", ""},
 	{"crew", "crew", ""},
 	{"client", "client api/schema api/record", "tokens contracts"},
 	{"archives", "archives", "formats contracts"},

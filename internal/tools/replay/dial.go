@@ -57,7 +57,9 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 	conn.StampArrivals()
 	conn.Open(eager.Options{Direct: true, Unsent: func(int64) {}}) // the client bounds its calls under way
 	conn.Expect(false)
-	conn.Watch(r.metronome.sockets, s)
+	if conn.Watch(r.metronome.sockets, s); r.tls != nil && d.phone != nil {
+		s.handshake.begin(r.handshakes)
+	}
 	return s, nil
 }
 
@@ -84,6 +86,7 @@ type socket struct {
 	readable  chan time.Time // gives the next emptyAt
 	emptyAt   time.Time      // when it was last known to have nothing to read
 	ending    atomic.Bool
+	handshake handshake
 	last      *arrival
 	working   bool // it is one of that's readers; under its lock
 	closed    bool // the same
@@ -118,9 +121,16 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		if s.noteRead(n > 0); !errors.Is(err, eager.ErrDry) {
 			return n, err
 		}
+		s.handshake.pause()
 		s.emptyAt = <-s.readable
 		s.Expect(s.ending.Load())
+		s.handshake.resume()
 	}
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.handshake.sent()
+	return s.Conn.Write(data)
 }
 
 // noteRead keeps the latest time of all that has been read, so no message is taken to have come before it did.
@@ -146,5 +156,6 @@ func (s *socket) Close() error {
 	s.closed = true
 	s.last.mu.Unlock()
 	s.noteRead(false)
+	s.handshake.end()
 	return s.Conn.Close()
 }

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tagalong/client"
+	"tagalong/internal/api/turnstile"
 	"tagalong/internal/tools/check"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/history"
@@ -76,9 +77,10 @@ type run struct {
 	dialer                     *dialer        // of the game server's sockets
 	files, filesRefused, dials atomic.Int64   // of all dialers
 
-	metronome *metronome
-	start     time.Time
-	lanes     []*lane
+	metronome  *metronome
+	handshakes *turnstile.Turnstile // of phones
+	start      time.Time
+	lanes      []*lane
 }
 
 // Run plays a scenario. An error means that it could not be played to its end; a broken promise is in the report.
@@ -241,6 +243,7 @@ func (r *run) connect() (err error) {
 		return err
 	}
 	token, err := r.serverToken()
+	r.handshakes = turnstile.New(1)
 	r.nodeAt, r.dialer = addresses(r.cluster), r.serversDialer()
 	r.pool = client.NewPool(r.access(cmp.Or(token, r.cluster.Token), r.dialer))
 	return err
