@@ -166,7 +166,7 @@ func (k *keptConn) ended() {
 	if k.forget() && answered && (k.handsBack || k.partial) {
 		k.giveBack(k.home)
 	} else {
-		defer connectionWork().Enter().Leave()
+		defer k.listener.turnstile().Enter().Leave()
 		_ = k.Close()
 	}
 }

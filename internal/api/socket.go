@@ -104,7 +104,7 @@ func (s *Server) closeUnlisted() {
 }
 
 func (k *socket) ended() {
-	defer connectionWork().Enter().Leave()
+	defer k.listener.turnstile().Enter().Leave()
 	k.silence()
 	k.flush() // the refusal of a token may be its last word
 	_ = k.Close()

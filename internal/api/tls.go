@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tagalong/internal/api/turnstile"
+	"tagalong/internal/crew"
 	"tagalong/internal/eager"
 )
 
@@ -23,14 +24,24 @@ var connectionWork = sync.OnceValue(func() *turnstile.Turnstile { return turnsti
 // connectionPlaces leaves a quarter of them to calls.
 func connectionPlaces() int { return max(runtime.GOMAXPROCS(0)*3/4, 1) }
 
+// turnstile gives connectionWork, with a third of its places while calls keep the loop busy. They need several cores then, and can't wait.
+func (l *listener) turnstile() *turnstile.Turnstile {
+	places := connectionPlaces()
+	if s := l.greeter.Load(); s != nil && s.cfg.Crew.Has(crew.Busy) {
+		places = max(places/3, 1)
+	}
+	connectionWork().Resize(places)
+	return connectionWork()
+}
+
 // A pacedConn lies under TLS, and has a handshake compute inside the turnstile and wait for its client outside.
 type pacedConn struct {
 	*eager.Conn
-	mostWaiting int
-	pass        turnstile.Pass
-	reads       int
-	answered    bool // so its dearest step is done
-	over        bool
+	listener *listener
+	pass     turnstile.Pass
+	reads    int
+	answered bool // so its dearest step is done
+	over     bool
 }
 
 // shake finishes the handshake, if that has yet to be done. Its outcome is that of the next Read.
@@ -61,10 +72,10 @@ func (c *pacedConn) Read(buffer []byte) (int, error) {
 	switch {
 	case err != nil:
 	case c.answered:
-		c.pass = connectionWork().Enter()
+		c.pass = c.listener.turnstile().Enter()
 	default:
 		var admitted bool
-		if c.pass, admitted = connectionWork().Begin(handshakeTimeout, c.mostWaiting); !admitted || c.HungUp() {
+		if c.pass, admitted = c.listener.turnstile().Begin(handshakeTimeout, c.listener.maxIdle); !admitted || c.HungUp() {
 			return 0, io.EOF
 		}
 	}

@@ -21,7 +21,7 @@ type secureConn struct {
 }
 
 func newSecureConn(conn *clientConn) *secureConn {
-	c := &secureConn{wire: meteredConn{pacedConn: pacedConn{Conn: conn.tcp, mostWaiting: conn.listener.maxIdle}, owner: conn}}
+	c := &secureConn{wire: meteredConn{pacedConn: pacedConn{Conn: conn.tcp, listener: conn.listener}, owner: conn}}
 	c.Conn = tls.Server(&c.wire, conn.listener.secure)
 	return c
 }

@@ -66,9 +66,12 @@ func (c *Crew) SetSpare(cores float64) {
 	c.crowded.Store(cores < min(enough, shareOfFew*float64(c.cores.Load())))
 }
 
+// Has reports whether the loop has at least that load.
+func (c *Crew) Has(load Load) bool { return Load(c.load.Load()) >= load }
+
 // Needed reports whether the loop has at least that load, and cores to share it with.
 func (c *Crew) Needed(from Load) bool {
-	return Load(c.load.Load()) >= from && c.HasCores() && !c.crowded.Load()
+	return c.Has(from) && c.HasCores() && !c.crowded.Load()
 }
 
 // Worked is how long workers have spent on tasks, in all.

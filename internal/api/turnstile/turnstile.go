@@ -21,7 +21,8 @@ const (
 // A Turnstile lets a few goroutines work at a time. None may block while it is inside.
 type Turnstile struct {
 	mu        sync.Mutex
-	free      int
+	places    int
+	taken     int
 	inOrder   deque.Deque[chan bool]
 	newcomers deque.Deque[newcomer]
 	passes    uint64
@@ -41,7 +42,15 @@ type Pass struct {
 }
 
 // New makes a turnstile with so many places.
-func New(places int) *Turnstile { return &Turnstile{free: places} }
+func New(places int) *Turnstile { return &Turnstile{places: places} }
+
+// Resize changes their number. Those inside stay.
+func (t *Turnstile) Resize(places int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.places = places
+	t.admit(time.Now())
+}
 
 // Waiting counts those outside.
 func (t *Turnstile) Waiting() int {
@@ -69,8 +78,8 @@ func (t *Turnstile) Begin(timeout time.Duration, mostWaiting int) (_ Pass, admit
 
 func (t *Turnstile) enter(queue func(chan bool)) (_ Pass, admitted bool) {
 	t.mu.Lock()
-	if t.free > 0 {
-		t.free--
+	if t.taken < t.places {
+		t.taken++
 		t.mu.Unlock()
 		return Pass{t, time.Now()}, true
 	}
@@ -107,15 +116,19 @@ func (p Pass) Leave() {
 }
 
 func (t *Turnstile) passOn(now time.Time) {
+	t.taken--
+	t.admit(now)
+}
+
+func (t *Turnstile) admit(now time.Time) {
 	for t.newcomers.Len() > 0 && now.After(t.newcomers.Front().until) {
 		t.newcomers.PopFront().admitted <- false
 	}
-	switch t.passes++; {
-	case t.newcomers.Len() > 0 && (t.inOrder.Len() == 0 || t.passes%newcomerEvery == 0):
-		t.newcomers.PopBack().admitted <- true
-	case t.inOrder.Len() > 0:
-		t.inOrder.PopFront() <- true
-	default:
-		t.free++
+	for ; t.taken < t.places && t.newcomers.Len()+t.inOrder.Len() > 0; t.taken++ {
+		if t.passes++; t.newcomers.Len() > 0 && (t.inOrder.Len() == 0 || t.passes%newcomerEvery == 0) {
+			t.newcomers.PopBack().admitted <- true
+		} else {
+			t.inOrder.PopFront() <- true
+		}
 	}
 }

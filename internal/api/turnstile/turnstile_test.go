@@ -80,3 +80,21 @@ func TestAPlaceRestsAfterEachSliceThoughNobodyWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestAResizedTurnstileLetsInNoMoreThanItsPlaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &queue{Turnstile: New(2)}
+		first, second := q.Enter(), q.Enter()
+		q.Resize(1)
+		q.join("1")
+		first.Leave()
+		if synctest.Wait(); q.order != "" {
+			t.Errorf("%q got in beside the holder of the only place", q.order)
+		}
+		q.Resize(2)
+		if synctest.Wait(); q.order != "1" {
+			t.Errorf("with a place more, %q got in", q.order)
+		}
+		second.Leave()
+	})
+}
