@@ -288,6 +288,20 @@ func TestAnEndedTokenIsToldOfNoDiversion(t *testing.T) {
 	}
 }
 
+func TestAPlayerIsToldOnlyOfTheStepThatDivertsIt(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	k := login(t, n, mint(t, n, "bob"))
+	for _, shares := range [][]uint8{{10, 20, 30, 40, 50, 60, 70, 80, 90, 100}, {90, 50, 10, 0}} {
+		for _, share := range shares {
+			n.API.DivertNow(call.Diversion{Own: share})
+		}
+		if r, want := k.next(record.Divert), (call.Diversion{Own: shares[len(shares)-1]}); r.Diverted != want {
+			t.Errorf("the steps %v came as %+v", shares, r.Diverted)
+		}
+		k.settle()
+	}
+}
+
 // An owner knows only a token's signer, which changes when the same keys move to a URL.
 func TestOnlyTheEntryTellsAPlayerThatATokenIsRefused(t *testing.T) {
 	n := apitest.Start(t, "a").Nodes[0]

@@ -175,9 +175,16 @@ func (k *socket) notify(tell func(*socket)) {
 	k.flush()
 }
 
-// tellDiversion needs the socket's lock.
+// tellDiversion draws a player's lot for it, so that a step of a tenth is news to only a tenth of the sockets. It needs the socket's lock.
 func (k *socket) tellDiversion() {
-	if d := k.server.diverted.Load(); d != nil {
+	d := k.server.diverted.Load()
+	if d == nil {
+		return
+	}
+	if k.who.Kind == call.Player {
+		d = new(d.Drawn(k.lot))
+	}
+	if *d != k.diverted {
 		k.sendLocked(&record.Record{Type: record.Divert, Diverted: *d})
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -45,7 +46,9 @@ type socket struct {
 	closed     bool
 	lookout    bool // see lookouts.go
 	observed   []string
-	warnedOf   []string // the nodes that it was last told are silent
+	warnedOf   []string       // the nodes that it was last told are silent
+	lot        uint8          // from 0 to 99: the lowest are diverted first
+	diverted   call.Diversion // as it was last told
 	watches    map[uint64]*watch
 }
 
@@ -77,7 +80,7 @@ func (s *Server) openSocket(x *exchange) *call.Error {
 
 // newSocket needs socketBytes of the idle budget.
 func (s *Server) newSocket(conn *clientConn, origin string) *socket {
-	k := &socket{inflow: inflow{clientConn: conn, server: s}, origin: origin}
+	k := &socket{inflow: inflow{clientConn: conn, server: s}, origin: origin, lot: rand.N[uint8](100)}
 	k.outgoing.payer = conn.asStranger()
 	k.tcp.Open(eager.Options{Direct: true, Unsent: k.outgoing.unsent})
 	k.open(k, authWithin)

@@ -140,6 +140,8 @@ func (k *socket) screen(r *record.Record) bool {
 	case (r.Type == record.Health || r.Type == record.Divert) && k.server.lapsed(&k.grant) != nil:
 		k.unnotified = true
 		return false
+	case r.Type == record.Divert:
+		k.diverted = r.Diverted
 	}
 	return true
 }
