@@ -17,6 +17,8 @@ const (
 	// slowestPace is a share of the fastest. Lateness that outlasts it has another cause, such as a host that is short of time.
 	// Pacing would then only add refusals, so it isn't tried again for a while.
 	slowestPace, inVainFor = 0.4, 5 * time.Second
+	// rest follows that even in an overload, and outlasts the pressure that the pace has made itself. Its refusals would else prove the need for more.
+	rest = pressureLasts + 2*interval
 	// lease is how long pacing lasts before the need for it must be shown again, or it could refuse for good a load that the node can take.
 	// It ends on the cluster's clock, so that nodes which share a bottleneck try doing without together.
 	lease = 2 * time.Second
@@ -28,7 +30,8 @@ const (
 // and each would then wait at every step. So it starts no more of them than have lately been answered as soon as usual.
 type pace struct {
 	until, notBefore    time.Duration
-	lateInARow          int     // samples
+	restUntil           time.Duration
+	lateInARow, inVain  int     // samples. The second are often late at the slowest pace
 	rate, mean, fastest float64 // calls a second
 	tokens              float64
 	filledAt            time.Duration
@@ -90,18 +93,22 @@ func (p *pace) adjust(node Node, t *trend) {
 	if p.lateInARow++; excess <= mostlyLate {
 		p.lateInARow = 0
 	}
+	if p.inVain++; excess <= oftenLate || p.rate == 0 || p.rate > slowestPace*p.fastest {
+		p.inVain = 0
+	}
 	shown := max(rate, t.quickest) // a sample may span a stall, or a time when refused callers stayed away
 	switch {
 	case !t.strained(now):
 		p.until, p.rate, p.mean, p.fastest = 0, 0, rate, 0
 		p.usualLate += min(excess/8, 0.004) // slowly upwards, since overload begins before it is seen
 		return
+	case !p.on(now) && now < p.restUntil:
 	case !p.on(now) && t.pressed(now) && (p.congested(now, t) && p.lateInARow > 0 || now >= p.notBefore && p.lateInARow >= lateToPace):
 		p.until = now + lease - time.Duration(node.Time().UnixNano())%lease
 		p.rate = min(cmp.Or(p.rate, shown), shown*(1-excess/4))
 	case !p.on(now):
-	case p.lateInARow > lateToPace && p.rate <= slowestPace*p.fastest && !t.overloaded(now):
-		p.until, p.notBefore, p.rate = 0, now+inVainFor, 0
+	case p.inVain >= lateToPace, p.inVain > 0 && p.lateInARow > lateToPace && !t.overloaded(now):
+		p.until, p.restUntil, p.notBefore, p.rate, p.inVain = 0, now+rest, now+inVainFor, 0, 0
 	case t.pressed(now) && excess > oftenLate:
 		p.rate = min(p.rate, shown) * (1 - excess/4)
 	case excess < oftenLate/5:

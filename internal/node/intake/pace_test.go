@@ -51,3 +51,34 @@ func TestThePaceIsNeverNothing(t *testing.T) {
 		t.Errorf("the pace is %.0f calls a second, until %v", p.rate, p.until)
 	}
 }
+
+// A starved host leaves a node half as fast as its calls for a moment, which is an overload. It then has a third to spare, but many calls stay late.
+func TestLatenessKeepsNoOverloadGoing(t *testing.T) {
+	const every, from, until = time.Millisecond / 2, time.Second, 1600 * time.Millisecond
+	for lateOfTen := range 10 {
+		c, answered := new(clock), 0
+		q := New(c, "n", 1<<30)
+		run := expendable(func() {
+			cost, took := every*2/3, time.Duration(0)
+			if c.now > from && (c.now < until || answered%10 < lateOfTen) {
+				took = 3 * inTime
+			}
+			if c.now > from && c.now < until {
+				cost = 2 * every
+			}
+			c.now, answered = c.now+cost, answered+1
+			q.Answered(took)
+		})
+		made := 0
+		for ; c.now < 10*time.Second; c.now += every / 100 {
+			for ; time.Duration(made)*every <= c.now; made++ {
+				q.Add(&Job{Work: run, Source: Client, Arrived: time.Duration(made) * every, Deadline: time.Hour})
+			}
+			q.Serve()
+			q.EndTurn()
+		}
+		if refused := made - answered; refused > int(time.Second/every) {
+			t.Errorf("with %d calls of ten late, %d were refused", lateOfTen, refused)
+		}
+	}
+}

@@ -14,3 +14,5 @@ The backup took 12 s, so each edge exported 1,400 groups a second, three times i
 | Leave an absent owner's groups until the end | Not built. Their names must be kept, and the takeovers still come if it stays out |
 | **The command keeps to 200 groups a second for each node, if the nodes average over 50 calls a second** | Built. It looks once, at its start. From about 200 nodes the command itself is slower than that |
 | **An export's read is confirmed lazily while players call** | Built. It then needs no frames of its own |
+
+With both, the backup took 69 s of a run of 100 s that was 99.81% on time, and 99.4% in its worst 9 s. That run's cores had other work, and 1.3% stolen. Each figure is one run.
