@@ -127,13 +127,18 @@ func (b *books) release() {
 		time.Sleep(4 * time.Second)
 		b.backUp()
 		b.bank.closed.Store(false)
+		mended := true
 		for _, function := range ledgers {
 			_, err := b.cluster.command("rollback", function, "1")
 			b.try(migrates, err != nil, "%s was rolled back across its migrations", function)
 			insist("rolling back", func() error {
-				_, err := b.cluster.command("rollback", function, fmt.Sprint(version+2))
+				_, err = b.cluster.command("rollback", function, fmt.Sprint(version+2))
 				return err
 			})
+			mended = mended && err == nil
+		}
+		if !mended { // which is a finding already. The bad code would add false ones, of timers and messages
+			insist("deploying", func() error { return b.cluster.deploy(b.steps, false) })
 		}
 		time.Sleep(3 * time.Second)
 	}
