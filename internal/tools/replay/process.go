@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"syscall"
 	"time"
 
@@ -16,37 +17,51 @@ import (
 
 const (
 	callsPerThread = 1500 // a second; a fifth of what one can do, since a collection may take half of them
-	fewestThreads  = 4
-	heapGrowth     = 6 // between collections, at least
+	burstThreads   = 4    // for a collection, or for news on thousands of sockets
+	calmThreads    = 2    // each further one is woken to look for work, which costs more than the calls do
+	heapGrowth     = 6    // between collections, at least
 )
 
 // keepQuiet has the process disturb the calls, and nodes on its machine, as little as it can until undo is called.
 // Left alone, it would collect garbage every few seconds, on every idle core.
-func keepQuiet(rate float64) (undo func()) {
+func (r *run) keepQuiet() (undo func()) {
+	cores, rate := runtime.GOMAXPROCS(0), r.Rate/float64(r.Part.Of)
+	burst := min(cores, max(burstThreads, int(rate/callsPerThread)))
+	calm := burst
+	if r.parts != nil && r.game != nil && r.game.ownSockets.Load() == 0 && os.Getenv("GOGC") == "" {
+		var share float64
+		for _, number := range r.game.numbers {
+			share += r.game.world.AllCalls(number)
+		}
+		calm = min(burst, max(calmThreads, int(share*r.Rate/callsPerThread)))
+	}
 	askShortTurns()
 	runtime.GC()
 	percent := debug.SetGCPercent(-1)
 	collecting, stop := context.WithCancel(context.Background())
+	runtime.GOMAXPROCS(calm)
+	var collector sync.WaitGroup
 	if os.Getenv("GOGC") != "" {
 		debug.SetGCPercent(percent)
 	} else {
-		go collect(collecting)
+		collector.Go(func() { collect(collecting, calm, burst) })
 	}
-	threads := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(threads, max(fewestThreads, int(rate/callsPerThread))))
 	return func() {
 		stop()
+		collector.Wait()
 		debug.SetGCPercent(percent)
-		runtime.GOMAXPROCS(threads)
+		runtime.GOMAXPROCS(cores)
 	}
 }
 
 // collect starts each collection itself. One that the runtime starts has a goal, and to meet it holds up whoever allocates most, which is the lanes.
-func collect(ctx context.Context) {
+func collect(ctx context.Context, calm, burst int) {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	for room := roomForGarbage(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		if metrics.Read(heap); heap[0].Value.Uint64() > max(heapGrowth*(heap[1].Value.Uint64()+heap[2].Value.Uint64()), room) {
+			runtime.GOMAXPROCS(burst)
 			runtime.GC()
+			runtime.GOMAXPROCS(calm)
 		}
 	}
 }

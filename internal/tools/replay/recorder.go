@@ -3,6 +3,7 @@ package replay
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tagalong/client"
 	"tagalong/internal/call"
@@ -11,6 +12,9 @@ import (
 
 // backlog bounds the attempts and results that wait to be written down. Past it, the generator lags, and reports that.
 const backlog = 1 << 16
+
+// gathering is how long they are left to gather, since waking a thread for each would cost more than it does.
+const gathering = 20 * time.Millisecond
 
 // recorder streams attempts to the history, off the goroutines that time calls.
 type recorder struct {
@@ -106,7 +110,9 @@ func (rec *recorder) serve() {
 	for {
 		select {
 		case work := <-rec.queue:
-			work()
+			if work(); len(rec.queue) == 0 {
+				time.Sleep(gathering)
+			}
 		case flushed := <-rec.flushes:
 			rec.drain()
 			flushed <- rec.out.Flush()

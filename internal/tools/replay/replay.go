@@ -306,7 +306,7 @@ func (r *run) perform() error {
 	if r.game != nil && (r.game.world.Movement == game.Daily || r.game.raids != nil) {
 		r.night()
 	}
-	unquiet := keepQuiet(r.Rate / float64(r.Part.Of))
+	unquiet := r.keepQuiet()
 	if err := r.chooseStart(); err != nil {
 		unquiet()
 		return err
