@@ -1,11 +1,10 @@
 package core
 
 import (
-	"time"
-
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
 )
 
 func (r *Replica) report(to address, v verdict) report {
@@ -47,15 +46,14 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
 	reply := t.newAck()
-	reply.ack, reply.to, reply.lazy = ack{r.report(u.address, v), u.Ask}, from.ID, u.Lazy
+	reply.ack, reply.to, reply.by = ack{r.report(u.address, v), u.Ask}, from.ID, t.frameBy(u)
 	reply.Excusing, reply.Wary = r.excusing(), !sure
 	written := mutant.Zero("ack before sync", r.dirty)
 	if mutant.On("report an unsynced position") && !r.unsaved {
 		written = 0
 	}
-	reply.by = t.frameBy(u)
 	if !u.Lazy {
-		t.HurrySparing(written, u.Spare)
+		t.SyncBy(written, t.Within(turn.Grace(u.Spare)))
 	}
 	t.AwaitLazily(written, reply.post)
 }
@@ -64,8 +62,7 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 type dueAck struct {
 	ack
 	to   member.ID
-	lazy bool
-	by   time.Duration // until which it may wait for a frame, or zero
+	by   turn.Deadline
 	post func()
 }
 
@@ -73,8 +70,8 @@ func (t *Table) newAck() *dueAck {
 	a := t.spareAcks.Take()
 	if a.post == nil {
 		a.post = func() {
-			t.Links.PostBy(a.to, &a.ack, a.lazy, a.by)
-			a.by, a.Group = 0, "" // which is part of a frame
+			t.Links.Post(a.to, &a.ack, a.by)
+			a.Group = "" // which is part of a frame
 			t.spareAcks.Put(a)
 		}
 	}
@@ -121,7 +118,7 @@ func (t *Table) updateCopy(from frames.Sender, u *update) {
 		return
 	}
 	due := t.newAck()
-	due.ack, due.to, due.lazy = reply, from.ID, false
+	due.ack, due.to, due.by = reply, from.ID, turn.Now
 	if reply.Verdict == tookPiece && (from.ID == t.Self || t.Swamped()) {
 		// The next piece waits for the disk, or an owner would copy whole groups to its own node within one turn.
 		t.Await(t.Unsynced(), due.post)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -135,5 +136,5 @@ func (r *Replica) sendSlice(k *link) {
 	}
 	u.Lazy = k.isCopy() || !r.lead.urgent()
 	k.transfer, k.base, k.sentSeq = nil, u.Header.Base, u.Header.Position.Seq
-	t.Links.Post(k.voter.Node, r.ask(k, u), u.Lazy && !k.isCopy())
+	t.Links.Post(k.voter.Node, r.ask(k, u), turn.LazilyIf(u.Lazy && !k.isCopy()))
 }

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 // changeTimeout is how long a change of voters may go without progress.
@@ -69,7 +70,7 @@ func (r *Replica) enlist() {
 	}
 	for i, node := range c.nodes {
 		if c.voters[i].Node == 0 {
-			r.table.Links.Post(node, &enlist{address{r.Group, r.voterOn(node), r.lead.ballot}, c.under, i == 0, !c.urgent}, !c.urgent)
+			r.table.Links.Post(node, &enlist{address{r.Group, r.voterOn(node), r.lead.ballot}, c.under, i == 0, !c.urgent}, turn.LazilyIf(!c.urgent))
 		}
 	}
 }
@@ -109,7 +110,7 @@ func (t *Table) onEnlist(from frames.Sender, e *enlist) {
 		if !e.Lazy {
 			t.Hurry(r.dirty)
 		}
-		t.AwaitLazily(r.dirty, func() { t.Links.Post(from.ID, reply, e.Lazy) })
+		t.AwaitLazily(r.dirty, func() { t.Links.Post(from.ID, reply, turn.LazilyIf(e.Lazy)) })
 	}
 }
 

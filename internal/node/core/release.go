@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (t *Table) Release(group state.Group, config state.Config, nodes []member.I
 		if owed := t.owed(node, group); owed == nil || state.Rank(owed.Config.Number) < state.Rank(config.Number) {
 			t.Disk.Set(releaseKey(node, group), wire.Encode(message))
 		}
-		t.Links.Post(node, message, true)
+		t.Links.Post(node, message, turn.Lazily)
 	}
 }
 
@@ -67,7 +68,7 @@ func (t *Table) tickReleases() {
 		if from = node + 1; t.Health.Up(member.ID(node)) {
 			t.Health.Probe(member.ID(node))
 			for _, message := range owed {
-				t.Links.Post(member.ID(node), message, true)
+				t.Links.Post(member.ID(node), message, turn.Lazily)
 			}
 		}
 	}
@@ -82,7 +83,7 @@ func (t *Table) onRelease(from frames.Sender, m *release) {
 	} else if !m.Config.Has(t.birthVoter(generation)) {
 		t.bury(m.Group, generation) // a birth voter that was never used must not come into being now
 	}
-	t.Await(t.Unsynced(), func() { t.Links.Post(from.ID, &released{m.Group, m.Config.Number}, true) })
+	t.Await(t.Unsynced(), func() { t.Links.Post(from.ID, &released{m.Group, m.Config.Number}, turn.Lazily) })
 }
 
 func (t *Table) onReleased(from frames.Sender, m *released) {

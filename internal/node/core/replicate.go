@@ -90,22 +90,22 @@ func (r *Replica) send(k *link, header *state.Header, lazy bool) {
 	if !lazy {
 		u.PendingCalls = r.lead.pendingCalls
 	}
-	var sendBy time.Duration
+	sendBy := turn.LazilyIf(lazy)
 	if u.Spare = r.placeSpares(k, u); u.Bare { // a write leaves all the time to the voter's sync
 		u.Spare /= 2
 		sendBy = r.table.frameBy(u)
 	}
-	r.table.Links.PostBy(k.voter.Node, r.ask(k, u), lazy, sendBy)
+	r.table.Links.Post(k.voter.Node, r.ask(k, u), sendBy)
 	u.Steps = nil
 }
 
-// frameBy is the time until which an update or its answer may wait for a frame, or zero. A wait may end in a wake-up of its own,
+// frameBy is the deadline of an update or its answer. A wait may end in a wake-up of its own,
 // and on busy machines any wake-up may be late. So a caller's messages wait only while lateness is small beside their spare time.
-func (t *Table) frameBy(u *update) time.Duration {
+func (t *Table) frameBy(u *update) turn.Deadline {
 	if u.Spare == 0 || !u.Lazy && u.Spare <= t.Health.Slack() {
-		return 0
+		return turn.LazilyIf(u.Lazy)
 	}
-	return t.Now() + u.Spare
+	return t.Within(u.Spare)
 }
 
 // ask addresses and numbers an update.

@@ -69,21 +69,21 @@ type Links struct {
 }
 
 type peer struct {
-	id             member.ID
-	name           string
-	outbox         []byte
-	held           []byte // until it has vouched
-	pass           uint64 // that it then gave
-	queued, urgent bool
-	flushAt        time.Duration // see PostBy
-	spokenAt       time.Duration
-	urgedAt        time.Duration
-	framesSent     uint64
-	run            uint64 // as of its last frame
-	loss           lossRate
-	seen           repeats
-	pressed        bool
-	strain         uint8 // ms
+	id         member.ID
+	name       string
+	outbox     []byte
+	held       []byte // until it has vouched
+	pass       uint64 // that it then gave
+	queued     bool
+	flushBy    turn.Deadline
+	spokenAt   time.Duration
+	urgedAt    time.Duration
+	framesSent uint64
+	run        uint64 // as of its last frame
+	loss       lossRate
+	seen       repeats
+	pressed    bool
+	strain     uint8 // ms
 }
 
 // New makes the links of the named node. The caller connects them, and sets their callbacks, before the turn ends.

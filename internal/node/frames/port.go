@@ -29,10 +29,10 @@ type delivery struct {
 }
 
 type posting struct {
-	to         member.ID
-	lazy, bulk bool
-	bytes      int
-	by         time.Duration
+	to    member.ID
+	bulk  bool
+	bytes int
+	by    turn.Deadline
 }
 
 // NewPort makes the next lane's port. The caller sets Admit.
@@ -60,16 +60,11 @@ func (p *Port) Deliver() {
 }
 
 // Send sends a message at the end of this turn. A node may send to itself.
-func (p *Port) Send(to member.ID, msg wire.Message) { p.add(posting{to: to}, msg) }
+func (p *Port) Send(to member.ID, msg wire.Message) { p.Post(to, msg, turn.Now) }
 
-// Post is Send, but a lazy message may wait for turn.LazyDelay, to share a frame and a wake-up with others.
-func (p *Port) Post(to member.ID, msg wire.Message, lazy bool) {
-	p.add(posting{to: to, lazy: lazy}, msg)
-}
-
-// PostBy is Post for a message that can wait until a given time. With a time of zero it is Post.
-func (p *Port) PostBy(to member.ID, msg wire.Message, lazy bool, at time.Duration) {
-	p.add(posting{to: to, lazy: lazy || at != 0, by: at}, msg)
+// Post sends a message by a deadline.
+func (p *Port) Post(to member.ID, msg wire.Message, by turn.Deadline) {
+	p.add(posting{to: to, by: by}, msg)
 }
 
 // SendBulk sends a large message in a frame of its own, which yields to all others.
@@ -77,7 +72,7 @@ func (p *Port) SendBulk(to member.ID, msg wire.Message) { p.add(posting{to: to, 
 
 func (p *Port) add(o posting, msg wire.Message) {
 	p.lane.Stir()
-	way := arrow(o.lazy)
+	way := arrow(o.by != turn.Now)
 	if o.bulk {
 		way = "=>"
 	}
@@ -95,8 +90,8 @@ func (l *Links) Merge(from *Port) {
 		p, message := l.peer(o.to), rest[:o.bytes]
 		if rest = rest[o.bytes:]; o.bulk {
 			l.sendBulk(p, message)
-		} else if l.post(p, message, o.lazy); o.by != 0 && len(p.outbox) > 0 {
-			p.flushAt = turn.Sooner(p.flushAt, o.by)
+		} else {
+			l.post(p, message, o.by)
 		}
 	}
 	from.output, from.encoded = from.output[:0], emptied(from.encoded)

@@ -3,6 +3,7 @@ package frames
 import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (l *Links) Receive(from string, frame []byte) {
 	}
 	l.Frames++
 	if p.run = h.run; h.doubled && h.onlyFor != l.turns.Run && !mutant.On("doubled frame reaches two runs") {
-		l.enqueue(p, true) // which names this run
+		l.enqueue(p, turn.Now) // which names this run
 		return
 	}
 	skips := p.seen.skips(h.run, h.number)

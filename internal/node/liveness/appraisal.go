@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -162,7 +163,7 @@ func (d *Detector) appraise(now time.Duration) {
 	d.tardiness = float64(d.ownTardiness(now)) / 1000
 	for p := range d.all {
 		if p.judged, p.isJudged = p.tardiness(), p.tardiness() != unappraised; (p.isJudged || p.toTell) && !p.down {
-			d.links.Post(p.id, new(d.appraisalOf(p)), true)
+			d.links.Post(p.id, new(d.appraisalOf(p)), turn.Lazily)
 		}
 		p.answers, p.late, p.toTell = p.answers/2, p.late/2, false
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/turn"
 )
 
 // A write is one step, however large: the disk keeps a turn whole or not at all. So a node that is about to take a long one
@@ -33,7 +34,7 @@ func (d *Detector) AnnounceBusy(work time.Duration) {
 	near, lately := slices.Concat(d.Geography.Watchers(d.self), d.Geography.Audience(d.self)), d.turns.Now()-time.Second
 	for p := range d.all {
 		if p.id != d.self && !p.down && (p.heard > lately || slices.Contains(near, p.id)) {
-			d.links.Post(p.id, &resting{d.busyFor}, true)
+			d.links.Post(p.id, &resting{d.busyFor}, turn.Lazily)
 			d.links.BeatNow(p.id)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/frames"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (d *Detector) reportCallers() {
 		return
 	}
 	if standby := d.standby(); standby != nil {
-		d.links.Post(standby.id, &d.recent, true)
+		d.links.Post(standby.id, &d.recent, turn.Lazily)
 	}
 	d.recent.players = d.recent.players[:0]
 }

@@ -106,7 +106,7 @@ func (l *Locator) Tick() {
 		if l.askAt = now + askAgain; copying {
 			l.askAt = now + askAgain/10
 		}
-		l.Links.Post(l.source, &ask{l.has}, !copying && !l.behind)
+		l.Links.Post(l.source, &ask{l.has}, turn.LazilyIf(!copying && !l.behind))
 	}
 }
 
@@ -131,7 +131,7 @@ func (l *Locator) reportOwn() {
 		l.onReport(frames.Sender{}, &report{l.unreported, true})
 		l.unreported = nil
 	case l.source != 0 && l.Health.Up(l.source) && !l.Health.Isolated():
-		l.Links.Post(l.source, &report{l.unreported, true}, true)
+		l.Links.Post(l.source, &report{l.unreported, true}, turn.Lazily)
 		l.unreported = nil
 	}
 }
@@ -144,7 +144,7 @@ func (l *Locator) onReport(_ frames.Sender, r *report) {
 	}
 	if r.PassOn {
 		for _, peer := range l.regionals.BoroughRegionals() {
-			l.Links.Post(peer, &report{Sightings: whole}, true)
+			l.Links.Post(peer, &report{Sightings: whole}, turn.Lazily)
 		}
 	}
 }
@@ -177,7 +177,7 @@ func (l *Locator) answer(w waiter) bool {
 	if len(n.Sightings)+len(n.Page.Buckets) >= pageBytes/4 {
 		l.Links.SendBulk(w.node, &n)
 	} else {
-		l.Links.Post(w.node, &n, true)
+		l.Links.Post(w.node, &n, turn.Lazily)
 	}
 	return true
 }

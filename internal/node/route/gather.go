@@ -78,7 +78,7 @@ func (r *Router) answerBatch(b *batch, a *Answer) {
 		if via := cmp.Or(to.via, r.Self); via == r.Self {
 			r.passBack(reply)
 		} else {
-			r.Links.Post(via, reply, true)
+			r.Links.Post(via, reply, turn.Lazily)
 		}
 	}
 }

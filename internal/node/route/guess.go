@@ -4,6 +4,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/session"
 )
 
@@ -70,6 +71,6 @@ func (e *pendingCall) askAround(nodes []member.ID) {
 	}
 	for _, node := range nodes[:min(len(nodes), asked)] {
 		// In a flood of births they will know nothing, and these would be half of all frames.
-		r.Links.Post(node, &where{e.call.Group, e.call.Number}, e.call.Lazy || r.birthsInARow >= flood)
+		r.Links.Post(node, &where{e.call.Group, e.call.Number}, turn.LazilyIf(e.call.Lazy || r.birthsInARow >= flood))
 	}
 }

@@ -113,7 +113,7 @@ func (e *pendingCall) attempt() {
 		if c.Op == Invoke && !e.options.Writes {
 			c.ReadAck = r.Groups.ReadAck(c.Group)
 		}
-		r.Links.Post(e.target, c, c.Lazy)
+		r.Links.Post(e.target, c, turn.LazilyIf(c.Lazy))
 	}
 	c.Argument = nil
 }

@@ -114,7 +114,7 @@ func (r *Router) ask(number uint64, a *asking) {
 	if a.via == r.Self {
 		r.pass(c)
 	} else {
-		r.Links.Post(a.via, c, true)
+		r.Links.Post(a.via, c, turn.Lazily)
 	}
 }
 
@@ -146,7 +146,7 @@ func (r *Router) pass(c *consultation) {
 		r.gather(shard, c, falseAlarm)
 	default:
 		c.Gather, c.Via = true, r.Self
-		r.Links.Post(owner, c, true)
+		r.Links.Post(owner, c, turn.Lazily)
 	}
 }
 
@@ -165,7 +165,7 @@ func (r *Router) passBack(c *consulted) {
 		r.relay.owners[c.Shard] = c.Owner
 	}
 	if c.Asker != r.Self {
-		r.Links.Post(c.Asker, c, true)
+		r.Links.Post(c.Asker, c, turn.Lazily)
 	} else if a := r.relay.asked[c.Number]; a != nil && c.Failed {
 		a.retryAt = 0
 	} else if a != nil {

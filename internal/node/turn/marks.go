@@ -1,8 +1,6 @@
 package turn
 
 import (
-	"time"
-
 	"tagalong/internal/node/mutant"
 )
 
@@ -45,8 +43,8 @@ func (a *Agenda) detachMarks() {
 // attachMarks has the next sync cover the turn.
 func (a *Agenda) attachMarks() {
 	a.cover.next, a.detached = a.next+leeway, false
-	if a.hub.catchUp(a); a.hurried <= a.issued {
-		a.wanted, a.wantedAt = false, 0
+	if a.hub.catchUp(a); a.hurried <= a.issued && a.syncBy != 0 {
+		a.syncBy = Lazily
 	}
 }
 
@@ -122,34 +120,22 @@ func (a *Agenda) Dirty() Mark {
 
 // DirtyLazily is Dirty for writes that can wait.
 func (a *Agenda) DirtyLazily() Mark {
-	a.owed = true
+	a.SyncBy(a.Unsynced(), Lazily)
 	return a.Unsynced()
 }
 
-// Hurry asks for a sync now, if the mark still needs one.
-func (a *Agenda) Hurry(mark Mark) {
-	if mark > a.issued {
-		a.wanted, a.hurried = true, max(a.hurried, mark)
+// SyncBy asks for a sync, if the mark still needs one.
+func (a *Agenda) SyncBy(mark Mark, by Deadline) {
+	if mark <= a.issued {
+		return
+	}
+	if a.syncBy = Sooner(a.syncBy, by); by != Lazily {
+		a.hurried = max(a.hurried, mark)
 	}
 }
 
-// Grace is how long a sync is put off when its caller has so much time to spare, in the hope of sharing it with another's.
-func Grace(spare time.Duration) time.Duration {
-	const least, most = 1500 * time.Microsecond, 5 * time.Millisecond
-	if spare < least {
-		return 0
-	}
-	return min(spare, most)
-}
-
-// HurrySparing is Hurry for a caller who must wait so much longer for some other node in any case.
-func (a *Agenda) HurrySparing(mark Mark, spare time.Duration) {
-	if grace := Grace(spare); grace == 0 {
-		a.Hurry(mark)
-	} else if mark > a.issued {
-		a.wantedAt, a.hurried = Sooner(a.wantedAt, a.Now()+grace), max(a.hurried, mark)
-	}
-}
+// Hurry is SyncBy now.
+func (a *Agenda) Hurry(mark Mark) { a.SyncBy(mark, Now) }
 
 // Await runs f once the mark is durable, which may be at once.
 func (a *Agenda) Await(mark Mark, f func()) {
@@ -163,5 +149,6 @@ func (a *Agenda) AwaitLazily(mark Mark, f func()) {
 		f()
 		return
 	}
-	a.waiters, a.owed = append(a.waiters, waiter{mark, f}), a.owed || mark > a.issued
+	a.waiters = append(a.waiters, waiter{mark, f})
+	a.SyncBy(mark, Lazily)
 }

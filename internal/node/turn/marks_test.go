@@ -68,7 +68,7 @@ func checkWrites(t *testing.T, node *Turns, a *Agenda, writes []*write) {
 			t.Fatalf("%+v at count %d", *w, node.Synced())
 		case w.named < w.covered, count < w.covered && !durable:
 			t.Fatalf("%+v is now said to be held from count %d", *w, count)
-		case w.covered > node.issued && !node.wanted:
+		case w.covered > node.issued && node.syncBy != Now:
 			t.Fatalf("no sync is wanted for %+v", *w)
 		}
 	}
