@@ -31,3 +31,21 @@ With almost nothing stolen, the same machine was 39% idle, switched context 55,0
 
 **The question.** Where does a metro's time go, now that neighbours are on different machines? Do frames a call stay level, and does the game go on through a regional's power cut and a backup, now that repairs yield?
 Is it better to scatter neighbours, or to keep them together and send fewer packets? The full size is played only if this run is clean, and with the better layout. One machine holds 32 edges at this load, so it can't say.
+
+`commute` for five minutes at `f7d835a9`, seed 79201, on `far-400-dense` with `--network 2ms`: 1,333,000 players and 200,000 calls/s. The edges were scattered over 100 machines of 8 cores, and the regionals had 3 cores each.
+A regional lost its power from second 113 to 158, and a backup was asked for at second 223.
+
+**The run failed, and we lost its report.** We gave the machines up without noticing that the copy of the merged report had failed. What follows is from the progress lines of nine parts, the last lines of the merge, and the regionals' logs.
+
+| | |
+| --- | --- |
+| on time in the first minute, in nine parts | 16 to 80%; 50% of their calls |
+| stolen from those machines | 7 to 47% |
+| the median machine, seen from outside | 76% busy. The busiest were regionals, at 94 to 100% |
+| seeding | half of the parts had finished after 165 s, nine in ten after about 270, and the last after 310 |
+| the check | over 50 final totals did not hold. The one that we saw had never been read. **We can't show that the others were only unread**, nor what the check of histories found |
+
+- **The regionals were the limit.** With 500,000 to 850,000 seats each on three slow cores, they were strained from the game's first second, and left each other unanswered for up to 36 s.
+- **The root waited behind that backlog.** The restarted regional could not publish its restart for the four minutes that were left, and the backup was refused with `no_quorum`.
+- **`up` put two regionals on one machine, and none on another.** That machine's memory was full.
+- The second layout was not played.
