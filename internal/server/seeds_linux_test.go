@@ -2,13 +2,11 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"testing"
 
-	"tagalong/client"
 	"tagalong/internal/hosts"
 	"tagalong/internal/member"
 )
@@ -35,6 +33,10 @@ func TestOneNameMayStandForAllSeeds(t *testing.T) {
 	for _, b := range c.boxes() {
 		b.cfg.Seeds = []member.Profile{{Address: "regionals.test:" + port}}
 	}
+	// On loopback a node's own port wins only some races, so the joins below could pass by luck.
+	if each, _ := seedAddresses(t.Context(), c.r2.cfg.Seeds...); len(each) != len(regionalIPs) {
+		t.Fatalf("the name's addresses are not tried one by one: %v", each)
+	}
 	c.found().add(c.e1, "team", 1)
 	c.awaitHealth()
 
@@ -43,17 +45,4 @@ func TestOneNameMayStandForAllSeeds(t *testing.T) {
 	c.r1.cfg.JoinToken = c.RegionalJoinToken
 	c.add(c.r1.start().awaitReady(), "team", 2)
 	c.awaitHealth()
-}
-
-func (c *cluster) awaitHealth() {
-	c.t.Helper()
-	eventually(c.t, func() error {
-		status, err := c.r2.admin(c.AdminToken).Status(c.t.Context(), client.StatusQuery{})
-		for _, n := range status.Nodes {
-			if s := n.Status; s == nil || len(s.Down)+len(s.Awaiting) > 0 || s.UnderStrength > 0 {
-				return fmt.Errorf("%s says %+v", n.Name, s)
-			}
-		}
-		return err
-	})
 }
