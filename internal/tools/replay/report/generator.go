@@ -79,7 +79,10 @@ func describeGenerators(all []Generator) string {
 	}
 	busiest := slices.MaxFunc(all, func(a, b Generator) int { return cmp.Compare(a.Busy, b.Busy) })
 	robbed := slices.MaxFunc(all, func(a, b Generator) int { return cmp.Compare(a.Stolen, b.Stolen) })
-	return fmt.Sprintf("lag made %s late; part %d's machine was the busiest, at %.0f%%, and part %d's had most stolen, %.1f%% (%.1f%% of its busy time); %s on time in the %d of %d parts with under 1%% stolen",
-		percent(float64(lagged)/float64(max(calls, 1))), busiest.Part, 100*busiest.Busy, robbed.Part, 100*robbed.Stolen, 100*robbed.stolenOfBusy(),
-		percent(float64(calmOnTime)/float64(max(calmCalls, 1))), calm, len(all))
+	sound := "no part had"
+	if calm > 0 {
+		sound = fmt.Sprintf("%s on time in the %d of %d parts with", percent(float64(calmOnTime)/float64(max(calmCalls, 1))), calm, len(all))
+	}
+	return fmt.Sprintf("lag made %s late; part %d's machine was the busiest, at %.0f%%, and part %d's had most stolen, %.1f%% (%.1f%% of its busy time); %s under 1%% stolen",
+		percent(float64(lagged)/float64(max(calls, 1))), busiest.Part, 100*busiest.Busy, robbed.Part, 100*robbed.Stolen, 100*robbed.stolenOfBusy(), sound)
 }
