@@ -97,13 +97,15 @@ func assign(c *city.City, machines []Machine, packing Packing) ([]int, error) {
 			}
 			return assigned, err
 		}
+		// Metros differ in size, so equal runs would leave one machine empty and another with two.
+		oneEach := len(open) >= len(c.OfKind(kind)) && !slices.ContainsFunc(open, func(m int) bool { return machines[m].Only == "" })
 		homes := map[[2]string]int{}
 		for i, n := range c.Nodes {
 			if n.Kind != kind {
 				continue
 			}
 			choices, domain := open, [2]string{n.Metro, n.Domain}
-			if k := slices.Index(metros, n.Metro); len(open) >= len(metros) {
+			if k := slices.Index(metros, n.Metro); len(open) >= len(metros) && !oneEach {
 				choices = open[k*len(open)/len(metros) : (k+1)*len(open)/len(metros)]
 			}
 			if len(choices) == 0 {

@@ -188,3 +188,24 @@ func TestNeighboursAreKeptApartOnEquallyBusyMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRegionalGetsAMachineIfThereAreEnough(t *testing.T) {
+	for _, name := range []string{"far-400-dense", "far-lanternfield"} {
+		c, err := city.Load(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		machines := append(slices.Repeat([]Machine{{Only: member.Regional}}, len(c.OfKind(member.Regional))), Machine{Only: member.Edge})
+		slots, err := layOut(c, machines, Packing{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		taken := map[int]bool{}
+		for _, s := range slots {
+			if s.Kind == member.Regional && taken[s.machine] {
+				t.Errorf("%s: %s shares machine %d", name, s.Name, s.machine)
+			}
+			taken[s.machine] = true
+		}
+	}
+}
