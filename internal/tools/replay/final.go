@@ -117,7 +117,11 @@ func (f *finalReads) insist(groups []call.Group) {
 		time.Sleep(pollEvery)
 	}
 	if len(groups) > 0 {
-		f.ledger.problem("%d groups could not be read after the faults had ended, such as %v", len(groups), f.failure)
+		who := ""
+		if f.Part.Of > 1 {
+			who = fmt.Sprintf("part %d: ", f.Part.Index+1)
+		}
+		f.ledger.problem("%s%d groups could not be read after the faults had ended, such as %v", who, len(groups), f.failure)
 	}
 	if len(f.wrong) > 0 {
 		f.ledger.problem("%d neighbourhoods ended wrong, such as %v", len(f.wrong), f.wrong[0])
@@ -136,7 +140,7 @@ func (f *finalReads) pass(groups []call.Group, again bool) (left []call.Group) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			if err != nil {
-				left, f.failure = append(left, group), fmt.Errorf("%s: %w", group, err)
+				left, f.failure = append(left, group), fmt.Errorf("%s through %s: %w", group, f.net.nodes[entries[0]].Name, err)
 				return
 			}
 			f.succeeded = time.Since(f.start)

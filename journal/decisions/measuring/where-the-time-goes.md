@@ -57,10 +57,11 @@ Half of the parts had finished after about 22 s, and the busiest cell's after 70
 | --- | --- | --- |
 | Twice the window for births | On six edges and 14 cores, 47 and 41 s against 39 and 43. Nor would it help the busiest edge much, and one slow regional could get all of it as a queue | no |
 | Windows that grow with a part's players | That cell's part gets about 220 first calls in flight, and twice its births. Not timed: one machine has no such tail | yes |
+| A crowded part takes a birth for slow up to three times later | In a metro whose regionals were saturated, half of the parts were done at 165 s and the last at 310. The likely cause is that all windows shrink alike, or the busiest edge's most. Now the light parts yield first. Not timed | yes |
 | Locate the players on all cores | One part's set-up at full size took 5.0 s, from 11.1 s of CPU on one thread. One run each, on a busy machine | yes |
 | Histograms as runs of counts, and no indents | A part's report of 20 s is about 95 KB, from 350 (in four parts at 1,000 calls/s, from three at 1,500) | yes |
 
-**What stands in the way** is one edge's rate of births. Lanternfield's busiest cell has roughly 250,000 groups, which at that rate take 90 s. The regionals' window of 2,048 each allows 20 million in 85 s, so neither can gain much alone.
+**What stands in the way,** where the regionals have cores enough, is one edge's rate of births. Lanternfield's busiest cell has roughly 250,000 groups, which at that rate take 90 s. The regionals' window of 2,048 each allows 20 million in 85 s, so neither can gain much alone.
 Bearing that cell's groups elsewhere would change the state that the run starts from.
 
 In the check, reading the histories is the one serial step, at 7% of the CPU. It was left so, since its order is that of the records.

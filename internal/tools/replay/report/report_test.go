@@ -101,7 +101,10 @@ func TestWhatFailsARun(t *testing.T) {
 	lost.Total("kv/a").Add(5, true)
 	lost.Total("kv/a").Add(2, false)
 	lost.Total("kv/a").Final = []int64{4}
+	unread := play(NewTally(Run{}), everyCall)
+	unread.Total("kv/b").Add(1, true)
 	for want, r := range map[string]*Report{
+		"no final read":   New(unread, passed),
 		"floor":           New(play(NewTally(Run{MinAnswered: 0.99}), everyCall), passed),
 		"did not pass":    New(play(NewTally(Run{}), everyCall), &check.Report{}),
 		"no call":         New(NewTally(Run{}), passed),

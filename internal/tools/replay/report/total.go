@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 const maxTotalsShown = 10
@@ -54,9 +55,20 @@ func (t *Tally) SettleTotals(complete func(name string) bool) {
 
 func (t *Tally) wrongTotals() (problems []string) {
 	t.SettleTotals(func(string) bool { return true })
-	for i, name := range slices.Sorted(maps.Keys(t.Totals)) {
+	var wrong, unread []string
+	for _, name := range slices.Sorted(maps.Keys(t.Totals)) {
+		if len(t.Totals[name].Final) == 0 {
+			unread = append(unread, name)
+		} else {
+			wrong = append(wrong, name)
+		}
+	}
+	if len(unread) > 0 {
+		problems = append(problems, fmt.Sprintf("%d groups had no final read, so their totals are not checked, such as %s", len(unread), strings.Join(unread[:min(len(unread), 3)], ", ")))
+	}
+	for i, name := range wrong {
 		if i == maxTotalsShown {
-			return append(problems, fmt.Sprintf("%d more final totals are wrong", len(t.Totals)-i))
+			return append(problems, fmt.Sprintf("%d more final totals are wrong", len(wrong)-i))
 		}
 		total := t.Totals[name]
 		problems = append(problems, fmt.Sprintf("%s ended at %v, but its writes come to between %d and %d", name, total.Final, total.Low, total.High))
