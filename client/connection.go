@@ -88,7 +88,7 @@ func (l *link) converse() *Error {
 	context.AfterFunc(ctx, func() { _ = ws.CloseNow() })
 	ws.SetReadLimit(-1) // the entry bounds what it holds for a client
 	c := &connection{ws: ws, drop: drop, heard: l.noteHeard}
-	if err := c.write((&record.Record{Type: record.Auth, Token: token, WantsProgress: true}).Append(nil)); err != nil {
+	if err := c.write((&record.Record{Type: record.Auth, Token: token, WantsProgress: true, TakesDeltas: true}).Append(nil)); err != nil {
 		return unavailable(err)
 	}
 	for welcomed := false; ; {
@@ -191,6 +191,12 @@ func (l *link) hear(r *record.Record, c *connection) {
 			web.tokens.refused()
 		}
 		l.deliver(r.Tag, r.Reply, c)
+	case record.Delta:
+		if l.patch(r) != nil {
+			c.drop()
+		} else {
+			l.deliver(r.Tag, r.Reply, c)
+		}
 	case record.Health:
 		l.publish(r.Node, func(n *news) {
 			silent := map[string]time.Time{}

@@ -153,6 +153,8 @@ func (l *link) deliver(tag uint64, reply call.Reply, from *connection) (more boo
 	a := l.pending[tag]
 	if more = a != nil && a.watching && reply.Err == nil; !more {
 		delete(l.pending, tag)
+	} else if a.based = from != nil && len(reply.Result) <= record.MaxDeltaBytes; a.based {
+		a.base, a.baseSession = append(a.base[:0], reply.Result...), reply.Session // a copy, since the program may change its own
 	}
 	if a != nil && len(a.request.Argument) > pieceBytes && l.uploading() <= pieceBytes {
 		l.pool.allowance.reset()
@@ -162,6 +164,23 @@ func (l *link) deliver(tag uint64, reply call.Reply, from *connection) (more boo
 		a.answer(reply, from)
 	}
 	return more
+}
+
+// patch makes a Delta whole. One that is malformed ends its watch's use of all later ones.
+func (l *link) patch(r *record.Record) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	a := l.pending[r.Tag]
+	if a == nil {
+		return nil
+	}
+	session, badSession := record.Patch([]byte(a.baseSession), []byte(r.Reply.Session))
+	result, badResult := record.Patch(a.base, r.Reply.Result)
+	if a.based = a.based && badSession == nil && badResult == nil; !a.based {
+		return record.ErrMalformed
+	}
+	r.Reply.Session, r.Reply.Result = string(session), result
+	return nil
 }
 
 func (l *link) approach(groups []call.Request, arriving bool) {

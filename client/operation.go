@@ -74,6 +74,11 @@ type attempt struct {
 	results   uint64
 	cancelled bool
 	abort     context.CancelFunc
+
+	// A watch's last result, if a Delta may follow it.
+	based       bool
+	base        []byte
+	baseSession string
 }
 
 func (c *Client) start(op *operation) {
@@ -100,7 +105,9 @@ func (c *Client) start(op *operation) {
 		op.serial, op.losses = c.started, op.group.losses
 		op.join()
 	} else {
-		op.group.watches, op.losses = append(op.group.watches, op), op.group.told
+		if op.group.watches = append(op.group.watches, op); !op.resumed {
+			op.losses = op.group.told
+		}
 	}
 	op.try()
 }

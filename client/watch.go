@@ -15,36 +15,53 @@ const firstResultWithin = call.DefaultTimeout + grace
 // Watch gives the result of a read method, and again whenever it changes, across changes of cell and outages.
 // A slow reader skips to the newest. The sequence ends with the context, or with an error that trying again can't cure.
 func (c *Client) Watch(ctx context.Context, req Request) iter.Seq2[Reply, error] {
-	return func(yield func(Reply, error) bool) {
-		newest, ended := make(chan Reply, 1), make(chan error, 1)
-		var last *Reply
-		req.ID, req.Once = "", false
-		op := &operation{request: req, done: func(_ Reply, err error) { ended <- err }}
-		op.push = func(reply Reply) {
-			changed := last == nil || reply.SessionLost || !bytes.Equal(reply.Result, last.Result)
-			if last = &reply; changed {
-				select {
-				case skipped := <-newest:
-					reply.SessionLost = reply.SessionLost || skipped.SessionLost
-				default:
-				}
-				newest <- reply
-			}
+	return func(yield func(Reply, error) bool) { c.watch(ctx, req, new(progress), yield) }
+}
+
+// progress is what a watch passes on to one that takes its place.
+type progress struct {
+	resumed bool
+	losses  uint32
+}
+
+func (c *Client) watch(ctx context.Context, req Request, told *progress, yield func(Reply, error) bool) {
+	newest, ended := make(chan Reply, 1), make(chan error, 1)
+	var last *Reply
+	req.ID, req.Once = "", false
+	op := &operation{request: req, resumed: told.resumed, losses: told.losses, done: func(_ Reply, err error) { ended <- err }}
+	unreadIsMarked := func() bool {
+		select {
+		case skipped := <-newest:
+			return skipped.SessionLost
+		default:
+			return false
 		}
-		c.start(op)
-		defer op.abandon()
-		for {
-			select {
-			case reply := <-newest:
-				if !yield(reply, nil) {
-					return
-				}
-			case err := <-ended:
-				yield(Reply{}, err)
-				return
-			case <-ctx.Done():
+	}
+	op.push = func(reply Reply) {
+		changed := last == nil || reply.SessionLost || !bytes.Equal(reply.Result, last.Result)
+		if last = &reply; changed {
+			reply.SessionLost = unreadIsMarked() || reply.SessionLost
+			newest <- reply
+		}
+	}
+	c.start(op)
+	defer func() {
+		op.abandon()
+		if *told = (progress{op.resumed, op.losses}); unreadIsMarked() {
+			told.losses--
+		}
+	}()
+	for {
+		select {
+		case reply := <-newest:
+			if !yield(reply, nil) {
 				return
 			}
+		case err := <-ended:
+			yield(Reply{}, err)
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
 }

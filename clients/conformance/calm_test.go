@@ -36,6 +36,7 @@ func TestWithSoundNodes(t *testing.T) {
 		c.tell("a slow link carries large messages", slowLink)
 		c.tell("a slow upload passes a proxy that holds messages", heldUpload)
 		c.tell("an app comes back from suspension", suspension)
+		c.tell("a crowd's steps cost its watcher little", crowdCostsLittle)
 		c.tell("closing ends calls and watches", closing)
 	})
 }

@@ -23,6 +23,7 @@ func TestWithFailingNodes(t *testing.T) {
 		c.tell("players and servers get past a stamp that is ahead", staleIDs)
 		c.tell("a local write doesn't replace one that follows its failed repeat", successorsWriteStands)
 		c.tell("what closing reports tells the next client of a loss", closeWithUnsaved)
+		c.tell("a watch with a cursor gives each line once", chatAmidFaults)
 		c.tell("a lost session fails one call, and marks a watch", lostSession)
 		c.tell("an ID that was refused runs later through another client", refusedIDRunsLater)
 	})

@@ -22,6 +22,8 @@ type radio struct {
 	deaf atomic.Bool
 	// address is the phone's. A connection from an earlier one loses all that is sent, and tells neither end.
 	address atomic.Int64
+	// received counts the bytes that the nodes have sent.
+	received atomic.Int64
 
 	mu   sync.Mutex
 	open []net.Conn
@@ -82,6 +84,8 @@ func (r *radio) carry(from io.Reader, to net.Conn, way int, address int64) {
 		if way == up {
 			r.stuck.RLock()
 			r.stuck.RUnlock() //nolint:staticcheck // it only waits
+		} else {
+			r.received.Add(int64(n))
 		}
 		if address == r.address.Load() && (way == up || !r.deaf.Load()) {
 			if _, err := to.Write(piece[:n]); err != nil {

@@ -75,6 +75,8 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a watch finds the cut-off site of an added session", watchFindsTheSiteOfAnAddedSession)
 		tell("one loss fails one call, though others ran beside it", lossBesideOtherCalls)
 		tell("a flush sounds a socket that leaves it waiting", flushSoundsItsSocket)
+		tell("a watch's cursor moves on with its results", cursorMovesOn)
+		tell("a watch takes deltas, and drops a socket that sends a bad one", deltas)
 		tell("refused watches are tried again at one pace", refusedWatches)
 		tell("an entry that was frozen doesn't take a call's time back", entryThatWasFrozen)
 		tell("a new client sends no time until two nodes have told it", firstEntryWasFrozen)

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tagalong/internal/api/turnstile"
@@ -141,3 +142,6 @@ func Connections(clients net.Listener) int64 { return clients.(*listener).open.u
 
 // LimitConnections is for a Listener that has yet to accept any.
 func LimitConnections(clients net.Listener, limit int64) { clients.(*listener).open.limit = limit }
+
+// Bases gives the bytes that watches keep for their deltas.
+func (s *Server) Bases() *atomic.Int64 { return &s.bases.used }

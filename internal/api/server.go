@@ -110,6 +110,7 @@ type Server struct {
 	watching budget  // for watches and held reads, which last
 	incoming budget  // for messages that have come in part
 	answers  budget  // for those not yet written
+	bases    counter // the bytes that watches keep for their deltas
 	idle     counter // for open sockets
 
 	playerRules atomic.Pointer[playerRules]
@@ -145,6 +146,7 @@ func New(cfg Config) *Server {
 	s.requests.what, s.requests.limit = "requests in flight", max(cfg.Self.SpareBytes()/8, 16<<20)
 	s.watching.what, s.watching.lasts, s.watching.limit = "watches", true, s.requests.limit
 	s.incoming.what, s.incoming.limit = "unfinished messages", max(cfg.Self.SpareBytes()/16, 8<<20)
+	s.bases.limit = cfg.Self.SpareBytes() / 64
 	s.answers.what, s.answers.limit = "unread answers", max(cfg.Self.SpareBytes()/16, 16<<20)
 	s.idle.limit = max(memory/4, 16<<20)
 	s.playerRules.Store(s.newPlayerRules(&playerRules{}, nil, nil))

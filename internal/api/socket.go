@@ -43,6 +43,7 @@ type socket struct {
 	listed     bool // in the outbox
 	writing    bool
 	inPieces   bool // the client takes long messages so
+	inDeltas   bool // and a watch's later results
 	closed     bool
 	lookout    bool // see lookouts.go
 	observed   []string

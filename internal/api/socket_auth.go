@@ -132,7 +132,7 @@ func (s *Server) reviewSockets() {
 // screen leaves of a record what the socket's latest token may see, and reports whether anything is left. It needs the socket's lock.
 func (k *socket) screen(r *record.Record) bool {
 	switch {
-	case r.Type == record.Result || r.Type == record.Error && r.Tag != 0:
+	case r.Type == record.Result || r.Type == record.Delta || r.Type == record.Error && r.Tag != 0:
 		if k.server.screen(&k.grant, &r.Reply) {
 			r.Type = record.Error
 			k.dropWatch(r.Tag)

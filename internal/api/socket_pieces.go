@@ -21,11 +21,11 @@ type progress struct {
 }
 
 // agree holds for the rest of the connection, whatever a later Auth says.
-func (k *socket) agree(wantsProgress, takesPieces bool) {
-	k.progress.wanted = k.progress.wanted || wantsProgress
+func (k *socket) agree(auth *record.Record) {
+	k.progress.wanted = k.progress.wanted || auth.WantsProgress
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.inPieces = k.inPieces || takesPieces
+	k.inPieces, k.inDeltas = k.inPieces || auth.TakesPieces, k.inDeltas || auth.TakesDeltas
 }
 
 // tellProgress says that bytes have come, though no whole message yet.

@@ -21,7 +21,7 @@ func (k *socket) handle(message []byte, arrived time.Time, patience time.Duratio
 		var next func(service.Node)
 		switch {
 		case r.Type == record.Auth:
-			k.agree(r.WantsProgress, r.TakesPieces)
+			k.agree(&r)
 			if refusal = k.authenticate(r.Token, patience); k.who != nil {
 				who, refusal = k.caller(0)
 			}

@@ -27,6 +27,7 @@ type watch struct {
 	tag    uint64
 	share  atomic.Int64
 
+	base       base
 	needs      int // the bytes of a result that found no room
 	starvedAt  time.Time
 	crowdedOut bool // the node had no room to hold its last read
@@ -67,6 +68,7 @@ func (w *watch) giveShare() { w.account.giveShare(int(w.share.Swap(0))) }
 func (w *watch) release(reply *call.Reply) {
 	w.socket.server.watchCount.Add(-1)
 	w.giveShare()
+	w.rebase(base{})
 	w.socket.server.finish(&w.ticket, reply)
 }
 
@@ -138,19 +140,30 @@ func (w *watch) offer(reply call.Reply) (noRoom *call.Error) {
 	if k.watches[w.tag] != w {
 		return nil
 	}
-	return k.offer(new(record.Answer(w.tag, reply)), 0) // it can wait, however small
+	r, next := record.Answer(w.tag, reply), base{}
+	if k.inDeltas {
+		next = k.server.watches.baseOf(&reply)
+	}
+	if next.result != nil && w.base.result != nil {
+		k.server.watches.shorten(&r, w.base)
+	}
+	if noRoom = k.offer(&r, 0); noRoom == nil && k.inDeltas { // it can wait, however small
+		w.rebase(next)
+	}
+	return noRoom
 }
 
 // restingWatches are those between two reads. They all read again together, so that the node can share their reads. Turns own it.
 type restingWatches struct {
 	starved, fed []*watch // the starved go first, or the same watchers would take the room each time
-	result       []byte   // the last to be digested, which watchers that shared a read all have
-	digest       call.Digest
+	differ
+	digested []byte // the last to be digested, which watchers that shared a read all have
+	digest   call.Digest
 }
 
 func (r *restingWatches) digestOf(result []byte) call.Digest {
-	if len(result) == 0 || len(result) != len(r.result) || &result[0] != &r.result[0] {
-		r.result, r.digest = result, call.DigestOf(result)
+	if !sameSlice(result, r.digested) {
+		r.digested, r.digest = result, call.DigestOf(result)
 	}
 	return r.digest
 }

@@ -70,7 +70,7 @@ func (a *adapter) obey(t tag, verb string, o []string) {
 		})
 	case "watch":
 		ctx, a.watches[string(t)] = context.WithCancel(ctx)
-		go a.watch(ctx, t, request(o))
+		go a.watch(ctx, t, o)
 	case "stop":
 		a.watches[o[0]]()
 		t.print("ok")
@@ -93,8 +93,12 @@ func (a *adapter) obey(t tag, verb string, o []string) {
 	}
 }
 
-func (a *adapter) watch(ctx context.Context, t tag, req client.Request) {
-	for reply, err := range a.Watch(ctx, req) {
+func (a *adapter) watch(ctx context.Context, t tag, o []string) {
+	replies := a.Watch(ctx, request(o))
+	if len(o) > 4 {
+		replies = a.WatchSince(ctx, request(o), o[4])
+	}
+	for reply, err := range replies {
 		if err != nil && ctx.Err() == nil {
 			t.end(err, "")
 			return

@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.IO;
 using System.Linq;
 using System.Threading.Tasks;
 
@@ -23,6 +24,8 @@ namespace Tagalong
         private readonly Pipe pipe;
         private readonly SortedDictionary<ulong, (Action<Answer> Hear, int Bytes)> pending = new();
         private readonly Dictionary<ulong, (TaskCompletionSource<bool> Answered, double Date)> pings = new();
+        /// <summary>The last result of each watch that a Delta may follow.</summary>
+        private readonly Dictionary<ulong, Answer> bases = new();
         private readonly HashSet<string> observed = new();
         private bool declaredLookout;
         private ulong lastTag;
@@ -117,9 +120,16 @@ namespace Tagalong
         public Action Watch(Request request, Action<Answer> hear)
         {
             var tag = ++lastTag;
-            Ask(Records.Watch, tag, request, hear);
+            Ask(Records.Watch, tag, request, answer =>
+            {
+                // A copy, since the program may change its own.
+                if (answer.Error == null && answer.Bytes.Length <= Records.MaxDeltaBytes) bases[tag] = answer with { Bytes = answer.Bytes.ToArray() };
+                else bases.Remove(tag);
+                hear(answer);
+            });
             return () =>
             {
+                bases.Remove(tag);
                 if (pending.Remove(tag)) Send(Records.Cancel(tag));
             };
         }
@@ -280,6 +290,9 @@ namespace Tagalong
                     break;
                 case Records.Result:
                     Answered(r.Number(), Records.ReadResult(r));
+                    break;
+                case Records.Delta when r.Number() is var tag && pending.ContainsKey(tag):
+                    Answered(tag, Records.ReadResult(r, bases.TryGetValue(tag, out var basis) ? basis : throw new InvalidDataException("a delta has no base")));
                     break;
                 case Records.Error:
                     Answered(r.Number(), Records.ReadError(r));

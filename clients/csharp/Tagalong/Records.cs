@@ -1,6 +1,8 @@
 using System;
 using System.Collections.Generic;
+using System.IO;
 using System.Linq;
+using System.Text;
 
 namespace Tagalong
 {
@@ -56,10 +58,12 @@ namespace Tagalong
     internal static class Records
     {
         public const string Subprotocol = "tagalong.v1";
-        public const byte Call = 2, Watch = 3, Welcome = 129, Result = 130, Error = 131, Health = 132, Pong = 133, Divert = 134, Progress = 135;
+        public const byte Call = 2, Watch = 3, Welcome = 129, Result = 130, Error = 131, Health = 132, Pong = 133, Divert = 134, Progress = 135, Delta = 136;
+        /// <summary>Bounds a result that a Delta starts from or gives.</summary>
+        public const int MaxDeltaBytes = 64 << 10;
 
         /// <summary>Asks to be told of a long message's progress, and takes the entry's in pieces.</summary>
-        public static byte[] Auth(string token) => new RecordWriter().Text(token).Flag(true).Flag(true).As(1);
+        public static byte[] Auth(string token) => new RecordWriter().Text(token).Flag(true).Flag(true).Flag(true).As(1);
 
         public static byte[] Cancel(ulong tag) => new RecordWriter().Number(tag).As(4);
 
@@ -89,7 +93,8 @@ namespace Tagalong
             return w.Flag(r.Raise).As(type);
         }
 
-        public static Answer ReadResult(RecordReader r) => new()
+        /// <summary>With a basis, it reads a Delta.</summary>
+        public static Answer ReadResult(RecordReader r, Answer? basis = null) => new()
         {
             FromEntry = true,
             Level = ReadLevel(r),
@@ -100,9 +105,23 @@ namespace Tagalong
             Version = r.Number(),
             FunctionVersion = r.Number(),
             Node = r.Text(),
-            Session = r.Text(),
-            Bytes = r.Bytes().ToArray(),
+            Session = basis == null ? r.Text() : Encoding.UTF8.GetString(Patch(Encoding.UTF8.GetBytes(basis.Session), new(r.Bytes()))),
+            Bytes = basis == null ? r.Bytes().ToArray() : Patch(basis.Bytes, new(r.Bytes())),
         };
+
+        private static byte[] Patch(byte[] old, RecordReader edits)
+        {
+            var next = new MemoryStream(old.Length);
+            while (!edits.Done)
+            {
+                next.Write(edits.Bytes());
+                var from = new RecordReader(old);
+                from.Take(edits.Number());
+                next.Write(from.Take(edits.Number()));
+                if (next.Length > MaxDeltaBytes) throw new InvalidDataException("a delta gives too much");
+            }
+            return next.ToArray();
+        }
 
         public static Answer ReadError(RecordReader r)
         {

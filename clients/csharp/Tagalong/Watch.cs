@@ -13,6 +13,7 @@ namespace Tagalong
 
         private readonly string method;
         private readonly byte[] argument;
+        private readonly bool resumed;
         private Subscription? current;
         private int attempts;
         private byte[]? last;
@@ -28,9 +29,11 @@ namespace Tagalong
         private Link? fullAt;
         private TaskCompletionSource<bool>? news;
 
-        public Watch(Context context, Past past, string method, byte[] argument, CancellationToken token) : base(context, past)
+        /// <summary>It may take the place of one that has had a result.</summary>
+        public Watch(Context context, Past past, string method, byte[] argument, CancellationToken token, Watch? before = null) : base(context, past)
         {
-            (this.method, this.argument, losses) = (method, argument, past.LossesTold);
+            (this.method, this.argument, resumed) = (method, argument, before != null);
+            losses = before == null ? past.LossesTold : before.losses - (before.unread?.SessionLost == true ? 1 : 0);
             past.Watches.Add(this);
             Start(token);
         }
@@ -100,7 +103,7 @@ namespace Tagalong
         {
             Unsubscribe();
             var at = current = new Subscription(link, connection) { DueAt = Now + FirstResultWithinMs };
-            var request = new Request(Past.Name, method, argument, Past.Seen) { Resumed = last != null, SentMs = SentAt(link) };
+            var request = new Request(Past.Name, method, argument, Past.Seen) { Resumed = resumed || last != null, SentMs = SentAt(link) };
             var (sent, lossesThen) = (Past.Depart(link, connection, Past.Seen), Past.Losses);
             attempts++;
             at.Stop = connection.Watch(request, got =>

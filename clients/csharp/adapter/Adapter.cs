@@ -67,7 +67,8 @@ internal static class Adapter
                 return new[] { reply.Text, reply.Entry, reply.Saved.ToString().ToLowerInvariant(), reply.Id };
             case "watch":
                 var stop = Watches[tag] = new CancellationTokenSource();
-                await foreach (var result in Group().WatchAsync(o[2], Encoding.UTF8.GetBytes(o[3]), stop.Token))
+                var argument = Encoding.UTF8.GetBytes(o[3]);
+                await foreach (var result in o.Length > 4 ? Group().WatchSinceAsync(o[2], o[4], argument, stop.Token) : Group().WatchAsync(o[2], argument, stop.Token))
                 {
                     Print(tag, "result", result.Text, result.Entry, result.SessionLost ? "true" : "false");
                 }

@@ -3,6 +3,7 @@ import { Budget } from "./budget.js";
 import { Call, type CallOptions, flushMethod } from "./call.js";
 import { Clock } from "./clock.js";
 import type { Connection } from "./connection.js";
+import { followCursor } from "./cursor.js";
 import { TagalongError } from "./error.js";
 import { Finder, type Position } from "./finder.js";
 import { flushAll, takeLosses } from "./flush.js";
@@ -242,8 +243,10 @@ export class Client {
   }
 
   async *#watch<T>(name: GroupName, method: string, argument: Uint8Array, options: WatchOptions) {
-    if (!this.#context.closing)
-      yield* new Watch<T>(this.#context, this.#past(name), method, argument, options).replies();
+    const open = (from: Uint8Array, before?: Watch<T>) =>
+      this.#context.closing ? undefined : new Watch<T>(this.#context, this.#past(name), method, from, options, before);
+    if (options.cursor !== undefined) yield* followCursor(options.cursor, argument, open);
+    else yield* open(argument)?.replies() ?? [];
   }
 
   #past(name: GroupName): Past {

@@ -3,7 +3,18 @@ import { type Allowance, longestPieceMs } from "./allowance.js";
 import type { Clock } from "./clock.js";
 import { TagalongError } from "./error.js";
 import { Inbox } from "./inbox.js";
-import { type Answer, type Incoming, outgoing, type Request, subprotocol } from "./records.js";
+import {
+  type Answer,
+  fromUtf8,
+  type Incoming,
+  maxDeltaBytes,
+  outgoing,
+  patch,
+  type Request,
+  type Result,
+  subprotocol,
+  utf8,
+} from "./records.js";
 import type { Tokens } from "./tokens.js";
 
 /** Hears that a connection has opened or ended, or has brought a notice about some node. */
@@ -28,6 +39,8 @@ interface Pending {
   hear(answer: Answer): void;
   /** Of its argument, until that is known to have arrived. */
   bytes: number;
+  /** A watch's last result, if a delta may follow it. */
+  base?: Pick<Result, "bytes" | "session"> | undefined;
 }
 
 /** What all of a client's connections share. */
@@ -121,7 +134,14 @@ export class Connection {
 
   /** Passes on every result, and at most one error. Gives a way to stop. */
   watch(request: Request, hear: (answer: Answer) => void): () => void {
-    const tag = this.#ask(outgoing.watch, request, hear);
+    const tag = this.#ask(outgoing.watch, request, (answer) => {
+      const pending = this.#pending.get(tag);
+      if (pending && !(answer instanceof TagalongError)) {
+        const { bytes, session } = answer;
+        pending.base = bytes.length <= maxDeltaBytes ? { bytes: bytes.slice(), session } : undefined; // the program may change its own
+      }
+      hear(answer);
+    });
     return () => {
       if (this.#pending.delete(tag)) this.send(outgoing.cancel(tag));
     };
@@ -306,6 +326,9 @@ export class Connection {
         this.diverted = record;
         this.changed("notice");
         break;
+      case "delta":
+        this.#hearDelta(record);
+        break;
       case "answer": {
         const { tag, answer } = record;
         const pending = this.#pending.get(tag);
@@ -318,5 +341,19 @@ export class Connection {
         pending?.hear(answer);
       }
     }
+  }
+
+  #hearDelta({ tag, answer, sessionEdits }: Incoming & { type: "delta" }): void {
+    const pending = this.#pending.get(tag);
+    if (!pending) return;
+    try {
+      if (!pending.base) throw new RangeError("a delta has no base");
+      const session = fromUtf8.decode(patch(utf8.encode(pending.base.session), sessionEdits));
+      answer = { ...answer, session, bytes: patch(pending.base.bytes, answer.bytes) };
+    } catch (error) {
+      this.#lose(String(error));
+      return;
+    }
+    pending.hear(answer);
   }
 }

@@ -75,6 +75,7 @@ export type Incoming =
   | { type: "progress" }
   | { type: "welcome"; node: string; time: number; expires: number }
   | { type: "answer"; tag: number; answer: Answer }
+  | { type: "delta"; tag: number; answer: Result; sessionEdits: Uint8Array }
   | { type: "health"; node: string; up: boolean }
   | { type: "divert"; own: number; guests: number }
   | { type: "pong"; tag: number; time: number; restMs: number };
@@ -142,8 +143,8 @@ const request = (type: number) => (tag: number, r: Request) =>
   );
 
 export const outgoing = {
-  // It asks to be told of a long message's progress, and takes the entry's in pieces.
-  auth: (token: string) => record(1, token, 1, 1),
+  // It asks to be told of a long message's progress, and takes the entry's in pieces, and deltas.
+  auth: (token: string) => record(1, token, 1, 1, 1),
   call: request(2),
   watch: request(3),
   cancel: (tag: number) => record(4, tag),
@@ -199,7 +200,7 @@ const levels: readonly Consistency[] = ["strict", "bounded", "causal"];
 const savings = [undefined, "yes", "local"] as const;
 const detours: readonly Detour[] = ["cold_route", "rerouted", "retried", "failover", "caught_up", "stopped"];
 
-function readResult(r: Reader): Result {
+function readResult(r: Reader, readSession = () => r.text()): Result {
   const consistency = levels[r.number() - 1] ?? "strict";
   const saved = savings[r.number()];
   const flags = r.number();
@@ -212,9 +213,34 @@ function readResult(r: Reader): Result {
     version: r.bigint(),
     functionVersion: r.number(),
     node: r.text(),
-    session: r.text(),
+    session: readSession(),
     bytes: r.bytes(),
   };
+}
+
+function readDelta(r: Reader): Incoming {
+  const tag = r.number();
+  let sessionEdits: Uint8Array = new Uint8Array();
+  const answer = readResult(r, () => {
+    sessionEdits = r.bytes();
+    return "";
+  });
+  return { type: "delta", tag, answer, sessionEdits };
+}
+
+/** Bounds a result that a delta starts from or gives. */
+export const maxDeltaBytes = 64 << 10;
+
+/** Applies a delta's edits. Throws a RangeError if they are malformed. */
+export function patch(old: Uint8Array, edits: Uint8Array): Uint8Array {
+  const chunks: Uint8Array[] = [];
+  for (const r = new Reader(edits); !r.done; ) {
+    const [added, from, length] = [r.bytes(), r.number(), r.number()];
+    if (from + length > old.length) throw new RangeError("a delta passes the end of its base");
+    chunks.push(added, old.subarray(from, from + length));
+  }
+  if (sizeOf(chunks) > maxDeltaBytes) throw new RangeError("a delta gives too much");
+  return join(chunks);
 }
 
 function readError(r: Reader): TagalongError {
@@ -254,6 +280,7 @@ export function parse(message: Uint8Array): Incoming[] {
     if (type === 131) records.push({ type: "answer", tag: r.number(), answer: readError(r) });
     if (type === 132) records.push({ type: "health", node: r.text(), up: r.number() !== 0 });
     if (type === 134) records.push({ type: "divert", own: r.number(), guests: r.number() });
+    if (type === 136) records.push(readDelta(r));
     if (type === 135) records.push({ type: "progress" });
     if (type === 133)
       records.push({ type: "pong", tag: r.number(), time: r.number(), restMs: r.done ? 0 : r.number() });

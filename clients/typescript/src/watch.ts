@@ -10,6 +10,11 @@ import { Condition } from "./routes.js";
 export interface WatchOptions {
   /** Ends the watch, without an error. */
   readonly signal?: AbortSignal;
+  /**
+   * Gives each new item of a list once and in order. This field of each result goes into the next argument.
+   * After the first, a result is given only if its cursor has moved. A slow reader misses none.
+   */
+  readonly cursor?: string;
 }
 
 interface Subscription {
@@ -33,7 +38,8 @@ export class Watch<T> extends Operation {
   #unread: Reply<T> | undefined;
   #error: TagalongError | undefined;
   /** Of its group's losses, those that it has told or that were told before it began. */
-  #losses = 0;
+  #losses: number;
+  readonly #resumed: boolean;
   /** The session has outrun its last result. */
   #chasing = false;
   /** It has been in the queue since its last result. */
@@ -48,14 +54,17 @@ export class Watch<T> extends Operation {
     private readonly method: string,
     private readonly argument: Uint8Array,
     options: WatchOptions,
+    /** Has had a result, and this watch takes its place. */
+    before?: Watch<T>,
   ) {
     super(context, past, options.signal);
+    this.#resumed = !!before;
+    this.#losses = before ? before.#losses - Number(before.#unread?.sessionLost ?? false) : past.lossesTold;
   }
 
   /** A slow reader skips to the newest. */
   async *replies(): AsyncGenerator<Reply<T>, void> {
     this.past.watches.add(this);
-    this.#losses = this.past.lossesTold;
     this.start();
     try {
       while (!this.#error) {
@@ -129,7 +138,7 @@ export class Watch<T> extends Operation {
       session: past.session,
       timeoutMs: 0,
       sentMs: this.sentAt(link),
-      resumed: !!this.#last,
+      resumed: this.#resumed || !!this.#last,
     };
     const [sent, losses] = [past.depart(link, connection), past.losses];
     this.#attempts++;

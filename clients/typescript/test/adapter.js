@@ -44,7 +44,10 @@ async function obey(tag, verb, operands) {
     case "watch": {
       const stop = new AbortController();
       watches.set(tag, stop);
-      for await (const reply of group().watch(third, Buffer.from(argument), stop)) {
+      for await (const reply of group().watch(third, Buffer.from(argument), {
+        signal: stop.signal,
+        cursor: operands[4],
+      })) {
         print(tag, "result", Buffer.from(reply.bytes), reply.entry, reply.sessionLost);
       }
       break;

@@ -1,6 +1,6 @@
 // All that the game asks of Tagalong. The other files only draw it and steer.
 
-import { Client, type Group, type Position, type Reply, TagalongError } from "@tagalong/client";
+import { Client, type Group, type Position, type Reply, TagalongError, type WatchOptions } from "@tagalong/client";
 import type { Login, Mast } from "../login.js";
 import { aroundMe, type Score, type Standing, seasonAt } from "./board.js";
 import { blockMetres, cornerOf, distance, Ground, type Point, squareOf, squaresInSight } from "./ground.js";
@@ -29,6 +29,11 @@ export interface Trade {
   want_n: number;
 }
 
+export interface Line {
+  from: string;
+  text: string;
+}
+
 interface Square {
   lanterns: Lantern[];
   neighbours: Neighbour[];
@@ -53,6 +58,7 @@ export class Game {
   readonly ground: Ground;
   readonly scores = new Map(teams.map((team) => [team, 0]));
   readonly trades = new Map<string, Trade>();
+  chat: Line[] = [];
   satchel: Record<string, number> = {};
   /** This season's best, and the players next to this one. */
   city: { best?: Score | undefined; around: Standing[] } = { around: [] };
@@ -115,6 +121,10 @@ export class Game {
     this.#watch<{ trade: string }[]>(this.client.group("mailbox", this.player), "list", (offers) => {
       for (const { trade } of offers) this.#followTrade(trade).catch(this.#complain);
     });
+    const hear = ({ lines }: { lines: Line[] }) => {
+      this.chat = [...this.chat, ...lines].slice(-50);
+    };
+    this.#watch(this.client.group("chat", this.team), "since", hear, { cursor: "n" });
     const season = seasonAt(new Date());
     this.#watch<Score[]>(this.client.group("podium", season), "top", ([best]) => {
       this.city.best = best;
@@ -166,6 +176,10 @@ export class Game {
     const trade = crypto.randomUUID();
     this.#offered.add(trade);
     this.client.group("mailbox", this.player).call("offer", { trade, to, give, want }).catch(this.#complain);
+  }
+
+  say(text: string): void {
+    this.client.group("chat", this.team).call("say", { text }).catch(this.#complain);
   }
 
   answer(trade: string, method: "accept" | "cancel"): void {
@@ -241,9 +255,9 @@ export class Game {
   }
 
   /** Gives a way to stop, after which the group no longer follows this player. */
-  #watch<T>(group: Group, method: string, show: (value: T) => void): () => void {
+  #watch<T>(group: Group, method: string, show: (value: T) => void, options?: WatchOptions): () => void {
     const stopper = new AbortController();
-    const replies: AsyncIterable<Reply<T>> = group.watch(method, {}, { signal: stopper.signal });
+    const replies: AsyncIterable<Reply<T>> = group.watch(method, {}, { ...options, signal: stopper.signal });
     (async () => {
       for await (const { value } of replies) show(value);
       group.forget();

@@ -62,6 +62,12 @@ function takeOrders(game: Game, steering: Steering, metro: Metro): void {
     select.append(...Object.keys(colours).map((colour) => new Option(colour)));
   }
   onSubmit("offer", (field) => game.offer(field("to"), field("give"), field("want")));
+  onSubmit("say", (field) => {
+    game.say(field("text"));
+    byId<HTMLFormElement>("say").reset();
+    byId("say").querySelector("input")?.blur();
+  });
+  byId("say").onkeydown = (event) => event.stopPropagation(); // typing doesn't steer
   ignoreRepeats(byId("left"));
   addEventListener("pagehide", () => game.leave());
 }

@@ -51,6 +51,10 @@ export function drawPanels(game: Game): void {
       : element("li", `${trade.from} offers ${terms}`, button("Accept", "accept"), button("Decline", "cancel"));
   });
 
+  const lastLine = byId("chat").lastChild;
+  list("chat", game.chat, ({ from, text }) => element("li", `${from}: ${text}`));
+  if (byId("chat").lastChild !== lastLine) byId("chat").scrollTop = byId("chat").scrollHeight;
+
   const network = trip && `You are on ${trip.entry}.\nYour satchel is on ${trip.node}, ${Math.round(trip.ms)} ms away.`;
   list(
     "network",

@@ -11,7 +11,7 @@ const site = useSite(root);
 
 beforeAll(async () => {
   process.env.TAGALONG_DIR = cluster.dir;
-  for (const name of ["field", "inventory", "mailbox", "score"])
+  for (const name of ["chat", "field", "inventory", "mailbox", "score"])
     await cluster.run("deploy", `${root}functions/${name}`);
   await cluster.run("deploy", `${root}functions/board`, "--all");
 });
@@ -89,6 +89,18 @@ test("each press makes one offer, and each offer is there after a reload", async
   expect(await cluster.admin("POST", "call/mailbox/eve/list", {})).toHaveLength(3);
   await fay.reload();
   await offers(await play(fay, "fay", "moths")).toBe(3);
+});
+
+test("a team chats, and its lines stay text", async () => {
+  const [kim, lou] = await Promise.all([join("kim", "fireflies"), join("lou", "fireflies")]);
+  for (const text of ["<b>rally</b>", "at the bridge"]) {
+    await kim.getByLabel("Say").click();
+    await kim.keyboard.type(text);
+    await kim.keyboard.press("Enter");
+  }
+  const lines = ["kim: <b>rally</b>", "kim: at the bridge"];
+  await expect.poll(() => lou.locator("#chat li").allInnerTexts()).toEqual(lines);
+  expect(await kim.locator("#ride").getAttribute("aria-pressed")).toBe("false");
 });
 
 test("many offers can be scrolled to, and the keys steer after a click on a neighbour", async () => {

@@ -23,7 +23,7 @@ type Type uint8
 
 // From the client.
 const (
-	Auth     Type = iota + 1 // Token, WantsProgress, TakesPieces
+	Auth     Type = iota + 1 // Token, WantsProgress, TakesPieces, TakesDeltas
 	Call                     // Tag, Request
 	Watch                    // Tag, Request
 	Cancel                   // Tag
@@ -42,6 +42,7 @@ const (
 	Pong                       // Tag, Time, RestMs
 	Divert                     // Diverted
 	Progress                   // no fields
+	Delta                      // as Result, but the Session and the Result are edits of the watch's last
 )
 
 // Record is one statement in either direction.
@@ -53,6 +54,7 @@ type Record struct {
 	IsLookout    bool
 	// WantsProgress asks for Progress records while a message arrives. TakesPieces lets the entry's messages end within a record.
 	WantsProgress, TakesPieces bool
+	TakesDeltas                bool
 	Time, Expires              int64 // Unix milliseconds
 	RestMs                     int64 // the silence that a client with only watches open should bear before it pings
 	Diverted                   call.Diversion
@@ -73,9 +75,12 @@ func (r *Record) fields(c *codec) {
 	request, reply := &r.Request, &r.Reply
 	switch r.Type {
 	case Auth:
-		if c.text(&r.Token); c.continues(r.WantsProgress || r.TakesPieces) {
+		if c.text(&r.Token); c.continues(r.WantsProgress || r.TakesPieces || r.TakesDeltas) {
 			c.flag(&r.WantsProgress)
 			c.flag(&r.TakesPieces)
+		}
+		if c.continues(r.TakesDeltas) {
+			c.flag(&r.TakesDeltas)
 		}
 	case Call, Watch:
 		number(c, &r.Tag)
@@ -115,7 +120,7 @@ func (r *Record) fields(c *codec) {
 		c.text(&r.Node)
 		number(c, &r.Time)
 		number(c, &r.Expires)
-	case Result:
+	case Result, Delta:
 		number(c, &r.Tag)
 		number(c, &reply.Level)
 		number(c, &reply.Saved)
