@@ -8,7 +8,7 @@ import (
 )
 
 // leastDeltaBytes is the size of a result below which a Delta would save little.
-const leastDeltaBytes = 128
+const leastDeltaBytes = 256
 
 // A base is what a watch has last sent, if its next result may go as a Delta.
 type base struct {

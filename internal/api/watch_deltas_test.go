@@ -12,7 +12,7 @@ import (
 
 func TestAWatchGetsDeltasIfItAsksAndThereIsRoom(t *testing.T) {
 	n, list := apitest.Start(t, "a").Nodes[0], strings.Repeat("walker,", 50)
-	results := []string{list, list + "ann", "bob" + list, "few", list, strings.Repeat(list, 200), list, list + "cy", strings.Repeat("x", 200), strings.Repeat("x", 201)}
+	results := []string{list, list + "ann", "bob" + list, "few", list, strings.Repeat(list, 200), list, list + "cy", strings.Repeat("x", 300), strings.Repeat("x", 301)}
 	n.Script(func(req call.Request, done func(call.Reply)) {
 		version := min(req.After+1, uint64(len(results)))
 		done(call.Reply{Result: []byte(results[version-1]), Version: version, Session: fmt.Sprint("the session of ", version)})

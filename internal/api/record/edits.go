@@ -12,7 +12,8 @@ import (
 const MaxDeltaBytes = 64 << 10
 
 const (
-	leastPiece = 8 // that is worth an edit
+	leastPiece    = 8   // that is worth an edit
+	leastSearched = 128 // so a session, which each watcher has of its own, needs no table
 	// Past mostEditBytes the rest goes as it is, since an entry's turn waits for the search.
 	mostEditBytes = 4 << 10
 )
@@ -28,7 +29,7 @@ func Diff(old, next []byte) []byte {
 	for at, shift, missed := 0, 0, 0; at+leastPiece <= len(next) && len(c.data) < mostEditBytes; {
 		from := at + shift // where it is if only bytes have been replaced since the last piece
 		length := sharedBytes(old, from, next[at:])
-		if length < leastPiece && at-told >= leastPiece {
+		if length < leastPiece && at-told >= leastPiece && len(old) >= leastSearched {
 			if places == nil {
 				places = piecesOf(old)
 			}

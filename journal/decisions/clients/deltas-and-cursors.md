@@ -37,7 +37,7 @@ The search runs in the entry's turn, once for all the watchers that have the sam
 | 60 | 17 | 44 |
 | 1,000 | 42 | 606 |
 
-That last was too long, so the search now stops after 4 KiB of edits. Results under 128 bytes, such as a boss's health, get no delta and keep no base. What deltas do to an entry's CPU under a crowd was not measured.
+That last was too long, so the search now stops after 4 KiB of edits. It then takes 108 to 124 µs, on a busy machine. Results under 256 bytes, such as a boss's health and its top five, get no delta and keep no base. What deltas do to an entry's CPU under a crowd was not measured.
 
 ## Cursors
 
