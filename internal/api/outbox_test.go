@@ -11,7 +11,6 @@ import (
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/api/record"
 	"tagalong/internal/call"
-	"tagalong/internal/crew"
 )
 
 func TestEachCallGetsItsOwnAnswerWhoeverReadsAndWritesIt(t *testing.T) {
@@ -21,7 +20,7 @@ func TestEachCallGetsItsOwnAnswerWhoeverReadsAndWritesIt(t *testing.T) {
 	calls := 0
 	n.Script(func(req call.Request, done func(call.Reply)) {
 		calls++
-		n.Crew.SetLoad(crew.Load(calls / 50 % 3))
+		n.Crew.SetBusy(calls/50%3 > 0)
 		done(call.Reply{Result: req.Argument})
 	})
 	var sockets []*socket

@@ -30,7 +30,7 @@ func (s *Server) watchClients() {
 
 func (r *readers) onReady() {
 	s := r.server
-	if s.cfg.Crew.Needed(crew.Busy) && r.crowded.Load() && r.polling.CompareAndSwap(false, true) {
+	if s.cfg.Crew.Needed() && r.crowded.Load() && r.polling.CompareAndSwap(false, true) {
 		s.cfg.Crew.Add(r.pollBeside)
 		return
 	}
@@ -77,7 +77,7 @@ const (
 // fewEnough reports whether the loop should serve so many connections itself. A busy one serves only the given few.
 func (s *Server) fewEnough(connections, few int) bool {
 	switch c := s.cfg.Crew; {
-	case c.Needed(crew.Busy):
+	case c.Needed():
 		return connections <= few
 	case c.HasCores():
 		return connections <= crew.Share

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tagalong/internal/api/turnstile"
-	"tagalong/internal/crew"
 	"tagalong/internal/eager"
 )
 
@@ -27,7 +26,7 @@ func connectionPlaces() int { return max(runtime.GOMAXPROCS(0)*3/4, 1) }
 // turnstile gives connectionWork, with a third of its places while calls keep the loop busy. They need several cores then, and can't wait.
 func (l *listener) turnstile() *turnstile.Turnstile {
 	places := connectionPlaces()
-	if s := l.greeter.Load(); s != nil && s.cfg.Crew.Has(crew.Busy) {
+	if s := l.greeter.Load(); s != nil && s.cfg.Crew.Busy() {
 		places = max(places/3, 1)
 	}
 	connectionWork().Resize(places)

@@ -25,7 +25,7 @@ const (
 // A Crew runs tasks, which must not block, in no fixed order. The zero Crew has no core to spare, and is never Needed.
 type Crew struct {
 	cores   atomic.Int32
-	load    atomic.Int32
+	busy    atomic.Bool
 	crowded atomic.Bool
 	worked  atomic.Int64 // by workers
 	queued  atomic.Bool  // spares a quiet loop the lock
@@ -46,19 +46,8 @@ func (c *Crew) SetCores(n int) { c.cores.Store(int32(n)) }
 // HasCores reports whether a task can run while the loop does.
 func (c *Crew) HasCores() bool { return c.cores.Load() > 0 }
 
-// Load is how much a loop has to do.
-type Load int32
-
-// At each of these, more kinds of work are worth a hand-over.
-const (
-	Calm    Load = iota // only many connections at once
-	Busy                // a few writes to sockets, which no call has to come back from
-	Pressed             // guests too
-	Beyond              // what one core could do, even without the cost of hand-overs
-)
-
-// SetLoad tells the crew of its loop's.
-func (c *Crew) SetLoad(load Load) { c.load.Store(int32(load)) }
+// SetBusy says whether the loop has more work than one core should do.
+func (c *Crew) SetBusy(busy bool) { c.busy.Store(busy) }
 
 // SetSpare says how many of the cores other work leaves idle, or to the crew. Without any, a hand-over only adds to the machine's queue.
 func (c *Crew) SetSpare(cores float64) {
@@ -66,13 +55,11 @@ func (c *Crew) SetSpare(cores float64) {
 	c.crowded.Store(cores < min(enough, shareOfFew*float64(c.cores.Load())))
 }
 
-// Has reports whether the loop has at least that load.
-func (c *Crew) Has(load Load) bool { return Load(c.load.Load()) >= load }
+// Busy is as SetBusy has said.
+func (c *Crew) Busy() bool { return c.busy.Load() }
 
-// Needed reports whether the loop has at least that load, and cores to share it with.
-func (c *Crew) Needed(from Load) bool {
-	return c.Has(from) && c.HasCores() && !c.crowded.Load()
-}
+// Needed reports whether the loop is busy, and has cores to share its work with.
+func (c *Crew) Needed() bool { return c.Busy() && c.HasCores() && !c.crowded.Load() }
 
 // Worked is how long workers have spent on tasks, in all.
 func (c *Crew) Worked() time.Duration { return time.Duration(c.worked.Load()) }

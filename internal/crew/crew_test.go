@@ -85,13 +85,13 @@ func TestACrewIsNeededOnlyByABusyLoopWithCoresToSpare(t *testing.T) {
 	for _, c := range []struct {
 		cores int
 		spare float64
-		load  Load
+		busy  bool
 		want  bool
-	}{{0, 0, Pressed, false}, {3, 3, Calm, false}, {1, 0.8, Busy, true}, {1, 0.3, Busy, false}, {3, 2, Pressed, true}, {3, 0.9, Pressed, false}} {
+	}{{0, 0, true, false}, {3, 3, false, false}, {1, 0.8, true, true}, {1, 0.3, true, false}, {3, 2, true, true}, {3, 0.9, true, false}} {
 		var crew Crew
 		crew.SetCores(c.cores)
 		crew.SetSpare(c.spare)
-		if crew.SetLoad(c.load); crew.Needed(Busy) != c.want {
+		if crew.SetBusy(c.busy); crew.Needed() != c.want {
 			t.Errorf("%+v: needed is %v", c, !c.want)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tagalong/internal/crew"
 	"tagalong/internal/function"
 )
 
@@ -52,7 +51,7 @@ func (r *Runner) setsAside(inv *function.Invocation, m *method, now time.Duratio
 		return false
 	}
 	rationed := r.medium.spent(now) && r.cfg.Crew.HasCores() && r.forecast.expect(m, inv.Group.Name) == medium // else it would go to a worker
-	if dominate := r.aside.dominate(now, m.usualTime); !rationed && (!dominate || !r.cfg.Crew.Needed(crew.Pressed)) {
+	if dominate := r.aside.dominate(now, m.usualTime); !rationed && (!dominate || !r.cfg.Crew.Needed()) {
 		return false
 	}
 	hot := inv.Write && r.noteWrite(inv, now) < hotFor

@@ -13,7 +13,7 @@ import (
 func newBusyRig(t *testing.T) *rig {
 	c := new(crew.Crew)
 	c.SetCores(3)
-	c.SetLoad(crew.Pressed)
+	c.SetBusy(true)
 	return newRig(t, Config{Crew: c})
 }
 
@@ -83,7 +83,7 @@ func TestACallStaysInTheTurnUnlessLeavingPays(t *testing.T) {
 		{"a write to a hot group", func(inv *function.Invocation) { r.noteWrite(inv, monotonic()+time.Hour) }, false},
 		{"a call while the crew is behind", func(*function.Invocation) { r.aside.behind.Store(2 * int64(mostAside)) }, false},
 		{"a call on a node that is pressed by other work", func(*function.Invocation) { r.aside.demand = 0 }, false},
-		{"a call on a node that is only busy", func(*function.Invocation) { r.cfg.Crew.SetLoad(crew.Busy) }, false},
+		{"a call on a node that isn't busy", func(*function.Invocation) { r.cfg.Crew.SetBusy(false) }, false},
 	} {
 		r.aside = aside{}
 		inv := r.dear(r.invocation(hash, "inventory.grant", `{"item":"lamp","n":1}`), 4*leastAside)
@@ -113,7 +113,7 @@ func TestGuestsDominateOnlyWhileTheyTakeOverHalfACore(t *testing.T) {
 func TestAMediumCallStepsAsideOnceTheTurnsShareIsSpent(t *testing.T) {
 	t.Parallel()
 	r := newBusyRig(t)
-	r.cfg.Crew.SetLoad(crew.Calm)
+	r.cfg.Crew.SetBusy(false)
 	inv := r.loop(r.load(looper()), "g", 2*lightFuel)
 	inv.Write = false
 	for _, debt := range []time.Duration{0, time.Hour} {

@@ -1,9 +1,6 @@
 package server
 
 import (
-	"time"
-
-	"tagalong/internal/crew"
 	"tagalong/internal/env"
 	"tagalong/internal/function"
 	"tagalong/internal/server/loop"
@@ -15,15 +12,12 @@ const (
 	mostLanes = 4
 	// mebibytesPerLane keeps a small node's shares of memory whole.
 	mebibytesPerLane = 512
-	// Threads are lent for lentFor at a time. It takes the load settleFor to forget what they have added to it.
-	lentFor, settleFor = time.Second, 300 * time.Millisecond
 )
 
 // threads is a node's env.Threads: a goroutine for each lane.
 type threads struct {
 	*life
 	lanes []*laneThread
-	loan  loan
 }
 
 type laneThread struct {
@@ -53,22 +47,7 @@ func (t *threads) Disk(lane int) env.Disk     { return t.lanes[lane].disk }
 func (t *threads) Runner(int) function.Runner { return t.runner }
 
 // Wanted is false while other work has the machine's cores, since hand-overs would only add to their queue.
-func (t *threads) Wanted() bool {
-	now, c := loop.Now(), &t.loop.Crew
-	return (t.loan.renew(now, c) && c.Needed(crew.Calm) || racing) && !t.store.NeedsLanes()
-}
-
-// A loan is the time until which lanes have threads.
-type loan time.Duration
-
-// renew reports whether it lasts. Hand-overs add up to half to the load of a node that is only just busy, so with them it must be beyond a core:
-// by any lower mark, threads would keep themselves wanted.
-func (until *loan) renew(now time.Duration, c *crew.Crew) bool {
-	if c.Needed(crew.Beyond) || c.Needed(crew.Busy) && loan(now-settleFor) > *until {
-		*until = loan(now + lentFor)
-	}
-	return loan(now) < *until
-}
+func (t *threads) Wanted() bool { return (t.loop.Crew.Needed() || racing) && !t.store.NeedsLanes() }
 
 func (t *threads) Start(i int, turn, ended func()) {
 	lane := t.lanes[i]

@@ -1,51 +1,53 @@
 package loop
 
-import (
-	"time"
+import "time"
 
-	"tagalong/internal/crew"
-)
-
+// A loop that falls behind takes fuller turns, in which each call costs less. So it keeps up until its core is full and its turns are long,
+// and until then other threads would only add their wake-ups (journal/decisions/call-cost/threads-on-slow-hosts.md).
 const (
-	// Each loadPeriod counts for a part of the load, so that a burst or a stall doesn't make a usual loop look busy.
-	loadPeriod, newestShare = 50 * time.Millisecond, 0.35
-	// The levels of crew.Load begin at these shares of a core. Below the first a loop keeps up by taking fuller turns,
-	// and hand-overs would add more waits than they save (journal/decisions/call-cost/threads-on-slow-hosts.md).
-	busyShare, pressedShare, beyondShare = 0.8, 0.9, 1.2
-	// A loop whose turns last for so much of the time may be late by its own doing.
+	// A loop is strained once its turns have taken fullShare of a core, and longTurn each, in strainedPeriods in a row.
+	loadPeriod, strainedPeriods = 10 * time.Millisecond, 2
+	fullShare, longTurn         = 0.8, 600 * time.Microsecond
+	// It then has help for helpedFor, and for as long as its work would overfill a core even without the cost of hand-overs.
+	helpedFor, overfullShare = 500 * time.Millisecond, 1.2
+	// From occupiedShare of the time in turns, a loop may be late by its own doing.
 	occupiedShare = 0.55
+	// The shares that last are means over about this long.
+	recentSpan = 200 * time.Millisecond
 )
 
-// load is the share of a core that a loop would take without its crew.
-// Turns also last while their thread waits for a core, which more threads don't mend. So they count only up to the process's use.
+// load says when a loop needs its crew. Turns also last while their thread waits for a core, which more threads don't mend.
+// So they count only up to the CPU that the process has used.
 type load struct {
 	since, worked    time.Duration
+	turns            int
 	handedOver, used time.Duration // in all, until since
-	occupied, share  float64
+
+	occupied, share float64
+	fullPeriods     int
+	helpedUntil     time.Duration
 }
 
 // add counts a turn, and reports whether it is time to judge.
 func (l *load) add(began, ended time.Duration) bool {
-	l.worked += ended - began
+	l.worked, l.turns = l.worked+ended-began, l.turns+1
 	return ended-l.since >= loadPeriod
 }
 
 // judge ends a period. The crew has worked for so long in all, and the process has used so much CPU.
-func (l *load) judge(now, handedOver, used time.Duration) crew.Load {
-	follow := func(share float64, spent time.Duration) float64 {
-		return share + (float64(spent)/float64(now-l.since)-share)*newestShare
+func (l *load) judge(now, handedOver, used time.Duration) (busy bool) {
+	elapsed, worked := now-l.since, l.worked+handedOver-l.handedOver
+	computed := min(worked, used-l.used)
+	l.occupied += (float64(worked) - l.occupied*float64(elapsed)) / float64(max(elapsed, recentSpan))
+	l.share += (float64(computed) - l.share*float64(elapsed)) / float64(max(elapsed, recentSpan))
+	if l.fullPeriods++; float64(computed) < fullShare*float64(elapsed) || computed < time.Duration(l.turns)*longTurn {
+		l.fullPeriods = 0
 	}
-	worked := l.worked + handedOver - l.handedOver
-	*l = load{since: now, handedOver: handedOver, used: used, occupied: follow(l.occupied, worked), share: follow(l.share, min(worked, used-l.used))}
-	switch {
-	case l.share > beyondShare:
-		return crew.Beyond
-	case l.share > pressedShare:
-		return crew.Pressed
-	case l.share > busyShare:
-		return crew.Busy
+	if l.fullPeriods >= strainedPeriods || l.share > overfullShare {
+		l.helpedUntil = now + helpedFor
 	}
-	return crew.Calm
+	l.since, l.worked, l.turns, l.handedOver, l.used = now, 0, 0, handedOver, used
+	return now < l.helpedUntil
 }
 
 // Overslept is how long the present turn was due while none ran. It is zero for a busy loop, whose own crew and collector may have kept it waiting.

@@ -3,40 +3,39 @@ package loop
 import (
 	"testing"
 	"time"
-
-	"tagalong/internal/crew"
 )
 
-func TestALoopIsBusyOnlyWhileItsWorkLastinglyTakesMuchOfACore(t *testing.T) {
+func TestALoopIsBusyOnlyWhileOneCoreCanNotKeepUp(t *testing.T) {
 	const µs = time.Microsecond
 	var l load
 	var now, handedOver, used time.Duration
 	for _, step := range []struct {
 		what               string
-		lasts              time.Duration
-		turns, beside, cpu time.Duration // of each millisecond
-		last, most         crew.Load
+		lasts, every       time.Duration
+		turn, beside, cpu  time.Duration // each time
+		atLast, throughout bool
 	}{
-		{"a usual edge on a slow machine", time.Second, 550 * µs, 0, 600 * µs, crew.Calm, crew.Calm},
-		{"a stall", loadPeriod, 1000 * µs, 0, 1000 * µs, crew.Calm, crew.Calm},
-		{"a host that steals half", time.Second, 1000 * µs, 0, 600 * µs, crew.Calm, crew.Calm},
-		{"a collection", time.Second, 550 * µs, 0, 2000 * µs, crew.Calm, crew.Calm},
-		{"a neighbour's cell too", 4 * loadPeriod, 950 * µs, 0, 1000 * µs, crew.Busy, crew.Busy},
-		{"the same, with half handed over", time.Second, 425 * µs, 425 * µs, 1000 * µs, crew.Busy, crew.Busy},
-		{"a hot cell", time.Second, 600 * µs, 900 * µs, 1700 * µs, crew.Beyond, crew.Beyond},
-		{"the usual, still with help", time.Second / 2, 400 * µs, 300 * µs, 800 * µs, crew.Calm, crew.Beyond},
+		{"a usual edge on a slow machine", time.Second, 500 * µs, 250 * µs, 0, 300 * µs, false, true},
+		{"a full core, in short turns", time.Second, 400 * µs, 380 * µs, 0, 400 * µs, false, true},
+		{"one long turn", 50_000 * µs, 50_000 * µs, 50_000 * µs, 0, 50_000 * µs, false, true},
+		{"a host that steals half", time.Second, 2000 * µs, 2000 * µs, 0, 1100 * µs, false, true},
+		{"a collection", time.Second, 1500 * µs, 700 * µs, 0, 4000 * µs, false, true},
+		{"a neighbour's cell too", 3 * loadPeriod, 1000 * µs, 980 * µs, 0, 1000 * µs, true, false},
+		{"a hot cell, with help", 5 * time.Second, 100 * µs, 60 * µs, 90 * µs, 170 * µs, true, true},
+		{"a load that only its help makes large", time.Second, 100 * µs, 50 * µs, 60 * µs, 130 * µs, false, false},
+		{"the same, with that cost still there", 5 * time.Second, 100 * µs, 50 * µs, 60 * µs, 130 * µs, false, true},
 	} {
-		var level crew.Load
-		for end := now + step.lasts; now < end; now += time.Millisecond {
-			if handedOver, used = handedOver+step.beside, used+step.cpu; l.add(now, now+step.turns) {
-				level = l.judge(now+step.turns, handedOver, used)
+		busy := false
+		for end := now + step.lasts; now < end; now += step.every {
+			if handedOver, used = handedOver+step.beside, used+step.cpu; !l.add(now, now+step.turn) {
+				continue
 			}
-			if level > step.most {
-				t.Fatalf("%s: the load is %v", step.what, level)
+			if busy = l.judge(now+step.turn, handedOver, used); step.throughout && busy != step.atLast {
+				t.Fatalf("%s: for a time, busy is %v", step.what, busy)
 			}
 		}
-		if level != step.last {
-			t.Fatalf("%s: the load ends as %v", step.what, level)
+		if busy != step.atLast {
+			t.Fatalf("%s: busy ends as %v", step.what, busy)
 		}
 	}
 }

@@ -6,15 +6,14 @@ import (
 	"strings"
 	"testing"
 
-	"tagalong/internal/crew"
 	"tagalong/internal/env"
 )
 
-// sayVia sends a frame in a turn whose end finds the loop with that load.
-func (s *station) sayVia(load crew.Load, to, frame string) {
+// sayVia sends a frame in a turn whose end finds the loop busy, or not.
+func (s *station) sayVia(busy bool, to, frame string) {
 	s.inTurn(func() {
 		s.cfg.Loop.Crew.SetCores(2)
-		s.cfg.Loop.Crew.SetLoad(load)
+		s.cfg.Loop.Crew.SetBusy(busy)
 		s.Send(to, env.Prompt, []byte(frame))
 	})
 }
@@ -26,7 +25,7 @@ func TestFramesKeepTheirOrderWhoeverWritesThem(t *testing.T) {
 		var frames []string
 		for i := range 20 {
 			frames = append(frames, fmt.Sprint(round, " ", i, strings.Repeat(".", r.IntN(2)*r.IntN(keptBufferBytes))))
-			a.sayVia(crew.Load(r.IntN(2)), "b", frames[i])
+			a.sayVia(r.IntN(2) == 0, "b", frames[i])
 		}
 		for _, frame := range frames {
 			b.expect("a", frame)
@@ -44,9 +43,9 @@ func TestAWriteThatFailsBesideTheLoopEndsItsConnection(t *testing.T) {
 		broken = a.peer("b").links[env.Prompt].conn
 		broken.socket.Abort()
 	})
-	a.sayVia(crew.Busy, "b", strings.Repeat("lost", fewBytes))
+	a.sayVia(true, "b", strings.Repeat("lost", fewBytes))
 	a.until("the connection is given up", func() bool { return a.peer("b").links[env.Prompt].conn != broken })
-	a.sayVia(crew.Busy, "b", "again")
+	a.sayVia(true, "b", "again")
 	for b.next().frame != "again" {
 	}
 }

@@ -5,4 +5,4 @@
 **Cause.** Lanes got threads from 55% of a core, and gave them up after 10 s under 25%. But the load was measured with the threads running. At 350 calls/s their wake-ups, twins and cold caches take it from 0.2 to 0.4.
 So an edge that had once been busy, as all are while a replay seeds them, never went back.
 
-**Fix.** Threads are lent for a second at a time, and only a load of 90% renews the loan. After it ends, the load has 300 ms to settle before 55% counts again. `TestThreadsDoNotKeepThemselvesWanted` plays that feedback.
+**Fix.** Threads are lent for a second at a time, and only a load of 90% renews the loan. After it ends, the load has 300 ms to settle before 55% counts again. [A later rule](../../decisions/call-cost/threads-on-slow-hosts.md) replaced that, and `TestALoopIsBusyOnlyWhileOneCoreCanNotKeepUp` plays the feedback.
