@@ -74,7 +74,8 @@ func TestNothingWaitsForSitesOfWhichOneIsAlwaysOut(t *testing.T) {
 		})
 		besideOutage("restore", func() {
 			archive.Exact = true
-			s.ImportUnder(s.RaiseBarrier(1), g.Group, archive.Bytes())
+			barrier := s.RaiseBarrier(1)
+			s.MustWork(s.Command(s.Owner, func(at *node.Node, done func(*call.Error)) { at.Under(barrier).Import(g.Group, archive.Bytes(), done) }))
 			wantCount(101)
 		})
 		besideOutage("delete", func() {

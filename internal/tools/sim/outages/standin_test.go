@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"tagalong/internal/call"
+	"tagalong/internal/node"
 	"tagalong/internal/service"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
@@ -130,7 +132,9 @@ func TestRenewalsTakeNothingFromAnOwnerThatStalls(t *testing.T) {
 	t.Parallel()
 	l := stage.NewLoaded("far-6-dense-2ms", 1)
 	l.Must(t, func() {
-		g, c := l.AddGroup(stage.Bounded.Function, stage.Bounded.Level), l.NewClient(l.Edges[0])
+		name := stage.Named(stage.Bounded.Function, "team")
+		(&stage.Stage{World: l.World}).MustWork(l.Command(l.Edges[0], func(at *node.Node, done func(*call.Error)) { at.Create(name, stage.Bounded.Level, done) }))
+		g, c := l.AddNamed(name, stage.Bounded.Level), l.NewClient(l.Edges[0])
 		c.MustSave(c.Invent(g, true))
 		s, before := &stage.Stage{World: l.World, G: g}, l.Counts()
 		for range 12 { // a stall meets one renewal in a few
