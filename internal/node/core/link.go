@@ -28,7 +28,8 @@ type link struct {
 	provisional    bool // it was sent a bid that no voter is yet known to hold
 	diffed         bool
 	excusing, wary bool // as of its last answer
-	gone, skipped  bool // for good; while its node was down
+	gone, skipped  bool // for good; while its node was down or swamped
+	itsTurn        bool // it was skipped, and is now to be caught up
 
 	transfer *transfer
 	until    time.Duration // the end of a copy's lease

@@ -45,6 +45,12 @@ func (r *Replica) replicate(all bool) {
 			r.sendPiece(k)
 			continue
 		}
+		if asks.able >= needed && r.sparesFromWork(k) {
+			if k.sentSeq < header.Position.Seq {
+				t.arrears.note(r, k)
+			}
+			continue
+		}
 		chosen := all || asks.wants(t, k) || r.mayVoteInTime(k, needed) && asks.oneMore().wants(t, k)
 		prompt := urgent && (chosen || k.voter.Node == successor) // which can take over only if it lacks nothing
 		asked := asking && chosen && k.asked < l.wantAsk || l.change.mustAsk(k)
@@ -120,7 +126,7 @@ func (r *Replica) ask(k *link, u *update) *update {
 	if !u.Lazy {
 		k.askedAt = min(k.askedAt, r.table.Now())
 	}
-	k.asked, k.lazy, k.skipped = u.Ask, u.Lazy, false
+	k.asked, k.lazy, k.skipped, k.itsTurn = u.Ask, u.Lazy, false, false
 	r.atNextTick()
 	return u
 }
@@ -273,6 +279,8 @@ func (r *Replica) resend() {
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
 			t.returns.skip(r, k)
+		case k.lazy && r.sparesFromWork(k):
+			k.askedAt = max(k.askedAt, now+lazyAllowance)
 		case now-k.askedAt > k.transfer.allowance()+t.Health.Timeout(k.voter.Node)<<min(k.resends, 3):
 			t.Health.Probe(k.voter.Node)
 			k.askedAt, k.resends, late = now, min(k.resends+1, maxResends), true

@@ -73,6 +73,7 @@ func (t *Table) CatchUp(amount int) {
 		s.ration.give(t.Agenda, amount, s.sendNext)
 	}
 	t.secondHand.tick(amount)
+	t.tickArrears()
 }
 
 // skip notes a voter to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.
@@ -114,19 +115,28 @@ func (s *returns) sendNext() (cost int, more bool) {
 		return 0, false
 	}
 	next := turn.Shift(&s.owed[place])
-	r := s.table.resident.get(next.group)
+	if s.table.Links.Strain(next.voter.Node) >= swampedFrom {
+		s.table.arrears.voters = append(s.table.arrears.voters, next)
+		return 1, true
+	}
+	return costByPlace[place] * s.table.catchUpSkipped(next), true
+}
+
+// catchUpSkipped gives its cost, in small groups.
+func (t *Table) catchUpSkipped(next skippedVoter) (cost int) {
+	r := t.resident.get(next.group)
 	if r == nil || !r.Owns() {
-		return 0, true
+		return 0
 	}
 	k := r.lead.link(next.voter)
 	if !k.skipped { // a call has caught it up
-		return 0, true
+		return 0
 	}
 	bytes := r.worthSending(k)
 	if steps, ok := r.stepsBetween(k.base, r.Header.Base); ok {
 		bytes = sizeOf(steps)
 	}
-	k.skipped = false // so that it is noted again if its node has gone out again
+	k.skipped, k.itsTurn = false, true // it is noted again if its node has gone out again
 	r.Refresh()
-	return costByPlace[place] * (1 + bytes/returnBytes), true
+	return 1 + bytes/returnBytes
 }

@@ -94,6 +94,7 @@ type Table struct {
 	active             []*Replica // with work for the next tick
 	outsized           []outsized
 	returns            returns
+	arrears            arrears
 	floors             notes[floor, *floor]
 	vetted             map[state.Group]vetting
 	enlisted           map[state.Group]bool // see vouchedFor

@@ -38,3 +38,30 @@ func BenchmarkRegionalLost(b *testing.B) {
 		b.Fatal(failure)
 	}
 }
+
+// BenchmarkSwampedRegionals gives the regionals of twelve edges too little time for their updates, and times deploys meanwhile.
+func BenchmarkSwampedRegionals(b *testing.B) {
+	for _, slowness := range []float64{40, 80, 120} {
+		b.Run(fmt.Sprint(slowness), func(b *testing.B) {
+			d := stage.NewDistrict("far-12-dense-2ms", 1)
+			d.Must(b, func() {
+				regional := d.Machines[0]
+				_, t := d.PlayGame(300, 25*time.Second, func() {
+					for _, m := range d.Machines[:3] {
+						m.Cpu.Slowness, m.Cpu.PerByte = slowness, 40*time.Nanosecond
+					}
+					for range 3 {
+						d.Pass(3 * time.Second)
+						began, busy, updates := d.Now, regional.Cpu.Busy, stage.Status(regional).Messages["update"]
+						err := d.Command(d.Edges[0], sim.Deployment("kv", d.Unique()%2))
+						took := d.Now - began
+						d.Pass(time.Second)
+						fmt.Printf("a deploy takes %v (%v); a regional is %.0f%% busy, with %.0f updates a second\n", took.Round(ms), err,
+							100*(regional.Cpu.Busy-busy).Seconds()/(d.Now-began).Seconds(), float64(stage.Status(regional).Messages["update"]-updates)/(d.Now-began).Seconds())
+					}
+				})
+				t.Report(b)
+			})
+		})
+	}
+}

@@ -1,0 +1,54 @@
+package core
+
+import (
+	"time"
+
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/turn"
+)
+
+// A regional is sent every write of some thirty edges, though hardly any commit needs it. If it falls behind, those updates, their repeats and
+// the hedges of late calls bury the few messages that do need it: the root's, the directory's, and those of groups with edges out.
+// So an owner sends a swamped voter only what a quorum lacks. The rest is noted, and trickles to it, one update for all that a group has missed.
+// To the protocol that is loss. See journal/decisions/overload/swamped-regionals.md.
+const (
+	swampedFrom = 50 * time.Millisecond // of strain
+	// askSwampedAfter is how long a wait lasts before the other voters, though they seem able, are no longer trusted to end it.
+	askSwampedAfter = 500 * time.Millisecond
+	// The trickle, in small groups a tick, goes on whatever the strain: a slow disk may be its cause.
+	trickle, slowerWhileSwamped = 4, 4
+)
+
+type arrears struct {
+	voters []skippedVoter
+	ration ration
+}
+
+// sparesFromWork reports whether a link's voter should be left alone, unless the others are too few.
+func (r *Replica) sparesFromWork(k *link) bool {
+	t, l := r.table, r.lead
+	if t.Links.Strain(k.voter.Node) < swampedFrom || k.isCopy() || k.transfer != nil || k.itsTurn || mutant.On("a swamped voter is sent everything") {
+		return false
+	}
+	overdue := len(l.waiters) > 0 && t.Now()-l.waiters[0].since > askSwampedAfter
+	unborn := k.base.Seq == 0
+	return !overdue && !unborn && !l.handed && !r.reconfiguring() && !r.Group.System() && k.voter.Node != t.Successor(&r.Header.Config, t.Self)
+}
+
+func (a *arrears) note(r *Replica, k *link) {
+	if !k.skipped && len(a.voters) < maxSkipped && !mutant.On("a swamped voter is never caught up") {
+		k.skipped, a.voters = true, append(a.voters, skippedVoter{r.Group, k.voter})
+	}
+}
+
+func (t *Table) tickArrears() {
+	if a := &t.arrears; len(a.voters) > 0 {
+		a.ration.give(t.Agenda, trickle, func() (cost int, more bool) {
+			next := turn.Shift(&a.voters)
+			if cost = t.Lanes * t.catchUpSkipped(next); t.Links.Strain(next.voter.Node) >= swampedFrom {
+				cost *= slowerWhileSwamped
+			}
+			return cost, len(a.voters) > 0
+		})
+	}
+}
