@@ -27,7 +27,7 @@ Each group that it has missed is noted. An owner catches up 160 of those a secon
 | regionals with time to spare | 0.5 to 0.8 | 65 |
 | before | 7.9, 4.8, 4.6 | all |
 | deferring, by the mean strain of the last second | 4.0, 3.3, 3.2 | 85 to all |
-| **and a regional reports its present wait, if that is longer** | 1.2, 0.7 | 87 |
+| **and a regional reports its present wait, if that is longer** | 1.2, 0.7, 1.1 | 86 to 95 |
 
 With half of the time needed, deploys take 1.7 to 3.9 s. We could not swamp real regionals on one machine: stopped for 87% of their time, they still kept up with 1,200 updates a second each.
 
