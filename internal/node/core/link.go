@@ -14,6 +14,7 @@ import (
 type link struct {
 	voter      state.VoterID
 	valuesOnly bool   // a bounded copy
+	itsTurn    bool   // it was skipped, and is now to be caught up
 	run        uint64 // of its node, as of its last answer
 
 	base     state.Position // of the last update sent
@@ -29,7 +30,6 @@ type link struct {
 	diffed         bool
 	excusing, wary bool // as of its last answer
 	gone, skipped  bool // for good; while its node was down or swamped
-	itsTurn        bool // it was skipped, and is now to be caught up
 
 	transfer *transfer
 	until    time.Duration // the end of a copy's lease
