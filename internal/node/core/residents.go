@@ -17,6 +17,8 @@ type residents struct {
 	count       int
 	first, last *Replica    // least recently used first
 	cursors     []**Replica // of walks from the last to the first. Each passes over the replicas that are used meanwhile
+	reviewed    *Replica    // the cursor of Table.Review
+	reviews     int
 	warmed      byte
 	voters      [256][]state.VoterID // by hash
 }
@@ -123,6 +125,9 @@ func (s *residents) link(r *Replica) {
 }
 
 func (s *residents) unlink(r *Replica) {
+	if s.reviewed == r {
+		s.reviewed = r.before
+	}
 	for _, cursor := range s.cursors {
 		if *cursor == r {
 			*cursor = r.before

@@ -348,6 +348,22 @@ func (t *Table) Recent(n int, visit func(*Replica)) {
 	}
 }
 
+// Review is Recent as a chore, which replaces any that is under way. It skips the replicas that are used meanwhile.
+func (t *Table) Review(n int, visit func(*Replica)) {
+	const atOnce = 64
+	s := &t.resident
+	s.reviewed, s.reviews = s.last, s.reviews+1
+	this := s.reviews
+	t.AddChore("", func() bool {
+		for until := n - atOnce; n > until && s.reviewed != nil && s.reviews == this; n-- {
+			r := s.reviewed
+			s.reviewed = r.before
+			visit(r)
+		}
+		return n > 0 && s.reviewed != nil && s.reviews == this
+	})
+}
+
 // Scan visits up to limit stored voters from a group on, and gives the group to go on from, or "" at the end. Visit must not use the table.
 func (t *Table) Scan(from state.Group, limit int, visit func(state.Group, *Voter)) (next state.Group) {
 	t.Disk.Scan(keyspace.Voter.Key(string(from)), keyspace.Voter.End(), func(key, value []byte) bool {

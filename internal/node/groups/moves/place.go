@@ -203,7 +203,7 @@ func (mv *Mover) putOff(g *Group) {
 }
 
 // reviewAfterVerdicts queues the busy groups with two voters down, so that their next calls needn't be late to show it.
-// The search takes milliseconds, so it waits until a verdict has outlasted a stall. No voter would be replaced sooner.
+// It waits until a verdict has outlasted a stall, since no voter would be replaced sooner.
 func (mv *Mover) reviewAfterVerdicts() {
 	if mv.reviewed != mv.Health.Verdicts() {
 		mv.reviewed, mv.troubledUntil = mv.Health.Verdicts(), mv.Now()+troubleLasts
@@ -213,7 +213,7 @@ func (mv *Mover) reviewAfterVerdicts() {
 	if len(mv.partnersOut) < 2 || !slices.ContainsFunc(mv.partnersOut, func(node member.ID) bool { return !slices.Contains(before, node) }) {
 		return
 	}
-	mv.Table.Recent(mv.Part(reviewedVoters), func(r *core.Replica) {
+	mv.Table.Review(mv.Part(reviewedVoters), func(r *core.Replica) {
 		if r.Owns() && mv.votersDown(r) >= 2 {
 			if g := mv.owner.Moving(r, false); g != nil && g.tally.Busy(mv.Now()) {
 				mv.putOff(g)
