@@ -45,7 +45,7 @@ func (d *Detector) compareStalls() {
 		a.asks = true
 		d.links.Send(p.id, &a)
 	}
-	if d.refuge().excessStalls(d.stalled) >= 1 && d.recentWork >= leastWork && !d.loadedWithin(time.Second) {
+	if d.refuge().excessStalls(d.stalled) >= 1 && d.hasPlayers() && !d.loadedWithin(time.Second) {
 		d.divertAll()
 	}
 }
