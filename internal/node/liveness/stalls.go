@@ -45,9 +45,20 @@ func (d *Detector) compareStalls() {
 		a.asks = true
 		d.links.Send(p.id, &a)
 	}
-	if d.refuge().excessStalls(d.stalled) >= 1 && d.hasPlayers() && !d.loadedWithin(time.Second) {
+	if excess := d.refuge().excessStalls(d.stalled); (excess >= 1 || excess >= 0.5 && d.expectedToPassOn()) && d.hasPlayers() && !d.loadedWithin(time.Second) {
 		d.divertAll()
 	}
+}
+
+// expectedToPassOn reports whether the standby has sent its clients here though this edge stalls nearly as much. It did so only because
+// it took this edge to send them further, by figures a little older than this edge's own.
+func (d *Detector) expectedToPassOn() bool {
+	p := d.standby()
+	if p == nil || !d.Shunned(p.id) {
+		return false
+	}
+	theirs := float64(p.said.stalled) / 1000
+	return theirs > stalledFrom && d.stalled > theirs*3/4
 }
 
 // ownsUp reports whether a peer's own word explains its late answers.
