@@ -119,7 +119,7 @@ func TestGroupsKeepTwoVotersThatStall(t *testing.T) {
 	t.Parallel()
 	d := stage.NewDistrict("far-9-dense", 1)
 	d.Must(t, func() {
-		c := d.Cells[0]
+		c := d.Cells[1] // the first is as near to one domain as to another
 		slowVoters := func() []*sim.Machine {
 			info, _ := d.Inspect(c.Edge, &sim.TrackedGroup{Group: c.Personal[0].Group})
 			return slices.DeleteFunc(slices.Clone(d.Edges), func(m *sim.Machine) bool {
