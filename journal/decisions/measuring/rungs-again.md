@@ -49,3 +49,8 @@ A regional lost its power from second 113 to 158, and a backup was asked for at 
 - **The root waited behind that backlog.** The restarted regional could not publish its restart for the four minutes that were left, and the backup was refused with `no_quorum`.
 - **`up` put two regionals on one machine, and none on another.** That machine's memory was full.
 - The second layout was not played.
+
+## The full size
+
+**The question.** Where does the time go at the brief's size, and do the promises hold there? The metro did not run cleanly, but its regionals had 3 cores of the 16 that the brief gives them, and [swamped voters are now spared](../../decisions/overload/swamped-regionals.md).
+We could afford either another metro or the full size, and only the full size answers both questions. Its regionals get 8 cores. Neighbours share a machine, since scattered edges kept the metro's machines three quarters busy at a lower load than these will have.
