@@ -45,6 +45,15 @@ A long repair made two more costs matter. Every voter's node searched its disk a
 
 Full strength took 8 s, and now 19.
 
+On real processes, `experiments/crowd/play ... district 96` on 14 quiet cores has 12 edges and 200,000 groups, and one edge always out. A regional was paused from second 5, so repairs began at 40. One run each, with other changes between the builds:
+
+| on time, %, in each 8 s | before the repair | from second 40 | voters changed |
+| --- | --- | --- | --- |
+| `0715a4c5` | 99.5, 99.8, 99.2, 99.8, 100 | **91.6**, 99.5, 98.7, 98.9, 100, 99.9, 99.7 | 39,000 |
+| yielding | 99.8, 99.7, 99.8, 98.8, 100 | 99.2, 99.1, 98.5, 99.3, 100, 99.8, 98.6 | 28,000 |
+
+So the repairs cost 1.3 points over those 56 s, and now 0.4. A third of these edges had the regional, where a metro's share is a thirteenth. It has not been played on many machines.
+
 ## The price
 
 Until its turn, a group survives the loss of any one more node, but not of a domain that has two of its voters. That window was about a minute, and may now be eleven.
