@@ -34,3 +34,7 @@ With half of the time needed, deploys take 1.7 to 3.9 s. We could not swamp real
 ## The price
 
 A swamped regional's replicas lag, by minutes if it lasts. Every write is still on a majority. But a group that loses that majority is recovered from an older state.
+
+## What it was not
+
+The size of the store. Regionals of 500,000 voters each, with data in memory, spent 35 µs on an update and 135 µs on a birth.
