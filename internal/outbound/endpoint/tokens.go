@@ -8,8 +8,10 @@ import (
 	"maps"
 	"net/http"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"golang.org/x/oauth2"
 
@@ -89,7 +91,7 @@ func (t *tokens) fetch(g *grant, s schema.EndpointSettings) {
 	defer t.mu.Unlock()
 	close(g.fetching)
 	g.fetching, g.fetched, g.err = nil, time.Now(), nil
-	if err != nil || token.AccessToken == "" {
+	if err != nil || token.AccessToken == "" || strings.ContainsFunc(token.AccessToken, unicode.IsControl) { // which no header can hold
 		g.err, g.renew = tokenFailure(err), g.fetched.Add(fetchEvery)
 		return
 	}

@@ -125,7 +125,11 @@ func TestATokenServiceThatFailsShowsNoSecret(t *testing.T) {
 			http.Error(w, `{"error":"`+hidden+`"}`, http.StatusBadRequest)
 		},
 		"answered 307": func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, store, http.StatusTemporaryRedirect) },
-		"gave none":    func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, hidden) },
+		"or gave none": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			_, _ = io.WriteString(w, `{"access_token":"broken\n"}`)
+		},
+		"gave none": func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, hidden) },
 	} {
 		if got := sendWith(t, withOAuth(store, clientAt(serve(t, handler)))); !strings.HasSuffix(got.Failure, want) {
 			t.Errorf("got %+v, want %q", got, want)
