@@ -44,6 +44,9 @@ func (g Group) LastTicket() Group {
 	return g[:len(g)-n] + Group(strings.Repeat("\xff", n))
 }
 
+// Repeats reports whether an attempt, which may be nil, is at a message that has failed.
+func (a *Attempt) Repeats() bool { return a != nil && a.OutboxMessage.Failure != nil }
+
 // holdAlone is how long a request waits after a failure. It is looked at again by its deadline.
 func (l *OutboxMessage) holdAlone(asked, now int64) int64 {
 	wait := max(l.Failure.backoff(), min(asked, longestBackoff))

@@ -25,15 +25,18 @@ func awaitsResponses(g *Group, l *state.OutboxMessage) bool {
 }
 
 // requestAlone begins attempts at one endpoint's tickets, from the first. One that is overdue needs no place, since it won't leave.
+// Retries are the oldest, and may all hang, so they get only half the places.
 func (o *Outbox) requestAlone(g *Group, first state.Group) {
-	endpoint, open := first.Common(), 0
+	endpoint, open, retries, passed := first.Common(), 0, 0, 0
 	sameEndpoint := func(to state.Group) bool { return to != endpoint && to.Common() == endpoint }
 	for _, to := range g.delivering {
 		if sameEndpoint(to) {
-			open++
+			if open++; state.NextAttempt(g.Keys(), to).Repeats() {
+				retries++
+			}
 		}
 	}
-	for to := first; sameEndpoint(to) && open < 2*state.MostAlone; to = state.NextReceiver(g.Keys(), to) {
+	for to := first; sameEndpoint(to) && open < 2*state.MostAlone && passed < maxLooks; to = state.NextReceiver(g.Keys(), to) {
 		if slices.Contains(g.delivering, to) {
 			continue
 		}
@@ -41,12 +44,17 @@ func (o *Outbox) requestAlone(g *Group, first state.Group) {
 		if !overdue && (open >= state.MostAlone || !o.deliveries.roomAt(endpoint, o.Now())) {
 			return
 		}
-		if batch := state.NextBatch(g.Keys(), to); batch != nil {
-			if !overdue && awaitsResponses(g, batch[0].OutboxMessage) {
-				return
+		switch batch := state.NextBatch(g.Keys(), to); {
+		case batch == nil:
+		case !overdue && awaitsResponses(g, batch[0].OutboxMessage):
+			return
+		case !overdue && batch[0].Repeats() && retries >= state.MostAlone/2 && !mutant.On("retries take all of an endpoint's places"):
+			passed++
+		default:
+			if open++; batch[0].Repeats() {
+				retries++
 			}
 			o.attempt(g, batch)
-			open++
 		}
 	}
 }

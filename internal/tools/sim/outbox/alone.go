@@ -17,15 +17,18 @@ import (
 type moodyStore struct {
 	*stage.Stage
 	attempts map[string]int // by path
+	mended   bool
 }
 
 func atMoodyStore(play func(*moodyStore)) func(*stage.Stage) {
 	return func(on *stage.Stage) {
-		s := &moodyStore{on, map[string]int{}}
+		s := &moodyStore{Stage: on, attempts: map[string]int{}}
 		s.Service = func(r *outbound.Request) (outbound.Response, time.Duration) {
 			switch s.attempts[r.Path]++; r.Path {
 			case "/hang":
-				return outbound.Response{Failure: "no answer", TimedOut: true}, outbound.Timeout
+				if !s.mended {
+					return outbound.Response{Failure: "no answer", TimedOut: true}, outbound.Timeout
+				}
 			case "/fail":
 				return outbound.Response{Status: 500}, ms
 			case "/later":
@@ -79,6 +82,16 @@ var _ = Stories.Tell(
 			s.Failf("since the delete the attempts have gone from %s to %v", before, s.attempts)
 		}
 	})},
+
+	stage.Story{Name: "many requests that hang again and again leave room for a new one", Kind: stage.Posting, Play: atMoodyStore(func(s *moodyStore) {
+		s.try("/hang", 2*state.MostAlone, 0)
+		s.Pass(3*outbound.Timeout + 5*time.Second)
+		s.try("/", 1, 2*time.Second)
+		s.try("/", 1, 0)
+		s.awaitStatus(200, 2, 3*time.Second)
+		s.mended = true
+		s.awaitStatus(200, 2+2*state.MostAlone, 2*outbound.Timeout)
+	}), Catches: []string{"retries take all of an endpoint's places"}},
 
 	stage.Story{Name: "a request is given up at its deadline, whatever it waits for", Kind: stage.Posting, Play: atMoodyStore(func(s *moodyStore) {
 		s.try("/later", 1, time.Second)
