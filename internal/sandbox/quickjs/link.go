@@ -66,7 +66,8 @@ func Link(engine, script []byte, unused ...string) ([]byte, error) {
 	m.Exports = slices.Replace(m.Exports, 0, theirs, wasm.Export{Name: "memory", Kind: wasm.MemoryExport})
 	dropUsualHost(m)
 	for _, name := range unused {
-		m.Supply(slices.IndexFunc(m.Imports, func(each wasm.Import) bool { return each.Name == name }))
+		trap := m.Supply(slices.IndexFunc(m.Imports, func(each wasm.Import) bool { return each.Name == name }))
+		m.Functions[trap].Name += ", which is left out since the script never names its method" // for the stack
 	}
 	addScript(m, script)
 	return m.Encode(), nil

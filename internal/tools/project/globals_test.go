@@ -60,10 +60,12 @@ func TestOnlyAScriptThatReadsTheConfigImportsIt(t *testing.T) {
 
 func TestAScriptImportsOnlyTheNewCallsThatItMakes(t *testing.T) {
 	for source, want := range map[string]string{
-		`console.log((call) => call.top("n/", 1))`:           "config request_alone top_after count_ahead",
-		`console.log((call) => call.bottomFrom("n/", 1, 1))`: "config request_alone count_ahead",
-		`console.log((call) => call["countAbove"]("n/", 1))`: "config request_alone top_after",
-		`console.log((call) => call.request("store"))`:       "config top_after count_ahead",
+		`console.log((call) => call.top("n/", 1))`:                                    "config request_alone top_after count_ahead",
+		`console.log((call) => call.bottomFrom("n/", 1, 1))`:                          "config request_alone count_ahead",
+		`console.log((call) => call["countAbove"]("n/", 1))`:                          "config request_alone top_after",
+		`console.log((call, up) => call[up ? "top" : "topFrom"]("n/", 1, 1))`:         "config request_alone count_ahead",
+		`console.log((call) => ["send", "request"].map((how) => call[how]("store")))`: "config top_after count_ahead",
+		`console.log((call) => call.request("store"))`:                                "config top_after count_ahead",
 	} {
 		dir := t.TempDir()
 		write(t, dir, "main.ts", source)

@@ -59,14 +59,15 @@ func compileScript(ctx context.Context, dir string) ([]byte, error) {
 	return quickjs.Link(binary, script, unused...)
 }
 
-// unusedImports gives the newest imports, except those whose methods a bundle takes as properties. zod has a function called config.
+// unusedImports gives the newest imports, except those whose methods a bundle takes as properties or has as strings.
+// zod has a function called config, whose name the bundler passes to a helper.
 func unusedImports(script []byte) (unused []string, err error) {
 	tokens, err := tokensOf(script)
 	taken := map[string]int{"config": -1, "request": -1} // the SDK takes those from its host
 	for i := 1; i+1 < len(tokens); i++ {
 		before, name, after := tokens[i-1].text, tokens[i].text, tokens[i+1].text
 		unpacked := (before == "{" || before == ",") && (after == "}" || after == "," || after == ":" || after == "=")
-		if before == "[" && strings.HasPrefix(name, `"`) {
+		if strings.HasPrefix(name, `"`) && (name != `"config"` || before != ",") {
 			taken[strings.Trim(name, `"`)]++
 		} else if before == "." || before == "?." || unpacked {
 			taken[name]++
