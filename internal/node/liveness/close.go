@@ -20,3 +20,6 @@ const upsetFor = 3 * time.Second
 func (d *Detector) Upset() bool {
 	return slices.ContainsFunc(d.troubled, func(p *peer) bool { return p.down && d.turns.Now()-p.changedAt < upsetFor && d.isClose(p) })
 }
+
+// justBack reports whether this node's queue may be its own catching up. Clients that it diverted for that would take a minute to return.
+func (d *Detector) justBack() bool { return d.turns.Now()-d.backAt < upsetFor }

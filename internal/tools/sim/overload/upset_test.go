@@ -24,6 +24,24 @@ func TestAnEdgeDivertsOnlyForAQueueThatOutlastsItsNeighboursGoingOut(t *testing.
 	})
 }
 
+func TestAnEdgeDivertsOnlyForAQueueThatOutlastsItsOwnReturn(t *testing.T) {
+	t.Parallel()
+	d := stage.NewDistrict("far-6-dense", 1)
+	d.Must(t, func() {
+		c := only(d, d.Cells[1])
+		resume := c.Edge.Pause()
+		d.Pass(2 * time.Second)
+		resume()
+		c.Edge.Cpu.Slowness = 40
+		var early uint8
+		d.After(2500*ms, func() { early = d.Diverted[c.Edge].Own })
+		d.PlayGame(800, 5*time.Second, func() {})
+		if late := d.Diverted[c.Edge].Own; early > 0 || late == 0 {
+			d.Failf("the edge diverts %d%% at first, and %d%% later", early, late)
+		}
+	})
+}
+
 func TestTheRushAfterANeighboursOutageIsNoOverload(t *testing.T) {
 	t.Parallel()
 	for length, refuses := range map[time.Duration]bool{1500 * ms: false, 4 * time.Second: true} {
