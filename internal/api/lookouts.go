@@ -52,7 +52,8 @@ func (l *listener) noteLookout(c *clientConn, lookout bool) {
 	}
 }
 
-// dropLookout closes the oldest if three quarters of the places are taken, which leaves the rest for a burst. It needs the lock.
+// dropLookout closes the newest if three quarters of the places are taken, which leaves the rest for a burst. Its client waits twice as long each time,
+// whereas the oldest would always be another that is soon back. It needs the lock.
 func (l *listener) dropLookout() {
 	if l.lookouts.Len() == 0 {
 		return
@@ -60,9 +61,9 @@ func (l *listener) dropLookout() {
 	filling := func(used, limit int64) bool { return used > limit/4*3 }
 	s := l.greeter.Load()
 	if filling(l.open.used.Load(), min(l.open.limit, int64(openfiles.Shares().Clients))) || s != nil && filling(s.idle.used.Load(), s.idle.limit) {
-		oldest := l.lookouts.Front().Value.(*clientConn)
-		enlist(&l.lookouts, &oldest.lookout, oldest, false)
-		go oldest.tcp.Abort()
+		newest := l.lookouts.Back().Value.(*clientConn)
+		enlist(&l.lookouts, &newest.lookout, newest, false)
+		go newest.tcp.Abort()
 	}
 }
 

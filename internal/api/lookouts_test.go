@@ -63,3 +63,15 @@ func TestLookoutsGiveWayToOtherSockets(t *testing.T) {
 		k.settle()
 	}
 }
+
+func TestALookoutTakesNoOtherLookoutsPlace(t *testing.T) {
+	const places = 16
+	n := apitest.Start(t, "a").Nodes[0]
+	api.LimitConnections(n.HTTP.Listener, places)
+	first := lookout(t, n)
+	for range places {
+		login(t, n, apitest.AdminToken).send(record.Record{Type: record.Lookout, IsLookout: true})
+		apitest.Await(t, "a lookout has made room", func() bool { return api.Connections(n.HTTP.Listener) <= places*3/4 })
+	}
+	first.settle()
+}
