@@ -96,3 +96,6 @@ func (l *laneThread) attach() {
 	l.disk.Attach()
 	l.ended()
 }
+
+// Brace implements liveness.Bracer.
+func (l *life) Brace() { l.loop.Brace() }

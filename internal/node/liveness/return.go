@@ -13,6 +13,9 @@ const LongAbsence = 2 * time.Second
 // newsWithin bounds the wait for news after one, since a majority must serve with no root in reach.
 const newsWithin = time.Second
 
+// Bracer is a Host that can get ready for a burst of work, such as all that a node has missed.
+type Bracer interface{ Brace() }
+
 type news struct {
 	lacking bool // the root hasn't been read since a long absence
 	by      time.Duration

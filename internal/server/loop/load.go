@@ -50,6 +50,12 @@ func (l *load) judge(now, handedOver, used time.Duration) (busy bool) {
 	return now < l.helpedUntil
 }
 
+// Brace gives the loop its crew ahead of a burst of work, which would have queued by the time that it showed. It is called within a turn.
+func (l *Loop) Brace() {
+	l.load.helpedUntil = Now() + helpedFor
+	l.Crew.SetBusy(true)
+}
+
 // Overslept is how long the present turn was due while none ran. It is zero for a busy loop, whose own crew and collector may have kept it waiting.
 func (l *Loop) Overslept() time.Duration {
 	if l.load.occupied > occupiedShare {

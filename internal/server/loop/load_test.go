@@ -48,3 +48,12 @@ func TestWakeNeverLendsItsCaller(t *testing.T) {
 	close(returned)
 	<-ran
 }
+
+func TestALoopThatIsBracedKeepsItsHelpForAWhile(t *testing.T) {
+	var l Loop
+	l.Brace()
+	now := Now()
+	if !l.Crew.Busy() || !l.load.judge(l.load.helpedUntil-loadPeriod, 0, 0) || l.load.judge(now+helpedFor, 0, 0) {
+		t.Error("an idle loop should have help at once, and lose it in time")
+	}
+}
