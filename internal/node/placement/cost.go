@@ -112,7 +112,7 @@ func (p *Planner) delay(l *layout, d *demand) (ms float64) {
 // cost is the expected cost of a call, over all being well, each edge among the voters being out, and the caller's own cell being out.
 func (s *search) cost(l *layout, d *demand) float64 {
 	owner, allowance, outageShare := l.owner(), s.allowance(), s.conditions.OutageShare
-	total := voterCost*float64(l.size) + smallCost*owner.smallness
+	total := voterCost*float64(l.size) + smallCost*owner.smallness + s.domainCost(l)
 	for _, n := range l.nodes() {
 		if total += twinCost * float64(l.inDomainOf(n)-1); !n.edge {
 			total += regionalCost

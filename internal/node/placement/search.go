@@ -86,6 +86,9 @@ func (s *search) extend(l *layout, pool []*node, perDomain int) bool {
 			if n == standby {
 				cost -= standbyGain
 			}
+			with := *l
+			with.add(n)
+			cost += s.domainCost(&with)
 		} else {
 			cost += regionalSpread * regionalOrder(owner, n)
 		}

@@ -21,3 +21,18 @@ func TestALoadedGroupHasAVoterAtItsStandby(t *testing.T) {
 		}
 	}
 }
+
+func TestADenseCitysGroupsBearTheLossOfANeighbouringDomain(t *testing.T) {
+	spec, _ := city.Named("far-32-dense")
+	w := worldOf(t, spec, placement.Follow)
+	for _, cell := range w.edgesFrom(home) {
+		p, domains := w.planner(cell), map[string]int{}
+		voters := p.BirthAt(cell)
+		for _, id := range voters {
+			domains[w.member(id).Domain]++
+		}
+		if len(voters) != 5 || len(domains) != 4 || domains[w.member(cell).Domain] != 2 || !slices.Contains(voters, p.Watchers(cell)[0]) {
+			t.Errorf("a group at %s has voters in %v, and its third entry among them: %v", w.member(cell).Name, domains, slices.Contains(voters, p.Watchers(cell)[0]))
+		}
+	}
+}

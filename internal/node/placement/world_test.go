@@ -32,7 +32,12 @@ func (w *world) Strain(member.ID) time.Duration { return w.strain }
 
 func newWorld(t testing.TB, trips city.RoundTrips, edges int, policy placement.Policy) *world {
 	t.Helper()
-	c, err := city.Sized(trips, edges).Generate()
+	return worldOf(t, city.Sized(trips, edges), policy)
+}
+
+func worldOf(t testing.TB, spec city.Spec, policy placement.Policy) *world {
+	t.Helper()
+	c, err := spec.Generate()
 	if err != nil {
 		t.Fatal(err)
 	}
