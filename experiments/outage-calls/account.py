@@ -12,7 +12,7 @@ def load(prefix):
     rows = [line.split() for name in glob.glob(prefix + "*") for line in open(name)]
     outages = sorted({(int(r[-2]) / 1e3, int(r[-1]) / 1e3, r[-3]) for r in rows if r[0] == "outage"})
     calls, owners = [], {}
-    for r in sorted((r for r in rows if r[0] == "call" and len(r) == 18), key=lambda r: int(r[1])):
+    for r in sorted((r for r in rows if r[0] == "call" and len(r) >= 18), key=lambda r: int(r[1])):
         method, group, cell, entry, node = r[5], r[6], r[7], r[8][:-1], r[9][:-1]
         last = ""
         if method not in ("presence.nearby", "score.get"):
@@ -26,14 +26,18 @@ def sort(call, outages):
     age = lambda since: next(name for limit, name in AGES if call.at - since < limit)
     for begin, end, node in outages:
         if begin - IN_FLIGHT <= call.at < end and node in (call.cell, call.last):
-            return "cell out" if node == call.cell else "owner out", age(begin)
+            return "owner out" if node != call.cell else "domain out" if (begin, end) in domains else "cell out", age(begin)
     for _, end, node in outages:
         if end <= call.at < end + 3000 and node == call.cell:
             return "cell back", age(end)
+    for begin, end in domains:
+        if begin - IN_FLIGHT <= call.at < end:
+            return "beside one", age(begin)
     return "elsewhere", age(max((begin for begin, _, _ in outages if begin - IN_FLIGHT <= call.at), default=-1e9))
 
 
 outages, calls = load(sys.argv[1])
+domains = [span for span, nodes in collections.Counter(outage[:2] for outage in outages).items() if nodes > 1]
 if len(sys.argv) > 2:
     begin, end, node = outages[int(sys.argv[2])]
     for call in calls:
@@ -45,5 +49,5 @@ else:
         made[kind := sort(call, outages)] += 1
         late[kind] += call.late
     print("out:", *(f"{node} at {begin / 1e3:.1f} s," for begin, _, node in outages), f"late {late.total()} of {made.total()}")
-    for place in ("cell out", "owner out", "cell back", "elsewhere"):
-        print(f"{place:9}", *(f"| {name}: {late[place, name]}/{made[place, name]}" for _, name in AGES))
+    for place in ("cell out", "domain out", "beside one", "owner out", "cell back", "elsewhere"):
+        print(f"{place:10}", *(f"| {name}: {late[place, name]}/{made[place, name]}" for _, name in AGES))
