@@ -40,7 +40,7 @@ func showGroup(cmd *cobra.Command, cluster *operate.Cluster, g call.Group, asJSO
 	}
 	rows := [][]any{
 		{"consistency", info.Consistency}, {"owner", info.Owner}, {"replicas", strings.Join(info.Replicas, " ")},
-		{"copies", cmp.Or(strings.Join(info.Copies, " "), "none")}, {"bytes", info.Bytes},
+		{"backstop", cmp.Or(info.Backstop, "none")}, {"copies", cmp.Or(strings.Join(info.Copies, " "), "none")}, {"bytes", info.Bytes},
 		{"epoch", info.Epoch}, {"version", info.Version}, {"moves", info.Moves},
 	}
 	for _, m := range info.RecentMoves {

@@ -14,7 +14,7 @@ func (n oldDisks) MostOfAGroup(among func(state.VoterID) bool) (found bool) {
 		return len(voters) > 0 && (&state.Config{Voters: voters}).Quorum(among)
 	}
 	visit := func(_ state.Group, voter *core.Voter) {
-		found = found || most(voter.Header.Config.Voters) || most(voter.Header.Config.Next)
+		found = found || most(voter.Header.Config.Voters) || most(voter.Header.Config.Next())
 	}
 	for _, l := range n.lanes {
 		for next := l.Table.Scan("", atOnce, visit); next != "" && !found; {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/node/lane"
+	"tagalong/internal/version"
 )
 
 // Receive handles a frame from an authenticated peer, and keeps it. Its messages about groups become the lanes' input.
@@ -127,7 +128,7 @@ func (n *Node) tick(now time.Duration) {
 	n.mesh.StirLanes()
 	n.planner.UpdateMembers(n.changedMembers)
 	n.changedMembers, n.plans = nil, n.catalog.Ready()
-	n.planner.SetConditions(n.catalog.Conditions())
+	n.planner.SetConditions(n.catalog.Conditions(), n.catalog.Version() >= version.Fourth)
 	n.mesh.Health.Allowance = n.catalog.LeastAllowance()
 	n.feelPressure(now)
 	n.warmUp(now)

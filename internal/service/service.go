@@ -106,6 +106,7 @@ type GroupInfo struct {
 	Consistency call.Level `json:"consistency"`
 	Owner       string     `json:"owner"`
 	Replicas    []string   `json:"replicas"`
+	Backstop    string     `json:"backstop,omitempty"`
 	Copies      []string   `json:"copies"`
 	Moves       uint64     `json:"moves"`
 	Bytes       int64      `json:"bytes"`

@@ -76,7 +76,7 @@ func (s *Service) BearLapsed(group state.Group, firstVoters func(state.Group) []
 	s.unused(function, minted, func(unused, begun bool) {
 		first := own
 		if voters := firstVoters(group); voters != nil && (unused || mutant.On("lapsed name is born again beside a silent voter")) {
-			first = &directory.Entry{Born: state.Dated(state.NewBorn(group, s.mesh.Rand), s.mesh.Links.CatalogVersion), Config: state.Config{Number: 1, Voters: voters}}
+			first = &directory.Entry{Born: state.Dated(state.NewBorn(group, s.mesh.Rand), s.mesh.Links.CatalogVersion), Config: state.ConfigOf(1, voters)}
 			first.Level = s.catalog.Current(function).Manifest.Level
 			if begun && !mutant.On("a second birth shares its voters with the first") {
 				first.Config = state.SecondBirth.FirstConfig(voters)

@@ -23,7 +23,7 @@ func (s importer) Revive(group call.Group, level call.Level, done func(*call.Err
 	}
 	// By this date the directory refuses a request that comes after its step of the restore.
 	name := state.GroupOf(group)
-	first := directory.Entry{Born: state.Dated(state.NewBorn(name, s.mesh.Rand), s.barrier), Level: level, Config: state.Config{Voters: voters}}
+	first := directory.Entry{Born: state.Dated(state.NewBorn(name, s.mesh.Rand), s.barrier), Level: level, Config: state.ConfigOf(0, voters)}
 	s.lanes.Consult(directory.Revive, &directory.Request{Group: name, Entry: first}, 0, func(_ *directory.Entry, err *call.Error) {
 		if err != nil {
 			done(err)

@@ -90,12 +90,12 @@ func (r *remnant) current(h *core.Holding) bool {
 	return h.Header.Config.Number >= r.entry.Config.Number
 }
 
-// voters lists those of every config that may stand.
+// voters lists those of every config that may stand, and their backstops.
 func (r *remnant) voters() []state.VoterID {
-	voters := r.entry.Config.AllVoters()
+	voters := r.entry.Config.Replicas()
 	for i := range r.held {
 		if h := &r.held[i]; r.current(h) {
-			voters = append(voters, h.Header.Config.AllVoters()...)
+			voters = append(voters, h.Header.Config.Replicas()...)
 		}
 	}
 	return voters

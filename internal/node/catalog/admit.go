@@ -38,7 +38,7 @@ func (k *Catalog) Admit(birth *directory.Request) bool {
 		first.Level = d.Manifest.Level
 	}
 	// The search for entries that name a lost or draining disk may be over.
-	return !slices.ContainsFunc(first.Config.Voters, k.leaves) || mutant.On("late birth names a lost disk")
+	return !slices.ContainsFunc(first.Config.Replicas(), k.leaves) || mutant.On("late birth names a lost disk")
 }
 
 func (k *Catalog) leaves(voter state.VoterID) bool { return !k.stays(voter) }

@@ -11,12 +11,19 @@ func fellowBit(disk state.VoterID) (word uint32, bit uint64) {
 }
 
 func (f *fellows) add(config *state.Config) {
-	for _, voters := range [...][]state.VoterID{config.Voters, config.Next} {
-		for _, voter := range voters {
-			word, bit := fellowBit(voter)
-			f[word] |= bit
+	for set := config; set != nil; set = set.Coming {
+		for _, voter := range set.Voters {
+			f.addDisk(voter)
+		}
+		if set.Backstop.Node != 0 {
+			f.addDisk(set.Backstop)
 		}
 	}
+}
+
+func (f *fellows) addDisk(disk state.VoterID) {
+	word, bit := fellowBit(disk)
+	f[word] |= bit
 }
 
 func (f *fellows) addAll(others *fellows) {

@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// link is the owner's line to another voter, a learner, or a copy.
+// link is the owner's line to another voter, a learner, a backstop or a copy.
 type link struct {
 	voter      state.VoterID
 	valuesOnly bool   // a bounded copy
@@ -78,9 +78,9 @@ func (r *Replica) addLink(voter state.VoterID, base state.Position) *link {
 func (r *Replica) relink() {
 	t, l, config := r.table, r.lead, &r.Header.Config
 	l.links = slices.DeleteFunc(l.links, func(k *link) bool {
-		return !k.isCopy() && !config.Has(k.voter) && (l.change == nil || !slices.Contains(l.change.voters, k.voter))
+		return !k.isCopy() && !config.Keeps(k.voter) && (l.change == nil || !slices.Contains(l.change.voters, k.voter))
 	})
-	for _, voter := range config.AllVoters() {
+	for _, voter := range config.Replicas() {
 		if voter != r.ID && l.link(voter) == noLink {
 			r.addLink(voter, r.Header.Base)
 		}

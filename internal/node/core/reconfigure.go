@@ -17,7 +17,7 @@ const changeTimeout = 3 * time.Second
 // change is a move or a repair: enlist voters, let them catch up, commit a joint config, then the new one, and hand off.
 // Calls go on throughout.
 type change struct {
-	nodes        []member.ID
+	nodes        []member.ID     // owner first. A sixth is the backstop's
 	voters       []state.VoterID // zero until the node has answered
 	under        uint64          // the config number that they were enlisted under
 	reason       string
@@ -33,26 +33,36 @@ type change struct {
 	done                   func(ok bool)
 }
 
+// target gives the config that the change leads to.
+func (c *change) target() state.Config { return state.ConfigOf(0, c.voters) }
+
 // Changes counts the changes of voters under way on this node.
 func (t *Table) Changes() int { return t.changes.Total() }
 
 // Reconfiguring reports whether the owner is in the middle of a change of voters.
 func (r *Replica) Reconfiguring() bool { return r.lead.change != nil || r.Header.Config.Joint() }
 
-// Reconfigure moves the group to the given nodes, owner first. Done is told later whether it got as far as the handoff, if there is one.
+// Reconfigure moves the group to the given nodes, owner first. A sixth is for the backstop, which also stays if the voters do.
+// Done is told later whether it got as far as the handoff, if there is one.
 func (r *Replica) Reconfigure(nodes []member.ID, reason string, urgent bool, done func(ok bool)) {
 	t, config := r.table, &r.Header.Config
-	c := &change{nodes: nodes, voters: make([]state.VoterID, len(nodes)), under: config.Number, reason: reason, urgent: urgent, done: done}
-	c.amongVoters = len(nodes) == len(config.Voters)
+	voting, backstop := nodes[:min(len(nodes), state.MaxVoters)], config.Backstop
+	among := len(voting) == len(config.Voters) && !slices.ContainsFunc(voting, func(node member.ID) bool { return r.voterOn(node).Node == 0 })
+	keeps := backstop.Node != 0 && !r.Gone(backstop)
+	if among && keeps && len(nodes) == state.MaxVoters {
+		nodes = append(slices.Clip(nodes), backstop.Node)
+	}
+	c := &change{nodes: nodes, voters: make([]state.VoterID, len(nodes)), under: config.Number, reason: reason, urgent: urgent, amongVoters: among, done: done}
 	for i, node := range nodes {
-		c.amongVoters = c.amongVoters && r.voterOn(node).Node != 0
 		// The next owner is asked even if it has a voter, so that it loads the function first.
-		if i > 0 || node == t.Self {
+		if i == state.MaxVoters && keeps && node == backstop.Node {
+			c.voters[i] = backstop
+		} else if i > 0 || node == t.Self {
 			c.voters[i] = r.voterOn(node)
 		}
 	}
 	c.besideOutage = !c.amongVoters && slices.ContainsFunc(witnesses(&r.Header).Voters, t.absent)
-	c.grows = len(nodes) == maxVoters && len(config.Voters) < maxVoters
+	c.grows = len(voting) == state.MaxVoters && len(config.Voters) < state.MaxVoters
 	c.since, c.progressAt = t.ask(), t.Now()
 	r.lead.change = c
 	t.changes.Add(1)
@@ -166,38 +176,52 @@ func (r *Replica) advanceChange() {
 	if !r.Owns() || !r.ConfigCommitted() && !hasty {
 		return
 	}
-	l, c, config := r.lead, r.lead.change, r.Header.Config
+	c, config := r.lead.change, r.Header.Config
 	switch {
-	case config.Joint() && slices.Contains(config.Next, r.ID):
-		r.setConfig(config.Next, nil)
+	case config.Joint() && slices.Contains(config.Next(), r.ID):
+		r.setConfig(*config.Coming)
 		r.advanceHandoff()
 	case c == nil && config.Joint() && slices.Contains(config.Voters, r.ID):
 		// It has taken over from the owner that began this change, and to finish it could hand the group straight back.
-		r.setConfig(config.Voters, nil)
+		r.setConfig(config.TakenBack())
 	case c == nil && config.Joint():
-		r.leave(config.Next)
+		r.leave(config.Next())
 	case c == nil && !config.Has(r.ID):
 		r.leave(config.Voters)
-	case c == nil || slices.ContainsFunc(c.voters, func(voter state.VoterID) bool {
-		return voter.Node == 0 || !config.Has(voter) && !r.caughtUp(voter)
+	case c != nil:
+		r.approach(c.target())
+	}
+}
+
+// approach takes the next step of this owner's own change.
+func (r *Replica) approach(target state.Config) {
+	l, c, config := r.lead, r.lead.change, r.Header.Config
+	switch {
+	case slices.ContainsFunc(c.voters, func(voter state.VoterID) bool {
+		stays := config.Has(voter) || voter == target.Backstop && config.Keeps(voter)
+		return voter.Node == 0 || !stays && !r.caughtUp(voter)
 	}):
-	case config.Joint() || sameVoters(config.Voters, c.voters):
+	case config.Joint() || sameVoters(config.Voters, target.Voters) && config.Backstop == target.Backstop:
 		r.advanceHandoff()
 	case c.under != config.Number:
 		r.endChange(l)
-	case !r.caughtUp(c.voters[0]) || !(&state.Config{Voters: c.voters}).Quorum(r.caughtUp) || (c.besideOutage || c.grows) && !config.Quorum(r.caughtUp):
-	case c.besideOutage && r.strands(c.voters):
+	case sameVoters(config.Voters, target.Voters): // so no quorum changes
+		config.Backstop = target.Backstop
+		r.setConfig(config)
+	case !r.caughtUp(c.voters[0]) || !target.Quorum(r.caughtUp) || (c.besideOutage || c.grows) && !config.Quorum(r.caughtUp):
+	case c.besideOutage && r.strands(target.Voters):
 		r.endChange(l)
-	case !r.mayLeadTo(c.voters):
+	case !r.mayLeadTo(target):
 	default:
 		countReason(&r.table.Moved.Voters, c.reason)
-		r.setConfig(config.Voters, c.voters)
+		config.Coming = new(target)
+		r.setConfig(config)
 	}
 }
 
 // mayLeadTo reports whether the owner could vote in a joint config. If not, it could neither send that nor any later write.
-func (r *Replica) mayLeadTo(next []state.VoterID) bool {
-	joint := state.Config{Number: r.Header.Config.Number + 1, Voters: r.Header.Config.Voters, Next: next}
+func (r *Replica) mayLeadTo(next state.Config) bool {
+	joint := state.Config{Number: r.Header.Config.Number + 1, Voters: r.Header.Config.Voters, Coming: &next}
 	return r.vouched() && r.vouchedFor(&joint, r.Header.Born) || mutant.On("an owner writes a config that silences it")
 }
 
@@ -244,7 +268,7 @@ func (r *Replica) advanceHandoff() {
 		r.handOff(l.link(c.voters[0]), c)
 		return
 	}
-	if header := r.Header; reorder(&header.Config, c.voters) {
+	if header := r.Header; reorder(&header.Config, c.target().Voters) {
 		r.Write(header, nil, nil)
 	}
 	r.endChange(l)
@@ -262,13 +286,13 @@ func sameVoters(a, b []state.VoterID) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(voter state.VoterID) bool { return !slices.Contains(b, voter) })
 }
 
-func (r *Replica) setConfig(voters, next []state.VoterID) {
-	if mutant.On("no joint config") && next != nil {
-		voters, next = next, nil
+func (r *Replica) setConfig(config state.Config) {
+	if mutant.On("no joint config") && config.Joint() {
+		config = *config.Coming
 	}
-	r.assert(oneChange, r.ConfigCommitted() || r.Header.Revocable && next == nil && slices.Equal(voters, r.Header.Config.Voters))
+	r.assert(oneChange, r.ConfigCommitted() || r.Header.Revocable && !config.Joint() && slices.Equal(config.Voters, r.Header.Config.Voters))
 	header := r.Header
-	r.table.configure(&header, voters, next)
+	r.table.configure(&header, config)
 	r.Write(header, nil, nil)
 	r.lead.configSeq = r.Header.Position.Seq
 	if c := r.lead.change; c != nil {
@@ -277,13 +301,15 @@ func (r *Replica) setConfig(voters, next []state.VoterID) {
 	r.relink()
 }
 
-// configure gives a header its next config.
-func (t *Table) configure(header *state.Header, voters, next []state.VoterID) {
+// configure gives a header its next config, and numbers that.
+func (t *Table) configure(header *state.Header, config state.Config) {
 	last := header.Config
-	header.Config = state.Config{Number: last.Number + 1, Voters: voters, Next: next}
+	header.Config = config
+	header.Config.Number = last.Number + 1
 	header.Revocable = header.Config.Joint()
-	for _, voter := range last.AllVoters() {
-		if !header.Config.Has(voter) && !t.Retired(voter) && !slices.Contains(header.FormerNodes(), voter.Node) {
+	for _, voter := range last.Replicas() {
+		// One that only stops voting is listed too, since it is still a witness.
+		if dropped := !config.Keeps(voter) || last.Has(voter) && !config.Has(voter); dropped && !t.Retired(voter) && !slices.Contains(header.FormerNodes(), voter.Node) {
 			header.Former = new(append(slices.Clip(header.FormerNodes()), voter.Node))
 		}
 	}
@@ -292,7 +318,7 @@ func (t *Table) configure(header *state.Header, voters, next []state.VoterID) {
 // Renumber commits the same voters under the next number. That tells a learner, enlisted in vain under this one, that it may go.
 func (r *Replica) Renumber() {
 	if !r.Reconfiguring() && r.ConfigCommitted() {
-		r.setConfig(r.Header.Config.Voters, nil)
+		r.setConfig(r.Header.Config)
 	}
 }
 
@@ -336,7 +362,7 @@ func (r *Replica) tickChange() {
 		r.endChange(l)
 		// Either side of a committed joint config is safe to go on with.
 		if config := r.Header.Config; config.Joint() && r.ConfigCommitted() && slices.Contains(config.Voters, r.ID) {
-			r.setConfig(config.Voters, nil)
+			r.setConfig(config.TakenBack())
 		}
 		return
 	}

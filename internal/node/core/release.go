@@ -80,7 +80,7 @@ func (t *Table) onRelease(from frames.Sender, m *release) {
 		r.inherit(m.Config)
 	} else if r := t.getSince(m.Group, generation); r != nil {
 		r.Obey(m.Config)
-	} else if !m.Config.Has(t.birthVoter(generation)) {
+	} else if !m.Config.Keeps(t.birthVoter(generation)) {
 		t.bury(m.Group, generation) // a birth voter that was never used must not come into being now
 	}
 	t.Await(t.Unsynced(), func() { t.Links.Post(from.ID, &released{m.Group, m.Config.Number}, turn.Lazily) })
@@ -98,7 +98,7 @@ func (r *Replica) Obey(directory state.Config) bool {
 		r.inherit(directory)
 		return false
 	}
-	if directory.Has(r.ID) || state.Rank(directory.Number) <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
+	if directory.Keeps(r.ID) && (directory.Has(r.ID) || !mutant.On("a backstop is released")) || state.Rank(directory.Number) <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
 		return false
 	}
 	r.drop(directory)

@@ -220,7 +220,7 @@ func (r *Replica) tick() (more bool) {
 	}
 	if r.Owns() && r.mustRevoke() {
 		r.endChange(r.lead)
-		r.setConfig(r.Header.Config.Voters, nil)
+		r.setConfig(r.Header.Config.TakenBack())
 	}
 	if r.lead != nil {
 		r.tickLead()

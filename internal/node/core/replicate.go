@@ -51,6 +51,12 @@ func (r *Replica) replicate(all bool) {
 			}
 			continue
 		}
+		if k.voter == config.Backstop && l.change == nil && !config.Joint() {
+			if k.sentSeq < header.Position.Seq {
+				r.send(k, header, true)
+			}
+			continue
+		}
 		chosen := all || asks.wants(t, k) || r.mayVoteInTime(k, needed) && asks.oneMore().wants(t, k)
 		prompt := urgent && (chosen || k.voter.Node == successor) // which can take over only if it lacks nothing
 		asked := asking && chosen && k.asked < l.wantAsk || l.change.mustAsk(k)

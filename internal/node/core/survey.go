@@ -26,7 +26,6 @@ const (
 	surveysPerTick = 64
 	scannedPerTick = 512 // while few need a survey
 
-	maxVoters      = 5 // of one set
 	neverConfirmed = math.MaxUint32
 )
 
@@ -125,7 +124,7 @@ func dateOf(group state.Group, born uint64) uint64 {
 func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config) (over bool) {
 	voters, _ := splitFormer(config.Voters)
 	var wanted []state.VoterID
-	for _, set := range [...][]state.VoterID{voters, config.Next} {
+	for _, set := range [...][]state.VoterID{voters, config.Next()} {
 		// The attesters of a clean stop show that the unclean start has lost nothing.
 		spared := t.Guard.WholeAtStop(confirmed) && t.attested(set, len(set)/2, t.unheard(set).Excuse)
 		if len(set) > 3 && !spared && !t.SkipsSurveys && !mutant.On("voter votes without a survey") {
@@ -197,7 +196,7 @@ func (t *Table) onPoll(from frames.Sender, p *poll) {
 func (t *Table) unheardOf(group state.Group, own state.VoterID, voters []state.VoterID) (unheard []member.ID) {
 	doubtful := own.Incarnation != t.Guard.Incarnation() || t.floors.of[group] != nil
 	// An excuse shows that the disk has lost nothing since that voter last vouched for it.
-	excused := len(voters) <= maxVoters && t.vouchedBy(&state.Config{Voters: voters})
+	excused := len(voters) <= state.MaxVoters && t.vouchedBy(&state.Config{Voters: voters})
 	for _, voter := range voters {
 		if doubtful || !t.Guard.VouchedBy(voter.Node) && !excused || !t.Fresh && t.Guard.Lost(voter.Node, voter.Incarnation) {
 			unheard = append(unheard, voter.Node)
@@ -236,7 +235,7 @@ func (t *Table) tickSurveys() {
 	var groups []state.Group
 	var voters []*Voter
 	s.next = t.Scan(s.next, t.Part(scannedPerTick), func(group state.Group, voter *Voter) {
-		if c := &voter.Header.Config; voter.Confirmed != t.Guard.UncleanStarts() && max(len(c.Voters), len(c.Next)) > 3 && !mutant.On("idle voter isn't surveyed") {
+		if c := &voter.Header.Config; voter.Confirmed != t.Guard.UncleanStarts() && max(len(c.Voters), len(c.Next())) > 3 && !mutant.On("idle voter isn't surveyed") {
 			groups, voters = append(groups, group), append(voters, voter)
 		}
 	})

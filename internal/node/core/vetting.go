@@ -48,7 +48,7 @@ func (r *Replica) lacksWitness(shown *state.Config) bool {
 	t, own := r.table, witnesses(&r.Header)
 	lost := func(voter state.VoterID) bool { return t.Guard.Lost(voter.Node, voter.Incarnation) }
 	names := func(c *state.Config) bool {
-		return slices.ContainsFunc(c.Voters, lost) || slices.ContainsFunc(c.Next, lost)
+		return slices.ContainsFunc(c.Voters, lost) || slices.ContainsFunc(c.Next(), lost)
 	}
 	lapsed := func(f floor) bool { return t.Retired(f.Holder) }
 	return t.Guard.Losses() > 0 && (names(shown) || names(own) || slices.ContainsFunc(t.floors.of[r.Group], lapsed)) &&
@@ -69,7 +69,7 @@ func (r *Replica) BeginVetting() (end func(directory state.Config)) {
 	losses := r.table.Guard.Losses()
 	return func(directory state.Config) {
 		r.table.vetted[r.Group] = vetting{directory.Number, losses}
-		if directory.Has(r.ID) && directory.Number > max(r.MintedUnder, r.Header.Config.Number) {
+		if directory.Keeps(r.ID) && directory.Number > max(r.MintedUnder, r.Header.Config.Number) {
 			r.MintedUnder = directory.Number // so that the voter is woken until it has caught up
 			r.save()
 		}

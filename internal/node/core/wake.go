@@ -15,7 +15,7 @@ const ownerGrace = 3000 // how long other voters leave the work to the owner
 
 // Unsettled reports whether the voter may be needless, or its config unknown to the directory.
 func (s *Voter) Unsettled() bool {
-	return !s.Header.Settled() || !s.Header.Config.Has(s.ID) || s.Header.Config.Number < s.MintedUnder || s.Header.Deleted
+	return !s.Header.Settled() || !s.Header.Config.Keeps(s.ID) || s.Header.Config.Number < s.MintedUnder || s.Header.Deleted
 }
 
 // Unsettled is also true of a voter that has a floor to reach, or has been born but holds no write: that birth may have come after the group left.

@@ -17,7 +17,7 @@ func witnesses(h *state.Header) *state.Config {
 	if h.Former == nil || mutant.On("dropped voter isn't asked") {
 		return &h.Config
 	}
-	all := &state.Config{Number: h.Config.Number, Voters: slices.Clone(h.Config.Voters), Next: h.Config.Next}
+	all := &state.Config{Number: h.Config.Number, Voters: slices.Clone(h.Config.Voters), Coming: h.Config.Coming}
 	for _, node := range h.FormerNodes() {
 		all.Voters = append(all.Voters, state.VoterID{Node: node, Incarnation: rollback.AnyDisk})
 	}
@@ -49,7 +49,7 @@ func (r *Replica) endEnlistment() {
 }
 
 func (t *Table) hasWordOf(config *state.Config) bool {
-	return t.Fresh || t.unheard(config.Voters).none() && t.unheard(config.Next).none()
+	return t.Fresh || t.unheard(config.Voters).none() && t.unheard(config.Next()).none()
 }
 
 // excusing is true of a voter that can vote only while enough of its fellows attest to an excuse.
@@ -64,9 +64,9 @@ func (t *Table) vouchedBy(config *state.Config) bool {
 		return true
 	}
 	voters, former := splitFormer(config.Voters)
-	ofVoters, ofNext, ofFormer := t.unheard(voters), t.unheard(config.Next), t.unheard(former)
+	ofVoters, ofNext, ofFormer := t.unheard(voters), t.unheard(config.Next()), t.unheard(former)
 	return (ofVoters.none() || t.attested(voters, len(voters)/2, ofVoters.Excuse)) &&
-		(ofNext.none() || t.attested(config.Next, len(config.Next)/2, ofNext.Excuse)) &&
+		(ofNext.none() || t.attested(config.Next(), len(config.Next())/2, ofNext.Excuse)) &&
 		(ofFormer.none() || t.attested(config.Voters, 1, ofFormer.Excuse))
 }
 

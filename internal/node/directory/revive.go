@@ -19,7 +19,7 @@ func (r Rules) revive(keys function.State, req *Request, now time.Time) function
 	if wire.Decode(outcome.Result, &last) != nil || !last.Deleted() || !r.Admit(req) {
 		return outcome
 	}
-	req.Entry.Config = last.Config.Generation().Revival().FirstConfig(req.Entry.Config.Voters)
+	req.Entry.Config = last.Config.Generation().Revival().FirstConfig(req.Entry.Config.Replicas())
 	value := wire.Encode(&req.Entry)
 	return function.Outcome{Result: value, Effects: []function.Effect{
 		{Op: function.Put, Key: entryKeys + string(req.Group), Value: value},

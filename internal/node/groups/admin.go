@@ -21,13 +21,16 @@ func (s *Server) inspect(g *group, c *route.Call) {
 		Waiting: s.outbox.Describe(g.Group, state.WaitingMessages(h, g.Keys())),
 	}
 	voters := h.Config.AllVoters()
-	if slices.Contains(h.Config.Next, g.ID) {
-		voters = h.Config.Next
+	if slices.Contains(h.Config.Next(), g.ID) {
+		voters = h.Config.Next()
 	} else if slices.Contains(h.Config.Voters, g.ID) {
 		voters = h.Config.Voters
 	}
 	// A voter whose disk is gone is no replica.
 	info.Replicas, info.Copies = s.names(state.Nodes(slices.DeleteFunc(slices.Clone(voters), g.Gone))), s.names(g.Copies())
+	if b := h.Config.Backstop; b.Node != 0 && !g.Gone(b) {
+		info.Backstop = s.Links.Name(b.Node)
+	}
 	for _, m := range state.Moves(h, g.Keys()) {
 		info.RecentMoves = append(info.RecentMoves, s.Moves.Describe(g.Group, m))
 	}

@@ -16,9 +16,9 @@ import (
 // The state's own owner must promise too, if it could have written the end.
 func Revokers(h *state.Header) *state.Config {
 	revokers := &state.Config{Voters: h.Config.Voters}
-	i := slices.IndexFunc(h.Config.Next, func(voter state.VoterID) bool { return voter.Node == h.Position.Ballot.Owner })
+	i := slices.IndexFunc(h.Config.Next(), func(voter state.VoterID) bool { return voter.Node == h.Position.Ballot.Owner })
 	if i >= 0 && !mutant.On("a move is taken back without its owner") {
-		revokers.Next = h.Config.Next[i : i+1]
+		revokers.Coming = &state.Config{Voters: h.Config.Next()[i : i+1]}
 	}
 	return revokers
 }

@@ -103,15 +103,16 @@ func (m *moveModel) reconfigure(s *mover) {
 		m.configure(s, state.Config{Voters: config.Voters}, false)
 	case !committed:
 	case !config.Joint():
+		config.Coming = &state.Config{}
 		for _, i := range m.rand.Perm(len(m.movers))[:3] {
-			config.Next = append(config.Next, m.movers[i].id)
+			config.Coming.Voters = append(config.Coming.Voters, m.movers[i].id)
 		}
 		m.configure(s, config, true)
-	case slices.Contains(config.Next, s.id):
+	case slices.Contains(config.Next(), s.id):
 		m.ended++
-		m.configure(s, state.Config{Voters: config.Next}, false)
+		m.configure(s, state.Config{Voters: config.Next()}, false)
 	default:
-		to, next, last := m.movers[config.Next[0].Node-1], s.ballot, s.Position
+		to, next, last := m.movers[config.Next()[0].Node-1], s.ballot, s.Position
 		next.Hop, next.Owner = next.Hop+1, to.id.Node
 		s.Promised, s.progress = next, nil
 		m.send(func() {

@@ -9,7 +9,7 @@ import (
 var (
 	a, b, c, d, e = state.VoterID{Node: 1}, state.VoterID{Node: 2}, state.VoterID{Node: 3}, state.VoterID{Node: 4}, state.VoterID{Node: 5}
 	three, five   = &state.Config{Voters: []state.VoterID{a, b, c}}, &state.Config{Voters: []state.VoterID{a, b, c, d, e}}
-	joint         = &state.Config{Voters: three.Voters, Next: []state.VoterID{a, d, e}}
+	joint         = &state.Config{Voters: three.Voters, Coming: &state.Config{Voters: []state.VoterID{a, d, e}}}
 )
 
 func round(n uint64) state.Ballot            { return state.Ballot{Round: n} }

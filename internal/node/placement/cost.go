@@ -118,6 +118,9 @@ func (s *search) cost(l *layout, d *demand) float64 {
 			total += regionalCost
 		}
 	}
+	if l.backstop != nil {
+		total += voterCost + regionalCost
+	}
 	well, ownerless := s.quorumOf(l, 0, nobody), s.quorumOf(l, 1, 0)
 	for _, c := range d.callers() {
 		from := s.tripsFrom(c.entry, l)

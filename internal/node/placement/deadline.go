@@ -10,10 +10,10 @@ import (
 // lateMargin is how far inside its allowance a call counts as about to be late.
 const lateMargin = 2.5 // ms
 
-// SetConditions tells the planner what the radio takes, and how often an edge is out.
-func (p *Planner) SetConditions(c call.Conditions) {
-	if c != p.conditions {
-		p.conditions = c
+// SetConditions tells the planner what the radio takes, how often an edge is out, and whether groups may have backstops.
+func (p *Planner) SetConditions(c call.Conditions, backstops bool) {
+	if c != p.conditions || backstops != p.backstops {
+		p.conditions, p.backstops = c, backstops
 		p.fits++
 	}
 }

@@ -63,7 +63,8 @@ func (s *search) repair(voters int) layout {
 			}
 		}
 		// A new voter on a node that is down would repair nothing.
-		if best.size > 0 && !slices.ContainsFunc(best.nodes(), func(n *node) bool { return !s.up(n) && !s.held.has(n) }) {
+		vain := func(n *node) bool { return !s.up(n) && !s.held.keeps(n) }
+		if best.size > 0 && !slices.ContainsFunc(best.nodes(), vain) && (best.backstop == nil || !vain(best.backstop)) {
 			return best.layout
 		}
 	}
@@ -91,5 +92,5 @@ func (p *Planner) Lopsided(voters []member.ID, owner member.ID, system bool) boo
 		}
 	}
 	s := search{Planner: p, regionalsOnly: system || p.policy == Regional}
-	return l.complete() && s.lopsided(&l)
+	return (l.complete() || l.size == maxVoters) && s.lopsided(&l)
 }

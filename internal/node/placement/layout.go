@@ -10,22 +10,35 @@ const maxVoters = 5
 
 // layout is a set of voters: the owner, then its successors in order.
 type layout struct {
-	voters [maxVoters]*node
-	size   int
+	voters   [maxVoters]*node
+	size     int
+	backstop *node // the regional of five edges, which doesn't vote; or nil
 }
 
 func layoutOf(owner *node) layout { return layout{voters: [maxVoters]*node{owner}, size: 1} }
 
 func (l *layout) owner() *node     { return l.voters[0] }
 func (l *layout) nodes() []*node   { return l.voters[:l.size] }
-func (l *layout) ids() []member.ID { return idsOf(l.nodes()) }
 func (l *layout) has(n *node) bool { return slices.Contains(l.nodes(), n) }
 func (l *layout) hasRegional() bool {
 	return slices.ContainsFunc(l.nodes(), func(n *node) bool { return !n.edge })
 }
 
-// complete reports whether l has three or five voters, a regional among them.
-func (l *layout) complete() bool { return (l.size == 3 || l.size == 5) && l.hasRegional() }
+// keeps reports whether n has a replica.
+func (l *layout) keeps(n *node) bool { return l.has(n) || n == l.backstop }
+
+// ids lists the voters, and then any backstop.
+func (l *layout) ids() []member.ID {
+	if l.backstop != nil {
+		return append(idsOf(l.nodes()), l.backstop.id)
+	}
+	return idsOf(l.nodes())
+}
+
+// complete reports whether l has three or five voters, and a replica on a regional.
+func (l *layout) complete() bool {
+	return l.size == 3 && l.hasRegional() || l.size == 5 && (l.hasRegional() || l.backstop != nil)
+}
 
 func (l *layout) add(n *node) {
 	l.voters[l.size] = n

@@ -48,12 +48,13 @@ type Health interface {
 
 // Group is what an owner knows about one of its groups.
 type Group struct {
-	Level  call.Level
-	System bool        // one of the platform's own, which live on regionals
-	Voters []member.ID // the voters, this node among them
-	Dead   []member.ID // voters lost with their disk; their nodes may be used again
-	Bytes  int64
-	Tally  *Tally // nil for a group whose callers are not known
+	Level    call.Level
+	System   bool        // one of the platform's own, which live on regionals
+	Voters   []member.ID // the voters, this node among them
+	Backstop member.ID   // or zero
+	Dead     []member.ID // voters lost with their disk; their nodes may be used again
+	Bytes    int64
+	Tally    *Tally // nil for a group whose callers are not known
 
 	Deadline time.Duration // its function's; zero is the default
 	Diverted bool          // one of its voters has lately sent clients away
@@ -62,7 +63,7 @@ type Group struct {
 
 // Plan is where a group should live. A node named both here and in Group.Dead needs a new voter.
 type Plan struct {
-	Voters []member.ID // the owner first, then in order of succession
+	Voters []member.ID // the owner first, then in order of succession. A sixth is the backstop
 	Reason string
 }
 
@@ -83,6 +84,7 @@ type Planner struct {
 	selfID     member.ID
 	health     Health
 	conditions call.Conditions
+	backstops  bool
 
 	indexed  *atlas
 	gauges   map[member.ID]*gauge

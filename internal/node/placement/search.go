@@ -38,6 +38,7 @@ type search struct {
 	regionalsOnly bool
 	spreadMetros  bool
 	leastVoters   int
+	noBackstop    bool
 	desperate     bool // nodes that are down or full will do
 }
 
@@ -49,11 +50,16 @@ func (s *search) begin(g Group) {
 	if a.self != nil && a.self.active {
 		s.held.add(a.self)
 	}
+	stays := func(n *node) bool {
+		return n != nil && n.active && !s.held.has(n) && (g.Patient || !slices.Contains(g.Dead, n.id) && !s.health.Lost(n.id))
+	}
 	for _, id := range g.Voters {
-		n := a.byID[id]
-		if n != nil && n.active && s.held.size < maxVoters && !s.held.has(n) && (g.Patient || !slices.Contains(g.Dead, id) && !s.health.Lost(id)) {
+		if n := a.byID[id]; stays(n) && s.held.size < maxVoters {
 			s.held.add(n)
 		}
+	}
+	if n := a.byID[g.Backstop]; stays(n) && !s.held.hasRegional() {
+		s.held.backstop = n
 	}
 }
 
@@ -92,7 +98,7 @@ func (s *search) extend(l *layout, pool []*node, perDomain int) bool {
 		} else {
 			cost += regionalSpread * regionalOrder(owner, n)
 		}
-		held := s.held.has(n)
+		held := s.held.keeps(n)
 		if !held {
 			cost += newVoterCost
 			if !n.edge {
@@ -193,13 +199,16 @@ func (s *search) order(l *layout) {
 	}
 }
 
-// copies counts the voters of l that the group does not hold yet.
+// copies counts the replicas of l that the group does not hold yet.
 func (s *search) copies(l *layout) int {
 	count := 0
 	for _, n := range l.nodes() {
-		if !s.held.has(n) {
+		if !s.held.keeps(n) {
 			count++
 		}
+	}
+	if l.backstop != nil && !s.held.keeps(l.backstop) {
+		count++
 	}
 	return count
 }
@@ -224,7 +233,23 @@ func (s *search) offerRefill(best *choice, voters int) {
 	if max(voters, s.held.size) > 3 {
 		size = 5
 	}
-	if l := s.held; (l.hasRegional() || l.size < size && s.extend(&l, a.regionals, size/2)) && s.fill(&l, size, pool, size/2) {
+	l := s.held
+	if l.backstop = nil; size == maxVoters {
+		s.offerBackstopped(best, l, a.partnersOf(a.self))
+	}
+	if (l.hasRegional() || l.size < size && s.extend(&l, a.regionals, size/2)) && s.fill(&l, size, pool, size/2) {
+		s.offer(best, l)
+	}
+}
+
+// offerBackstopped makes up five edges, and gives them the regional that would have voted.
+func (s *search) offerBackstopped(best *choice, l layout, edges []*node) {
+	anchored := layoutOf(l.owner())
+	if !s.backstops || s.noBackstop || s.regionalsOnly || l.hasRegional() || !s.extend(&anchored, s.atlas().regionals, 1) {
+		return
+	}
+	// One that is near enough had better vote. But five edges that lose their backstop need no more than another.
+	if l.backstop = anchored.voters[1]; (l.size == maxVoters || !s.timely(l.owner(), l.backstop)) && s.fill(&l, maxVoters, edges, 2) {
 		s.offer(best, l)
 	}
 }
@@ -259,6 +284,7 @@ func (s *search) offerMenu(best *choice, owner *node) {
 			s.offer(best, l)
 		}
 	}
+	s.offerBackstopped(best, layoutOf(owner), edges)
 }
 
 func (s *search) fill(l *layout, size int, pool []*node, perDomain int) bool {
@@ -311,7 +337,7 @@ func (s *search) idealFor(entry *node) ideal {
 		fresh := search{Planner: &well, demand: demandAt(entry), deadline: s.deadline, regionalsOnly: s.policy == Regional}
 		var best choice
 		fresh.offerNear(&best)
-		*known = ideal{best.layout, best.cost - leastCopyCost*float64(best.size), s.fits, s.deadline}
+		*known = ideal{best.layout, best.cost - leastCopyCost*float64(fresh.copies(&best.layout)), s.fits, s.deadline}
 	}
 	return entry.ideals[i]
 }
@@ -343,7 +369,7 @@ func (s *search) offerAll(best *choice) {
 	if s.demand.size == 1 {
 		l := s.bestFor(s.demand.list[0].entry)
 		if owner := l.owner(); owner != nil && s.mayOwn(owner) {
-			if slices.ContainsFunc(l.nodes(), func(n *node) bool { return !s.mayOwn(n) }) {
+			if slices.ContainsFunc(l.nodes(), func(n *node) bool { return !s.mayOwn(n) }) || l.backstop != nil && !s.mayOwn(l.backstop) {
 				s.offerMenu(best, owner)
 			} else {
 				s.offer(best, s.keepRegional(l))
@@ -405,13 +431,18 @@ func (s *search) polish(c *choice) {
 
 // keepRegional saves a copy where the group already has a regional as good as that of l.
 func (s *search) keepRegional(l layout) layout {
-	for _, held := range s.held.nodes() {
-		for i, n := range l.nodes() {
-			if !held.edge && !n.edge && i > 0 && held.metro == n.metro && !l.has(held) && !s.held.has(n) {
-				l.voters[i] = held
+	kept := func(n *node) *node {
+		for _, held := range append(slices.Clip(s.held.nodes()), s.held.backstop) {
+			if n != nil && held != nil && !held.edge && !n.edge && held.metro == n.metro && !l.has(held) && !s.held.keeps(n) {
+				return held
 			}
 		}
+		return n
 	}
+	for i := 1; i < l.size; i++ {
+		l.voters[i] = kept(l.voters[i])
+	}
+	l.backstop = kept(l.backstop)
 	return l
 }
 

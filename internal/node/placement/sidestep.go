@@ -18,7 +18,7 @@ const queueing = 2 * time.Millisecond
 // sidestep replaces voters that are down, without waiting for them to be lost, if calls are late meanwhile.
 // That happens when a commit needs a far regional, or when callers come by way of a standby.
 func (s *search) sidestep(t *Tally, level call.Level) layout {
-	whole, live := s.held, layout{}
+	whole, live := s.held, layout{backstop: s.held.backstop}
 	for _, n := range whole.nodes() {
 		if s.up(n) {
 			live.add(n)

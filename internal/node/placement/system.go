@@ -64,7 +64,7 @@ func (p *Planner) withPartners(first *node, most int, out func(member.ID) bool) 
 		})
 	}
 	// The loss of one domain or metro is likelier than two faults, so five must bear it if three do.
-	three := layout{l.voters, min(l.size, 3)}
+	three := layout{voters: l.voters, size: min(l.size, 3)}
 	sameDomain, sameMetro := func(a, b *node) bool { return a.domain == b.domain }, func(a, b *node) bool { return a.metro == b.metro }
 	if l.size < maxVoters || l.mostAlike(sameDomain) || l.mostAlike(sameMetro) && !three.mostAlike(sameMetro) {
 		return three

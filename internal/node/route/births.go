@@ -52,7 +52,7 @@ func (e *pendingCall) question() (method string, _ directory.Request, unsure *ca
 			voters = r.Places.FirstVoters(request.Group)
 		}
 		if voters != nil {
-			request.Entry.Config = state.Config{Number: 1, Voters: voters}
+			request.Entry.Config = state.ConfigOf(1, voters)
 			request.AtDefault = e.options.AtDefault
 			return directory.Birth, request, errPutOff
 		}

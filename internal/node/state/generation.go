@@ -39,14 +39,14 @@ func (g Generation) BirthSerial() uint32 {
 	return revivedSerials + uint32(g)
 }
 
-// FirstConfig has the generation begin on some voters' disks.
-func (g Generation) FirstConfig(voters []VoterID) Config {
-	first := Config{Number: g.Floor() + 1}
-	for _, voter := range voters {
-		voter.Serial = g.BirthSerial()
-		first.Voters = append(first.Voters, voter)
+// FirstConfig has the generation begin on some replicas' disks.
+func (g Generation) FirstConfig(replicas []VoterID) Config {
+	var first []VoterID
+	for _, replica := range replicas {
+		replica.Serial = g.BirthSerial()
+		first = append(first, replica)
 	}
-	return first
+	return ConfigOf(g.Floor()+1, first)
 }
 
 // LastConfig is that of a deleted group. It has no voters.

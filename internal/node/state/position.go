@@ -3,7 +3,6 @@ package state
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -117,78 +116,6 @@ func (s *VoterID) Code(c *wire.Coder) {
 	wire.Fixed32(c, &s.Node)
 	wire.Uint(c, &s.Incarnation)
 	wire.Uint(c, &s.Serial)
-}
-
-// Config is a group's voters, in order of succession. During a change it is joint: Next is the set to come. Its slices are never changed in place.
-type Config struct {
-	Number       uint64
-	Voters, Next []VoterID
-}
-
-// Joint reports whether a change of voters is under way.
-func (c *Config) Joint() bool { return len(c.Next) > 0 }
-
-// Has reports whether the voter votes.
-func (c *Config) Has(voter VoterID) bool {
-	return slices.Contains(c.Voters, voter) || slices.Contains(c.Next, voter)
-}
-
-// AllVoters lists each voter of both sets once.
-func (c *Config) AllVoters() []VoterID {
-	voters := slices.Clip(c.Voters)
-	for _, voter := range c.Next {
-		if !slices.Contains(c.Voters, voter) {
-			voters = append(voters, voter)
-		}
-	}
-	return voters
-}
-
-// Agreed is the highest value that a quorum has reached.
-func (c *Config) Agreed(value func(VoterID) uint64) uint64 {
-	if c.Joint() {
-		return min(majority(c.Voters, value), majority(c.Next, value))
-	}
-	return majority(c.Voters, value)
-}
-
-// Quorum reports whether the voters that say yes are a quorum.
-func (c *Config) Quorum(yes func(VoterID) bool) bool {
-	return c.Agreed(func(voter VoterID) uint64 {
-		if yes(voter) {
-			return 1
-		}
-		return 0
-	}) > 0
-}
-
-func majority(voters []VoterID, value func(VoterID) uint64) uint64 {
-	if len(voters) == 0 {
-		return 0
-	}
-	// They are few, so each is put in order as it comes.
-	values := make([]uint64, 0, 8)
-	for i, voter := range voters {
-		for values = append(values, value(voter)); i > 0 && values[i] < values[i-1]; i-- {
-			values[i], values[i-1] = values[i-1], values[i]
-		}
-	}
-	return values[(len(values)-1)/2]
-}
-
-// Code implements wire.Value.
-func (c *Config) Code(w *wire.Coder) {
-	wire.Uint(w, &c.Number)
-	codeVoters(w, &c.Voters)
-	codeVoters(w, &c.Next)
-}
-
-// codeVoters is wire.Slice with no indirect call, since every update and voter record has voters.
-func codeVoters(c *wire.Coder, voters *[]VoterID) {
-	const leastBytes = 6
-	for i := range wire.Length(c, voters, leastBytes) {
-		(*voters)[i].Code(c)
-	}
 }
 
 // Nodes gives the nodes of some voters.

@@ -38,7 +38,7 @@ type lease struct {
 func (s *Stream) Code(c *wire.Coder) {
 	wire.Uint(c, &s.ID)
 	wire.Fixed64(c, &s.Nonce)
-	codeVoters(c, &s.Holders)
+	wire.Slice(c, &s.Holders)
 	wire.Uint(c, &s.Drained)
 	wire.Uint(c, &s.Position)
 	leased := s.lease != lease{}

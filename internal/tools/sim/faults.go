@@ -303,6 +303,10 @@ func (m *Machine) Bid(g *TrackedGroup) {
 
 // reconfigure draws three or five voters that a planner could have chosen.
 func (n *Nemesis) reconfigure(*Machine) func() {
+	if n.backstops && n.Chance(0.7) {
+		n.Voter(Pick(n.Rand, n.Groups...), n.drawBackstopped()...)
+		return nil
+	}
 	voters, size := n.drawVoters(), Pick(n.Rand, 3, 3, 5)
 	if n.twoBadDisks {
 		size = 5

@@ -35,6 +35,7 @@ type Plan struct {
 	tickets     bool // see TicketsFrom
 	otherLevels bool // see LevelsFrom
 	recovers    bool // see RecoveriesFrom
+	backstops   bool
 	twoBadDisks bool // at a time, and not one
 	Blind       bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
 

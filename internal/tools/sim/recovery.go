@@ -128,6 +128,9 @@ func (w *World) playRecoveries() {
 		return
 	}
 	dead := edges[:Pick(w.Rand, 2, 2, 3)]
+	if w.backstops {
+		dead = edges[:Pick(w.Rand, 3, 5)]
+	}
 	living := slices.DeleteFunc(slices.Clone(w.Machines), func(m *Machine) bool { return slices.Contains(dead, m) })
 	groups := w.writeAndMove(dead, living)
 	comeBack := w.takeOut(dead)
@@ -184,6 +187,11 @@ func (w *World) writeAndMove(doomed, living []*Machine) (groups []*Counted) {
 			voters = append(voters, living[len(living)-1])
 		}
 		w.Rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+		if w.backstops {
+			voters = w.drawBackstopped()
+			spared := slices.DeleteFunc(voters, func(m *Machine) bool { return slices.Contains(doomed, m) })
+			voters = slices.Concat(doomed, spared[len(spared)+len(doomed)-6:])
+		}
 		w.Voter(g.TrackedGroup, voters...)
 		w.Pass(time.Second)
 		w.readEverywhere(g, slices.Concat(living, living))

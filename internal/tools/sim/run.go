@@ -50,7 +50,8 @@ const FiveRegionalsFrom = 1 << 31
 // Run plays one seed. If trace isn't nil, it gets a line for all that happens.
 func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	p := DrawPlan(rng)
+	p, played := DrawPlan(rng), seed
+	seed %= BackstopsFrom
 	switch {
 	case seed >= ClocksFrom:
 		p = planWrongClocks(rng)
@@ -73,6 +74,9 @@ func Run(seed uint64, trace io.Writer) Result {
 		p = p.withTwoBadDisks(rng)
 	case seed >= FiveRegionalsFrom:
 		p.City = SmallCity(Pick(rng, city.Near, city.Far), Pick(rng, 1, 2, 3), Pick(rng, 5, 5, 6), 1+rng.IntN(4), 1+rng.IntN(2))
+	}
+	if played >= BackstopsFrom {
+		p = p.withBackstops(rng)
 	}
 	p.Lanes = LanesOf(seed)
 	w := NewWorld(p, rng, trace)
@@ -159,7 +163,7 @@ func Run(seed uint64, trace io.Writer) Result {
 			w.PlayStages()
 		}
 	})
-	return Result{Seed: seed, Failure: failure, Simulated: w.Now - w.skipped, Stats: w.Stats, Digest: w.digest}
+	return Result{Seed: played, Failure: failure, Simulated: w.Now - w.skipped, Stats: w.Stats, Digest: w.digest}
 }
 
 // Try gives the failure that ends a story, be it a node's panic.
@@ -421,7 +425,7 @@ func (w *World) Misplacement(g *TrackedGroup) string {
 	} else if err != nil {
 		return fmt.Sprintf("inspecting %s fails: %v", g.Group, err)
 	}
-	domains, crowded, regional := map[string]int{}, false, false
+	domains, crowded, regional := map[string]int{}, false, info.Backstop != "" && w.ByName[info.Backstop].Kind == member.Regional
 	for _, name := range info.Replicas {
 		m := w.ByName[name]
 		domains[m.Domain]++
@@ -430,7 +434,10 @@ func (w *World) Misplacement(g *TrackedGroup) string {
 	if len(domains) < 3 || crowded || len(slices.Compact(slices.Sorted(slices.Values(info.Replicas)))) < len(info.Replicas) || !regional || !slices.Contains(info.Replicas, info.Owner) || info.Consistency != g.Level {
 		return fmt.Sprintf("%s is placed badly: %+v", g.Group, info)
 	}
-	return cmp.Or(w.NeedlessVoter(g, info.Replicas), w.StaleDirectory(g, info.Replicas))
+	if info.Backstop != "" {
+		w.Stats["backstops found"]++
+	}
+	return cmp.Or(w.NeedlessVoter(g, append(slices.Clip(info.Replicas), info.Backstop)), w.idleBackstop(g, info), w.StaleDirectory(g, info.Replicas))
 }
 
 func (w *World) Inspect(at *Machine, g *TrackedGroup) (info service.GroupInfo, err *call.Error) {

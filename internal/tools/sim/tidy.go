@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/service"
 	"tagalong/internal/wire"
 )
 
@@ -43,4 +44,15 @@ func (w *World) StaleDirectory(g *TrackedGroup, replicas []string) string {
 		}
 	}
 	return fmt.Sprintf("the directory doesn't know that %s is on %v", g.Group, replicas)
+}
+
+// idleBackstop demands that a group's backstop, if it has one, is kept up to date.
+func (w *World) idleBackstop(g *TrackedGroup, info service.GroupInfo) string {
+	if info.Backstop == "" {
+		return ""
+	}
+	if held := w.ByName[info.Backstop].Disk.VoterOf(g.Group); held == nil || held.Header.Version < info.Version || held.Unsettled() {
+		return fmt.Sprintf("the backstop of %s, %s, lacks version %d", g.Group, info.Backstop, info.Version)
+	}
+	return ""
 }

@@ -38,6 +38,9 @@ func (w *World) placeOnFive() {
 		c := w.Stranger()
 		c.MustSave(c.Invent(g, true))
 		var voters []*Machine
+		if w.backstops {
+			voters = w.drawBackstopped()
+		}
 		for !slices.ContainsFunc(voters, func(m *Machine) bool { return m.Kind == member.Regional }) {
 			voters = w.drawVoters()[:5]
 		}

@@ -100,12 +100,15 @@ func (mv *Mover) Approach(g *Group, c *route.Call) {
 	}
 }
 
-// DeadVoters lists the voters of a replica's config that will never vote again.
+// DeadVoters lists the voters of a replica's config that will never vote again, and its backstop if that is gone.
 func DeadVoters(g *core.Replica) (dead []member.ID) {
 	for _, voter := range g.Header.Config.Voters {
 		if g.Gone(voter) {
 			dead = append(dead, voter.Node)
 		}
+	}
+	if b := g.Header.Config.Backstop; b.Node != 0 && g.Gone(b) {
+		dead = append(dead, b.Node)
 	}
 	return dead
 }
@@ -117,7 +120,7 @@ func (mv *Mover) deadline(g *Group) time.Duration {
 func (mv *Mover) situation(g *Group) placement.Group {
 	h := &g.Header
 	return placement.Group{
-		Level: h.Level, System: g.Group.System(), Voters: state.Nodes(h.Config.Voters), Dead: DeadVoters(g.Replica),
+		Level: h.Level, System: g.Group.System(), Voters: state.Nodes(h.Config.Voters), Backstop: h.Config.Backstop.Node, Dead: DeadVoters(g.Replica),
 		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g),
 		Diverted: slices.ContainsFunc(h.Config.Voters, func(voter state.VoterID) bool { return mv.Health.DivertedLately(voter.Node) }),
 	}

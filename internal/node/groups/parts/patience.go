@@ -18,13 +18,13 @@ const (
 // HasCallers reports whether players have called here lately.
 func (n *Node) HasCallers() bool { return n.Router.CalledAt != 0 && n.Now()-n.Router.CalledAt < Lately }
 
-// MayWait reports whether a group's repair should yield to calls: it lacks one of five voters, so it can lose another, and it has its owner.
+// MayWait reports whether a group's repair should yield to calls: it lacks one of five voters or its backstop, so it can lose another, and it has its owner.
 func (n *Node) MayWait(name state.Group, config *state.Config, owner member.ID) bool {
 	if !n.HasCallers() || name.System() || len(config.Voters) < 5 || config.Joint() || mutant.On("repairs don't yield to calls") {
 		return false
 	}
 	missing := 0
-	for _, voter := range config.Voters {
+	for _, voter := range config.Replicas() {
 		if retired := n.Table.Retired(voter); retired || n.Health.Lost(voter.Node) {
 			if missing++; voter.Node == owner || retired && len(n.Catalog.Members()) <= smallCluster {
 				return false

@@ -183,7 +183,7 @@ func (rp *Repairer) note(found *findings, name state.Group, config *state.Config
 		found.stranded.add(name)
 		return false
 	}
-	for _, voter := range config.AllVoters() {
+	for _, voter := range config.Replicas() {
 		if m := rp.Catalog.Member(voter.Node); m != nil && m.Standing == member.Draining && !rp.Table.Retired(voter) {
 			delete(found.vacated, voter.Node)
 			found.awaited++

@@ -76,7 +76,7 @@ func (rp *Repairer) weak(voter state.VoterID) bool {
 
 // misplaced reports whether a group has a voter to replace, or most of its voters in one domain though its owner could do better.
 func (rp *Repairer) misplaced(name state.Group, config *state.Config, owner member.ID) bool {
-	return slices.ContainsFunc(config.AllVoters(), rp.weak) || rp.Planner.Lopsided(state.Nodes(config.Voters), owner, name.System())
+	return slices.ContainsFunc(config.Replicas(), rp.weak) || rp.Planner.Lopsided(state.Nodes(config.Voters), owner, name.System())
 }
 
 // RootIsShort reports whether this node founded a root that one lost disk could end,

@@ -66,7 +66,7 @@ func (rp *Repairer) tickReplicaGC() {
 func (rp *Repairer) collectReplica(name state.Group, done func(ok bool)) {
 	rp.Router.ConsultLazily(directory.Get, &directory.Request{Group: name}, 0, func(entry *directory.Entry, err *call.Error) {
 		needless := false
-		rp.Table.Peek(name, func(voter *core.Voter) { needless = entry != nil && !entry.Config.Has(voter.ID) })
+		rp.Table.Peek(name, func(voter *core.Voter) { needless = entry != nil && !entry.Config.Keeps(voter.ID) })
 		if needless {
 			rp.Table.Get(name).Obey(entry.Config)
 		}

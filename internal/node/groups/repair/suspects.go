@@ -50,7 +50,8 @@ func (r roster) mayBeMisplaced() func(*state.Config) bool {
 			return domain != "" && (&state.Config{Voters: config.Voters}).Quorum(func(other state.VoterID) bool { return on[other.Node].domain == domain })
 		}
 		// A majority includes one of the first half.
-		return slices.ContainsFunc(config.Voters, suspect) || slices.ContainsFunc(config.Next, suspect) ||
+		return slices.ContainsFunc(config.Voters, suspect) || config.Backstop.Node != 0 && suspect(config.Backstop) ||
+			config.Joint() && slices.ContainsFunc(config.Coming.Replicas(), suspect) ||
 			slices.ContainsFunc(config.Voters[:(len(config.Voters)+1)/2], crowded)
 	}
 }

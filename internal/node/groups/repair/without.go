@@ -52,7 +52,7 @@ func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int
 	rp.find(func(name state.Group, config *state.Config) bool {
 		hasOneOf := func(nodes []member.ID) bool {
 			on := func(voter state.VoterID) bool { return slices.Contains(nodes, voter.Node) && live(voter) }
-			return slices.ContainsFunc(config.Voters, on) || slices.ContainsFunc(config.Next, on)
+			return slices.ContainsFunc(config.Voters, on) || slices.ContainsFunc(config.Next(), on)
 		}
 		votes := func(voter state.VoterID) bool {
 			return live(voter) && !slices.Contains(a.Nodes, voter.Node) && !slices.Contains(mutant.Zero("a node that is out is counted on", a.Out), voter.Node) && !hasOneOf(a.Unvouched[voter.Node])
@@ -61,7 +61,7 @@ func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int
 			return votes(owner) && config.Quorum(func(voter state.VoterID) bool { return votes(voter) && !a.apart(owner.Node, voter.Node) })
 		}
 		return (len(a.Nodes) == 0 || hasOneOf(a.Nodes) || name == directory.Root || isShard(name)) &&
-			!slices.ContainsFunc(config.Voters, leads) && !slices.ContainsFunc(config.Next, leads) && config.Quorum(live)
+			!slices.ContainsFunc(config.Voters, leads) && !slices.ContainsFunc(config.Next(), leads) && config.Quorum(live)
 	}, func(found []configured, more int) {
 		var voters []member.ID
 		for _, g := range found {

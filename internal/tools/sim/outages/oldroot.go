@@ -164,7 +164,7 @@ var _ = Stories.Tell(
 		root.writeAndLeave(next...)
 		s.Await(sim.ProgressWithin, func() string {
 			moveRoot(s, root.owner, next[2], next[3])
-			if !s.Within(300*ms, func() bool { return rootAt(root.owner).Config.Next != nil }) {
+			if !s.Within(300*ms, func() bool { return new(rootAt(root.owner).Config).Next() != nil }) {
 				return "the move has no joint config"
 			}
 			return ""
