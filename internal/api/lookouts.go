@@ -14,9 +14,10 @@ import (
 // Alarm tells the lookout sockets too of a node that is out, since its standby is as well. It is called within a turn.
 func (s *Server) Alarm(node string) {
 	if o := s.outageOf(node); o != nil && !o.alarming.Swap(true) {
+		callers := s.activityAt(node)
 		go func() {
-			active, idle := s.audience(node, nil)
-			notify(append(active, idle...), func(k *socket) { k.warnOnce(node) })
+			active, idle := s.audience(node, callers)
+			notify(append(active, idle...), (*socket).warn)
 		}()
 	}
 }
@@ -32,15 +33,15 @@ func (k *socket) setLookout(lookout bool) {
 	}
 	k.lookout = lookout
 	k.listener.noteLookout(k.clientConn, lookout)
-	for _, node := range append(slices.Clip(k.observed), k.server.cfg.Self.Name) {
-		k.warnOnce(node)
-	}
+	k.warn()
 }
 
-// warnOnce needs the socket's lock.
-func (k *socket) warnOnce(node string) {
-	if k.who != nil && !slices.Contains(k.warnedOf, node) {
-		k.tellIfSilent(node)
+// warn gives a socket all the bad news that it lacks, in one message. It needs the socket's lock.
+func (k *socket) warn() {
+	for _, node := range append(slices.Clip(k.observed), k.server.cfg.Self.Name) {
+		if k.who != nil && !slices.Contains(k.warnedOf, node) {
+			k.tellIfSilent(node)
+		}
 	}
 }
 

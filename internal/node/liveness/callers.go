@@ -50,8 +50,10 @@ func (d *Detector) reportCallers() {
 	if d.ticks%callersTicks != 0 || len(d.recent.players) == 0 {
 		return
 	}
-	if standby := d.standby(); standby != nil {
-		d.links.Post(standby.id, &d.recent, turn.Lazily)
+	for _, p := range []*peer{d.standby(), d.third()} {
+		if p != nil {
+			d.links.Post(p.id, &d.recent, turn.Lazily)
+		}
 	}
 	d.recent.players = d.recent.players[:0]
 }
@@ -72,6 +74,15 @@ func (d *Detector) standby() *peer {
 	return nil
 }
 
+// third gives the edge where this one's clients keep their lookouts, or nil if the standby is in another domain too.
+func (d *Detector) third() *peer {
+	watchers, standby := d.Geography.Watchers(d.self), d.standby()
+	if len(watchers) == 0 || standby == nil || d.Geography.Abroad(standby.id) || !d.Up(watchers[0]) || d.links.IsRegional(watchers[0]) {
+		return nil
+	}
+	return d.peer(watchers[0])
+}
+
 // voiceSuspicion lets the clients' way over the radio overlap the check. Their calls still take nothing over before its verdict.
 func (d *Detector) voiceSuspicion(p *peer) {
 	// A node that hears nobody may be the one cut off, and would talk its own clients out of leaving.
@@ -87,9 +98,17 @@ func (d *Detector) withdrawSuspicion(p *peer) {
 	d.notifier.Suspect(d.links.Name(p.id), false)
 }
 
-// raiseAlarm is for the clients that have nobody else to tell them. To a domain that is cut off all others seem out, so it keeps quiet.
-func (d *Detector) raiseAlarm(p *peer) {
-	if p.down && !p.alarmed && d.notifier != nil && d.heardAbroad > max(p.probedAt, d.backAt) && d.standsAlone(p.id) {
+// tellClients passes a verdict on, and to lookouts too once the peer's standby is out as well.
+// To a domain that is cut off all others seem out, and it would talk its own clients out of leaving. So it keeps quiet.
+func (d *Detector) tellClients(p *peer) {
+	if !p.down || d.heardAbroad < p.probedAt && d.Geography.Abroad(p.id) {
+		return
+	}
+	if !p.told {
+		p.told = true
+		d.turns.Host.Health(d.links.Name(p.id), false)
+	}
+	if !p.alarmed && d.notifier != nil && d.announced && d.InDoubt() && d.standsAlone(p.id) { // an old verdict may be from such a cut
 		p.alarmed = true
 		d.notifier.Alarm(d.links.Name(p.id))
 	}

@@ -54,6 +54,6 @@ func (d *Detector) Timely(id member.ID) bool { return d.RoundTrip(id) < d.commit
 // Spare reports whether a peer is worth asking at once, beside a slow one. That costs a quarter more frames and syncs, so it isn't
 // if the work would overload either node, or if there is time to ask it when the other is late. The hedge then needs a turn to notice.
 func (d *Detector) Spare(id member.ID) bool {
-	hedged := 2*d.RoundTrip(id) + d.HedgeGrace() + d.turns.SyncTime + d.pulseEvery/workPerPulse
+	hedged := 2*d.RoundTrip(id) + d.HedgeGrace() + d.turns.SyncTime + d.takers[0].every/workPerPulse
 	return d.Timely(id) && hedged > d.commitTime() && !d.links.Strained(id)
 }

@@ -53,8 +53,9 @@ func TestOnlyADomainsOutageAlarmsItsLookouts(t *testing.T) {
 			return cells
 		}
 		expect := func(within time.Duration, want ...int) {
+			allowed := append(alarmed(), want...)
 			for until := d.Now + within; d.Now < until; d.Pass(5 * ms) {
-				if got := alarmed(); slices.ContainsFunc(got, func(i int) bool { return !slices.Contains(want, i) }) {
+				if got := alarmed(); slices.ContainsFunc(got, func(i int) bool { return !slices.Contains(allowed, i) }) {
 					d.Failf("the lookouts of the cells %v are alarmed", got)
 				}
 			}
@@ -62,16 +63,17 @@ func TestOnlyADomainsOutageAlarmsItsLookouts(t *testing.T) {
 				d.Failf("after %v the lookouts of the cells %v are alarmed, and not of %v", within, got, want)
 			}
 		}
-		d.PlayGame(50, 8*time.Second, func() {
-			resume := d.Edges[0].Pause()
-			expect(time.Second)
-			resume()
+		for _, c := range d.Cells[3:] {
+			c.Busy = 0.05
+		}
+		d.PlayGame(300, 10*time.Second, func() {
+			d.After(2*time.Second, d.Edges[8].Pause())
+			expect(2 * time.Second)
 			for _, pause := range []bool{true, false} {
-				d.Pass(3 * time.Second)
-				expect(0)
-				d.PutOutDomain(d.Cells[0], pause, time.Second)
-				expect(150*ms, 0, 1, 2)
-				expect(700*ms, 0, 1, 2)
+				d.PutOutDomain(d.Cells[0], pause, 2*time.Second)
+				expect(70*ms, 0, 1, 2)
+				expect(1800*ms, 0, 1, 2)
+				expect(3 * time.Second)
 			}
 		})
 	})
