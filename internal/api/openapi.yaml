@@ -1082,6 +1082,7 @@ components:
         consistency: {$ref: "#/components/schemas/Level"}
         owner: {type: string}
         replicas: {$ref: "#/components/schemas/Names"}
+        backstop: {type: string, description: "A regional that keeps the group's state, and doesn't vote."}
         copies: {$ref: "#/components/schemas/Names"}
         moves: {$ref: "#/components/schemas/Count"}
         bytes: {$ref: "#/components/schemas/Count"}

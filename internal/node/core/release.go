@@ -98,7 +98,7 @@ func (r *Replica) Obey(directory state.Config) bool {
 		r.inherit(directory)
 		return false
 	}
-	if directory.Keeps(r.ID) && (directory.Has(r.ID) || !mutant.On("a backstop is released")) || state.Rank(directory.Number) <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
+	if directory.Keeps(r.ID) || state.Rank(directory.Number) <= mutant.Zero("voter obeys an older directory entry", r.MintedUnder) {
 		return false
 	}
 	r.drop(directory)

@@ -52,7 +52,7 @@ func (r *Replica) replicate(all bool) {
 			continue
 		}
 		if k.voter == config.Backstop && l.change == nil && !config.Joint() {
-			if k.sentSeq < header.Position.Seq {
+			if k.sentSeq < header.Position.Seq && !mutant.On("a backstop is sent no writes") {
 				r.send(k, header, true)
 			}
 			continue

@@ -17,7 +17,8 @@ const queueing = 2 * time.Millisecond
 
 // sidestep replaces voters that are down, without waiting for them to be lost, if calls are late meanwhile.
 // That happens when a commit needs a far regional, or when callers come by way of a standby.
-func (s *search) sidestep(t *Tally, level call.Level) layout {
+// Five edges are on time without two, but a busy group replaces those too: one more outage would stop it.
+func (s *search) sidestep(t *Tally, level call.Level, now time.Duration) layout {
 	whole, live := s.held, layout{backstop: s.held.backstop}
 	for _, n := range whole.nodes() {
 		if s.up(n) {
@@ -33,13 +34,18 @@ func (s *search) sidestep(t *Tally, level call.Level) layout {
 	}
 	s.expect(t, r)
 	before, lateOutage := s.delayNow(&whole, &whole), s.allowance()-outageMargin
-	if before <= lateOutage {
+	exposed := whole.backstop != nil && live.size == 3 && t.Busy(now)
+	if before <= lateOutage && !exposed {
 		return layout{}
+	}
+	bar := min(lateOutage, before-s.clearGain())
+	if exposed {
+		bar = lateOutage
 	}
 	s.held = live
 	defer func() { s.held = whole }()
 	mended := func(to *choice) bool {
-		return to.size > 0 && s.delayNow(&whole, &to.layout) < min(lateOutage, before-s.clearGain())
+		return to.size > 0 && s.delayNow(&whole, &to.layout) < bar
 	}
 	var to choice
 	if s.offerRefill(&to, whole.size); !mended(&to) && r.lone {

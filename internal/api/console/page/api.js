@@ -30,6 +30,7 @@
  * @property {string} consistency
  * @property {string} owner
  * @property {string[]} replicas
+ * @property {string} [backstop]
  * @property {string[]} copies
  * @property {number} moves
  * @property {number} bytes

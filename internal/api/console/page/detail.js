@@ -105,6 +105,7 @@ export class Detail {
         State: [`${group.consistency}, ${bytes(group.bytes)}, version ${count(group.version)}`],
         Owner: [h("span", "warn", link(group.owner))],
         Replicas: group.replicas.map(link),
+        ...(group.backstop && { Backstop: [link(group.backstop)] }),
         ...(group.copies.length > 0 && { Copies: group.copies.map(link) }),
         Moves: [count(group.moves)],
       }),

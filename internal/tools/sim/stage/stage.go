@@ -91,6 +91,9 @@ func (s *Stage) SettleOn(voters ...*sim.Machine) {
 		s.Voter(s.G, voters...)
 		s.Pass(300 * ms)
 		info, _ := s.Inspect(voters[0], s.G)
+		if info.Backstop != "" {
+			info.Replicas = append(info.Replicas, info.Backstop)
+		}
 		if !slices.EqualFunc(voters, info.Replicas, func(m *sim.Machine, name string) bool { return m.Name == name }) || info.Owner != voters[0].Name {
 			return "the group doesn't move"
 		}

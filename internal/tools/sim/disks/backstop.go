@@ -1,0 +1,70 @@
+package disks
+
+import (
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/member"
+	"tagalong/internal/service"
+	"tagalong/internal/tools/sim"
+	"tagalong/internal/tools/sim/stage"
+)
+
+// fiveEdges adds one to the stage's four.
+func fiveEdges(s *stage.Stage) []*sim.Machine {
+	profile := s.D.Profile
+	profile.Name, profile.Domain = "e5", "hub5"
+	s.AddMachine(profile).Start()
+	s.Await(sim.ProgressWithin, s.Weakness)
+	return s.AllOf(member.Edge)
+}
+
+var _ = Stories.Tell(
+	stage.Story{Name: "every voter is lost, and the group goes on from its backstop", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		edges := fiveEdges(s)
+		g := countOn(s, call.Strict, append(edges, s.B)...)
+		edges[0].Crash()
+		s.AddOne(g, edges[1])
+		s.Pass(time.Second)
+		for _, m := range edges {
+			m.Crash()
+		}
+		s.WriteOff(edges...)
+		mustRecover(s, g.Group, service.Recovery{}, service.WasRecovered, "at "+s.B.Name)
+		s.AddOne(g, s.B)
+		for _, m := range edges {
+			m.Start()
+			s.SetStanding(member.Active, m)
+		}
+	}, Catches: []string{"a backstop is sent no writes"}},
+
+	stage.Story{Name: "two voters and their backstop are cut off from the other three", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		edges := fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		s.Isolate(edges[0], edges[1], s.B)
+		for _, entry := range []*sim.Machine{edges[0], s.B, edges[1]} {
+			entry.Bid(s.G)
+			s.Pass(time.Second)
+			s.MustWriteAt(edges[2], sim.FailOverWithin)
+		}
+	}},
+
+	stage.Story{Name: "a backstop is drained, and the next one loses its disk", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.AddRegional("r4", "hall4", "m0")
+		edges := fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		if !s.Drain(s.B, sim.RepairWithin) {
+			s.Failf("the drain doesn't end")
+		}
+		info, _ := s.Inspect(edges[0], s.G)
+		s.LoseInTurn(s.ByName[info.Backstop])
+	}},
+
+	stage.Story{Name: "a voter becomes the backstop, and then a voter again", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		edges := fiveEdges(s)
+		for _, voters := range [][]*sim.Machine{append(edges, s.B), {edges[2], s.B, edges[3]}} {
+			s.SettleOn(voters...)
+			s.MustWriteAt(s.B, sim.FailOverWithin)
+		}
+	}},
+)
