@@ -86,7 +86,7 @@ func (d *Detector) third() *peer {
 // voiceSuspicion lets the clients' way over the radio overlap the check. Their calls still take nothing over before its verdict.
 func (d *Detector) voiceSuspicion(p *peer) {
 	// A node that hears nobody may be the one cut off, and would talk its own clients out of leaving.
-	silent := p.probed && p.cause == missedPulse && p.answer.at != 0 && d.lastHeard > p.probedAt
+	silent := p.probed && p.cause == missedPulse && p.answer.at != 0 && d.lastHeard > p.probedAt && d.mayAccuse(p)
 	if silent && !p.suspected && d.notifier != nil && d.turns.Now() >= p.suspectFrom {
 		p.suspected = true
 		d.notifier.Suspect(d.links.Name(p.id), true)
@@ -98,17 +98,21 @@ func (d *Detector) withdrawSuspicion(p *peer) {
 	d.notifier.Suspect(d.links.Name(p.id), false)
 }
 
+// mayAccuse is false in a domain that is cut off. To that all others seem out, and it would talk its own clients out of leaving.
+func (d *Detector) mayAccuse(p *peer) bool {
+	return d.heardAbroad >= p.probedAt || !d.Geography.Abroad(p.id)
+}
+
 // tellClients passes a verdict on, and to lookouts too once the peer's standby is out as well.
-// To a domain that is cut off all others seem out, and it would talk its own clients out of leaving. So it keeps quiet.
 func (d *Detector) tellClients(p *peer) {
-	if !p.down || d.heardAbroad < p.probedAt && d.Geography.Abroad(p.id) {
+	if !p.down || !d.mayAccuse(p) {
 		return
 	}
 	if !p.told {
 		p.told = true
 		d.turns.Host.Health(d.links.Name(p.id), false)
 	}
-	if !p.alarmed && d.notifier != nil && d.announced && d.InDoubt() && d.standsAlone(p.id) { // an old verdict may be from such a cut
+	if !p.alarmed && d.notifier != nil && d.announced && d.InDoubt() && d.standsAlone(p.id) { // an old verdict may be from a cut
 		p.alarmed = true
 		d.notifier.Alarm(d.links.Name(p.id))
 	}

@@ -35,7 +35,7 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 	case p.policy == Greedy:
 		to, reason = s.chase(t), ReasonChase
 	case p.model.measured:
-		if to, reason = s.sidestep(t, g.Level, now), ReasonOutage; to.size == 0 {
+		if to, reason = s.sidestep(t, g.Level, g.Leisure && t.Busy(now)), ReasonOutage; to.size == 0 {
 			to, reason = s.follow(t, g.Level, now)
 		}
 	}

@@ -58,6 +58,7 @@ type Group struct {
 
 	Deadline time.Duration // its function's; zero is the default
 	Diverted bool          // one of its voters has lately sent clients away
+	Leisure  bool          // its owner has no other change of voters under way
 	Patient  bool          // its missing voter will be replaced in its turn, and is until then only down
 }
 

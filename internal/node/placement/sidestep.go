@@ -17,8 +17,8 @@ const queueing = 2 * time.Millisecond
 
 // sidestep replaces voters that are down, without waiting for them to be lost, if calls are late meanwhile.
 // That happens when a commit needs a far regional, or when callers come by way of a standby.
-// Five edges are on time without two, but a busy group replaces those too: one more outage would stop it.
-func (s *search) sidestep(t *Tally, level call.Level, now time.Duration) layout {
+// Five edges are on time without two, but a cautious group replaces those too: one more outage would stop it.
+func (s *search) sidestep(t *Tally, level call.Level, cautious bool) layout {
 	whole, live := s.held, layout{backstop: s.held.backstop}
 	for _, n := range whole.nodes() {
 		if s.up(n) {
@@ -34,7 +34,7 @@ func (s *search) sidestep(t *Tally, level call.Level, now time.Duration) layout 
 	}
 	s.expect(t, r)
 	before, lateOutage := s.delayNow(&whole, &whole), s.allowance()-outageMargin
-	exposed := whole.backstop != nil && live.size == 3 && t.Busy(now)
+	exposed := whole.backstop != nil && live.size == 3 && cautious
 	if before <= lateOutage && !exposed {
 		return layout{}
 	}
