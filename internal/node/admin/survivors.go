@@ -111,7 +111,7 @@ func (s *Service) canGoOn(r *remnant) bool {
 	}
 	unborn := r.entry.Newborn() && !s.lanes.Stranded(&r.entry.Config) && !slices.ContainsFunc(demands, func(h holding) bool { return h.Position.Seq > 0 })
 	return unborn || slices.ContainsFunc(r.held, func(h core.Holding) bool {
-		return r.current(&h) && !h.Damaged && s.mayWin(holding{h.Voter, h.Header.Position, h.Header.Config, h.Header.Revocable}, demands)
+		return r.current(&h) && !h.Damaged && h.Voter != h.Header.Config.Backstop && s.mayWin(holding{h.Voter, h.Header.Position, h.Header.Config, h.Header.Revocable}, demands)
 	})
 }
 

@@ -205,6 +205,9 @@ func (r *Replica) approach(target state.Config) {
 		r.advanceHandoff()
 	case c.under != config.Number:
 		r.endChange(l)
+	// The old backstop passes for a witness. Restarted voters that lack its word can do without only if all of them answer.
+	case sameVoters(config.Voters, target.Voters) && slices.ContainsFunc(config.Voters, r.table.absent) && !mutant.On("a backstop is replaced beside an outage"):
+		r.endChange(l)
 	case sameVoters(config.Voters, target.Voters): // so no quorum changes
 		config.Backstop = target.Backstop
 		r.setConfig(config)
@@ -250,7 +253,7 @@ func (r *Replica) leave(voters []state.VoterID) {
 		live = live[r.table.Rand.IntN(len(live)):]
 		others := slices.DeleteFunc(state.Nodes(voters), func(node member.ID) bool { return node == live[0].Node })
 		r.Reconfigure(append([]member.ID{live[0].Node}, others...), "its owner is no longer a voter", true, func(bool) {})
-		for i, node := range r.lead.change.nodes[1:] {
+		for i, node := range others {
 			r.lead.change.voters[i+1] = voters[slices.Index(state.Nodes(voters), node)]
 		}
 	}

@@ -60,7 +60,8 @@ func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int
 		leads := func(owner state.VoterID) bool {
 			return votes(owner) && config.Quorum(func(voter state.VoterID) bool { return votes(voter) && !a.apart(owner.Node, voter.Node) })
 		}
-		return (len(a.Nodes) == 0 || hasOneOf(a.Nodes) || name == directory.Root || isShard(name)) &&
+		backs := slices.Contains(a.Nodes, config.Backstop.Node) && live(config.Backstop) && !mutant.On("a group's last replica may go if it is a backstop")
+		return (len(a.Nodes) == 0 || hasOneOf(a.Nodes) || backs || name == directory.Root || isShard(name)) &&
 			!slices.ContainsFunc(config.Voters, leads) && !slices.ContainsFunc(config.Next(), leads) && config.Quorum(live)
 	}, func(found []configured, more int) {
 		var voters []member.ID

@@ -60,6 +60,34 @@ var _ = Stories.Tell(
 		s.LoseInTurn(s.ByName[info.Backstop])
 	}},
 
+	stage.Story{Name: "a backstop is the only replica in reach", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		edges := fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		for _, m := range edges {
+			m.Crash()
+		}
+		s.Pass(20 * time.Second)
+		if spare := askToLose(s, s.ByName["r1"], s.B); spare.CanLose {
+			s.Failf("it can be lost: %+v", spare)
+		}
+	}, Catches: []string{"a group's last replica may go if it is a backstop"}},
+
+	stage.Story{Name: "a backstop dies, the voters' machines crash, and one of them stays out", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.AddRegional("r4", "hall4", "m0")
+		edges := fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		s.B.Crash()
+		for _, m := range edges {
+			s.Restart(m)
+		}
+		s.MustWriteAt(edges[0], sim.ProgressWithin)
+		s.Pass(25 * time.Second)
+		edges[3].Crash()
+		for until := s.Now + 25*time.Second; s.Now < until; s.Pass(5 * time.Second) {
+			s.MustWriteAt(edges[0], sim.FailOverWithin)
+		}
+	}, Catches: []string{"a backstop is replaced beside an outage"}},
+
 	stage.Story{Name: "a voter becomes the backstop, and then a voter again", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		edges := fiveEdges(s)
 		for _, voters := range [][]*sim.Machine{append(edges, s.B), {edges[2], s.B, edges[3]}} {
