@@ -33,7 +33,7 @@ type link struct {
 
 	transfer *transfer
 	until    time.Duration // the end of a copy's lease
-	updateAt time.Duration // of a copy that is behind
+	updateAt time.Duration // of a copy or a backstop that is behind
 }
 
 var noLink = &link{}

@@ -52,9 +52,7 @@ func (r *Replica) replicate(all bool) {
 			continue
 		}
 		if k.voter == config.Backstop && l.change == nil && !config.Joint() {
-			if k.sentSeq < header.Position.Seq && !mutant.On("a backstop is sent no writes") {
-				r.send(k, header, true)
-			}
+			r.feedBackstop(k, header)
 			continue
 		}
 		chosen := all || asks.wants(t, k) || r.mayVoteInTime(k, needed) && asks.oneMore().wants(t, k)

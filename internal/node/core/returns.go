@@ -74,6 +74,7 @@ func (t *Table) CatchUp(amount int) {
 	}
 	t.secondHand.tick(amount)
 	t.tickArrears()
+	t.tickBackstops()
 }
 
 // skip notes a voter to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.

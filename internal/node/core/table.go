@@ -95,6 +95,7 @@ type Table struct {
 	outsized           []outsized
 	returns            returns
 	arrears            arrears
+	backstops          []dueBackstop // in order of time
 	floors             notes[floor, *floor]
 	vetted             map[state.Group]vetting
 	enlisted           map[state.Group]bool // see vouchedFor

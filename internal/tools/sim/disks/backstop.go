@@ -24,8 +24,11 @@ var _ = Stories.Tell(
 		edges := fiveEdges(s)
 		g := countOn(s, call.Strict, append(edges, s.B)...)
 		edges[0].Crash()
-		s.AddOne(g, edges[1])
-		s.Pass(time.Second)
+		for range 3 {
+			s.AddOne(g, edges[1])
+			s.Pass(500 * time.Millisecond)
+		}
+		s.Pass(2500 * time.Millisecond)
 		for _, m := range edges {
 			m.Crash()
 		}
@@ -36,7 +39,7 @@ var _ = Stories.Tell(
 			m.Start()
 			s.SetStanding(member.Active, m)
 		}
-	}, Catches: []string{"a backstop is sent no writes"}},
+	}, Catches: []string{"a backstop is sent no writes", "a backstop's updates gather for ever"}},
 
 	stage.Story{Name: "two voters and their backstop are cut off from the other three", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		edges := fiveEdges(s)
