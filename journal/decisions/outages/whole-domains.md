@@ -59,7 +59,16 @@ Minted names keep a voting regional, since a name has no room for a backstop. Th
 
 ## What it costs
 
-MEASURED
+Two cities of twelve edges ran side by side, on 16 cores each, with single outages (`experiments/crowd/play ... district 45 --outage-max 6s`). Each cell has the build before, and then one with backstops and the second pulse.
+
+| seed | on time, % | CPU a call, µs | stolen, % |
+| --- | --- | --- | --- |
+| 78501 | 98.11; 98.28 | 772; 845 | 0.4 |
+| 78502 | 99.60; 99.58 | 673; 711 | 0.1 |
+
+**So single outages gain nothing, and a call cost 6 to 9% more,** for one more update a write. We had guessed 4%. The simulator had promised half as many late calls beside an outage's first 200 ms, which these runs can't show.
+
+A backstop's updates therefore gather for 2 s. In the simulator (`far-9-dense-2ms`, 400 calls/s a cell) a call then has 2.60 updates answered and 2.96 frames, against 2.33 and 2.86 with a voting regional. Without gathering it would have about 2.82, by arithmetic.
 
 Edges store a quarter more. And three of five edges are out 0.008% of the time if each is for 2%, where three of four were for 0.003%. In return no call waits for the regional when two are, which [the model](../placement/replica-menu.md#five-edges-and-no-regional) put at 0.03% of calls.
 A busy group replaces two silent edges to narrow that. When all did so at once, the changes made more calls late than the outage itself.
