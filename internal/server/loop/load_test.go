@@ -40,6 +40,27 @@ func TestALoopIsBusyOnlyWhileOneCoreCanNotKeepUp(t *testing.T) {
 	}
 }
 
+// Help shortens the turns that called for it, and here doesn't raise the load enough to keep itself.
+func TestALoopJustPastOneCoreHasHelpNearlyAlways(t *testing.T) {
+	const µs, lasts = time.Microsecond, 10 * time.Second
+	var l load
+	var handedOver, used, helped time.Duration
+	for now, busy := time.Duration(0), false; now < lasts; {
+		every, turn, beside := 1000*µs, 1000*µs, time.Duration(0)
+		if busy {
+			every, turn, beside = 100*µs, 50*µs, 60*µs
+			helped += every
+		}
+		if handedOver, used = handedOver+beside, used+turn+beside; l.add(now, now+turn) {
+			busy = l.judge(now+turn, handedOver, used)
+		}
+		now += every
+	}
+	if helped < lasts*9/10 {
+		t.Errorf("it had help for %v of %v", helped, lasts)
+	}
+}
+
 func TestWakeNeverLendsItsCaller(t *testing.T) {
 	l := started(t, never)
 	returned, ran := make(chan struct{}), make(chan struct{})
