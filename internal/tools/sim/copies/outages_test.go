@@ -75,7 +75,7 @@ func TestNothingWaitsForSitesOfWhichOneIsAlwaysOut(t *testing.T) {
 		besideOutage("restore", func() {
 			archive.Exact = true
 			barrier := s.RaiseBarrier(1)
-			s.MustWork(s.Command(s.Owner, func(at *node.Node, done func(*call.Error)) { at.Under(barrier).Import(g.Group, archive.Bytes(), done) }))
+			s.MustWork(s.Command(s.ByName["r2"], func(at *node.Node, done func(*call.Error)) { at.Under(barrier).Import(g.Group, archive.Bytes(), done) }))
 			wantCount(101)
 		})
 		besideOutage("delete", func() {
