@@ -205,8 +205,9 @@ func (r *Replica) approach(target state.Config) {
 		r.advanceHandoff()
 	case c.under != config.Number:
 		r.endChange(l)
-	// The old backstop passes for a witness. Restarted voters that lack its word can do without only if all of them answer.
-	case sameVoters(config.Voters, target.Voters) && slices.ContainsFunc(config.Voters, r.table.absent) && !mutant.On("a backstop is replaced beside an outage"):
+	// A backstop that is dropped passes for a witness. Restarted voters that lack its word can do without only if all of them answer.
+	case config.Backstop.Node != 0 && !target.Keeps(config.Backstop) && !r.table.Retired(config.Backstop) &&
+		slices.ContainsFunc(target.Voters, r.table.absent) && !mutant.On("a backstop is replaced beside an outage"):
 		r.endChange(l)
 	case sameVoters(config.Voters, target.Voters): // so no quorum changes
 		config.Backstop = target.Backstop

@@ -91,6 +91,21 @@ var _ = Stories.Tell(
 		}
 	}, Catches: []string{"a backstop is replaced beside an outage"}},
 
+	stage.Story{Name: "a backstop dies, two voters' machines crash, and a move keeps a third that is out", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		r4, edges := s.AddRegional("r4", "hall4", "m0"), fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		s.B.Crash()
+		s.Restart(edges[0])
+		s.Restart(edges[1])
+		s.MustWriteAt(edges[0], sim.ProgressWithin)
+		s.Pass(5 * time.Second)
+		edges[3].Crash()
+		s.Pass(time.Second)
+		s.Voter(s.G, append(edges[:4:4], r4)...)
+		s.Pass(3 * time.Second)
+		s.MustWriteAt(edges[0], sim.FailOverWithin)
+	}, Catches: []string{"a backstop is replaced beside an outage"}},
+
 	stage.Story{Name: "a voter becomes the backstop, and then a voter again", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		edges := fiveEdges(s)
 		for _, voters := range [][]*sim.Machine{append(edges, s.B), {edges[2], s.B, edges[3]}} {
