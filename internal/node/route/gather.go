@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
@@ -16,12 +17,19 @@ const (
 	// falseAlarm outlasts most wrong verdicts on a regional. A request sent before then would have its shard taken over.
 	falseAlarm = 500 * time.Millisecond
 	fullBatch  = 256
+	// A slow shard gets larger batches, and no more of them. What doesn't fit is dropped, and asked again.
+	batchesInFlight = 2
 )
 
 // gatherer collects relayed requests by shard, so that they share a run, a write and its updates.
 type gatherer struct {
-	batches map[uint32]*batch
-	waiting []*batch
+	batches  map[uint32]*batch
+	waiting  []*batch
+	inFlight [directory.Shards]uint8
+}
+
+func (g *gatherer) busy(shard uint32) bool {
+	return g.inFlight[shard] >= batchesInFlight && !mutant.On("a slow shard is sent ever more batches")
 }
 
 type batch struct {
@@ -40,6 +48,9 @@ type returnAddress struct {
 func (r *Router) gather(shard uint32, c *consultation, wait time.Duration) {
 	b := r.relay.batches[shard]
 	if b == nil || len(b.steps) == fullBatch {
+		if b != nil && r.relay.busy(shard) {
+			return
+		}
 		b = &batch{shard: shard, dueAt: r.Now() + wait}
 		r.relay.batches[shard], r.relay.waiting = b, append(r.relay.waiting, b)
 	}
@@ -49,7 +60,7 @@ func (r *Router) gather(shard uint32, c *consultation, wait time.Duration) {
 
 func (r *Router) sendBatches(now time.Duration) {
 	turn.Visit(&r.relay.waiting, func(b *batch) bool {
-		if now < b.dueAt {
+		if now < b.dueAt || r.relay.busy(b.shard) {
 			return true
 		}
 		if r.relay.batches[b.shard] == b {
@@ -60,12 +71,14 @@ func (r *Router) sendBatches(now time.Duration) {
 			options.Create = call.Strict
 		}
 		c := &Call{Group: directory.Shard(int(b.shard)), Method: directory.Batch, Argument: wire.Encode(&b.steps), Lazy: true}
+		r.relay.inFlight[b.shard]++
 		r.Send(c, options, func(a *Answer) { r.answerBatch(b, a) })
 		return false
 	})
 }
 
 func (r *Router) answerBatch(b *batch, a *Answer) {
+	r.relay.inFlight[b.shard]--
 	results, failed := make(directory.Results, len(b.askers)), false
 	if !a.Absent { // a shard that isn't born has no entries
 		failed = a.Err != nil || wire.Decode(a.Result, &results) != nil || len(results) != len(b.askers)

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -15,6 +16,10 @@ import (
 // A directory request that no player waits for goes from its edge to that edge's own regional, and from there to the owner of its shard.
 // Each hop is lazy, so a regional's frames grow with its peers and not with the requests. The owner gathers a shard's requests into
 // one write (gather.go). Only the asker keeps a request until it is answered, and every method can be repeated, so any of it may be lost.
+
+// maxUnrelayed bounds the requests that a lane puts to their shards itself, while its metro has no regional in reach.
+// Each is a call of its own, and is repeated. If every slow request became one, a slow regional would never recover.
+const maxUnrelayed = 32
 
 // consultation is a request on its way.
 type consultation struct {
@@ -59,6 +64,7 @@ type asking struct {
 	via               member.ID
 	tries             int
 	retryAt, deadline time.Duration
+	patience          time.Duration // for each try
 	entry             *directory.Entry
 }
 
@@ -67,7 +73,8 @@ type relay struct {
 	asked     map[uint64]*asking
 	askOrder  []uint64 // numbers, some of which have ended
 	answered  []*asking
-	regionals []member.ID // of this metro, as of this tick; nil until needed
+	unrelayed int
+	regionals []member.ID // of this metro and in reach, as of this tick; nil until needed
 	owners    [directory.Shards]member.ID
 	gatherer
 }
@@ -96,45 +103,51 @@ func (r *Router) ConsultLazily(method string, request *directory.Request, timeou
 		return
 	}
 	r.nextNumber()
-	a := &asking{Step: directory.Step{Method: method, Request: *request}, done: done, deadline: r.Now() + timeout}
+	a := &asking{Step: directory.Step{Method: method, Request: *request}, done: done, deadline: r.Now() + timeout, patience: timeout / 4}
 	r.relay.asked[r.number], r.relay.askOrder = a, append(r.relay.askOrder, r.number)
 	r.ask(r.number, a)
 }
 
-// ask tries the cheapest way first, then has a regional see the request through, and last asks the shard itself.
+// ask tries the cheapest way first, and then has one regional after another see the request through.
 func (r *Router) ask(number uint64, a *asking) {
 	left := a.deadline - r.Now()
-	if a.via = r.hub(a.tries); a.via == 0 || a.tries > 1 {
+	a.via = r.hub(a.tries)
+	switch {
+	case left <= 0:
 		delete(r.relay.asked, number)
-		r.Consult(a.Method, &a.Request, max(left, 1), a.done)
-		return
-	}
-	c := &consultation{Asker: r.Self, Number: number, Gather: a.tries > 0, Step: a.Step}
-	a.tries, a.retryAt = a.tries+1, r.Now()+left/4
-	if a.via == r.Self {
-		r.pass(c)
-	} else {
-		r.Links.Post(a.via, c, turn.Lazily)
+		a.done(nil, call.Errorf(call.Timeout, "no regional answered for %q in time", directory.Parent(a.Group)))
+	case a.via == 0 && r.relay.unrelayed < maxUnrelayed, a.tries > 1 && mutant.On("a slow request leaves the relay"):
+		delete(r.relay.asked, number)
+		r.relay.unrelayed++
+		r.Consult(a.Method, &a.Request, left, func(entry *directory.Entry, err *call.Error) {
+			r.relay.unrelayed--
+			a.done(entry, err)
+		})
+	case a.via == 0:
+		a.retryAt = 0
+	default:
+		c := &consultation{Asker: r.Self, Number: number, Gather: a.tries > 0, Step: a.Step}
+		a.tries, a.retryAt = a.tries+1, r.Now()+min(a.patience, left)
+		if a.via == r.Self {
+			r.pass(c)
+		} else {
+			r.Links.Post(a.via, c, turn.Lazily)
+		}
 	}
 }
 
-// hub gives the regional for a try, or zero if this metro has too few in reach.
+// hub gives the regional for a try, or zero if this metro has none in reach.
 func (r *Router) hub(try int) member.ID {
 	if r.Health.Regional() {
 		return r.Self
 	}
 	if r.relay.regionals == nil {
-		r.relay.regionals = r.Places.MetroRegionals()
+		r.relay.regionals = slices.DeleteFunc(slices.Clone(r.Places.MetroRegionals()), func(node member.ID) bool { return !r.Health.Up(node) })
 	}
-	for _, node := range r.relay.regionals {
-		if !r.Health.Up(node) {
-			continue
-		}
-		if try--; try < 0 {
-			return node
-		}
+	if len(r.relay.regionals) == 0 {
+		return 0
 	}
-	return 0
+	return r.relay.regionals[try%len(r.relay.regionals)]
 }
 
 func (r *Router) pass(c *consultation) {
@@ -188,7 +201,7 @@ func (r *Router) tickRelay(now time.Duration) {
 	r.relay.regionals = nil
 	turn.Visit(&r.relay.askOrder, func(number uint64) bool {
 		a := r.relay.asked[number]
-		if a != nil && (now >= a.retryAt || !r.Health.Up(a.via)) {
+		if a != nil && (now >= a.retryAt || !r.Health.Up(a.via) && !r.Health.Doubtful(a.via)) {
 			r.ask(number, a)
 		}
 		return a != nil

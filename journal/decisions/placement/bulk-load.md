@@ -26,7 +26,7 @@ Only the last was built. [Birth](birth.md) had turned a relay down, because regi
 they send at once. With 100 ms to wait, a pair of regionals shares a frame among ten births.
 
 A request is relayed only if its call says that it is bulk. A rule by rate can't work: an ordinary edge's share of a load is no more than a busy cell's trades.
-The relay keeps nothing. The asker tries it, then has another regional see the request through, and then asks the shard itself.
+The relay keeps nothing. The asker tries it, then has another regional see the request through, and then asks the shard itself. (That last step [began a storm](../../bugs/serving/slow-regional-starts-a-storm-of-calls.md), and is gone.)
 So the one new rule of safety is that a batch sees its own writes, and a story fails without it.
 
 ## Results
