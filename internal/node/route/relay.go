@@ -74,7 +74,8 @@ type relay struct {
 	askOrder  []uint64 // numbers, some of which have ended
 	answered  []*asking
 	unrelayed int
-	regionals []member.ID // of this metro and in reach, as of this tick; nil until needed
+	heardAt   time.Duration // of the last answer for this node
+	regionals []member.ID   // of this metro and in reach, as of this tick; nil until needed
 	owners    [directory.Shards]member.ID
 	gatherer
 }
@@ -116,7 +117,7 @@ func (r *Router) ask(number uint64, a *asking) {
 	case left <= 0:
 		delete(r.relay.asked, number)
 		a.done(nil, call.Errorf(call.Timeout, "no regional answered for %q in time", directory.Parent(a.Group)))
-	case a.via == 0 && r.relay.unrelayed < maxUnrelayed, a.tries > 1 && mutant.On("a slow request leaves the relay"):
+	case r.mayGoAlone(a):
 		delete(r.relay.asked, number)
 		r.relay.unrelayed++
 		r.Consult(a.Method, &a.Request, left, func(entry *directory.Entry, err *call.Error) {
@@ -134,6 +135,15 @@ func (r *Router) ask(number uint64, a *asking) {
 			r.Links.Post(a.via, c, turn.Lazily)
 		}
 	}
+}
+
+// mayGoAlone reports whether the relay is out of reach. One that is only silent may be slow, so a single request at a time finds out.
+func (r *Router) mayGoAlone(a *asking) bool {
+	if a.via == 0 {
+		return r.relay.unrelayed < maxUnrelayed
+	}
+	silent := r.Now()-r.relay.heardAt >= 2*a.patience
+	return a.tries > 1 && (silent && r.relay.unrelayed == 0 || mutant.On("a slow request leaves the relay"))
 }
 
 // hub gives the regional for a try, or zero if this metro has none in reach.
@@ -179,7 +189,10 @@ func (r *Router) passBack(c *consulted) {
 	}
 	if c.Asker != r.Self {
 		r.Links.Post(c.Asker, c, turn.Lazily)
-	} else if a := r.relay.asked[c.Number]; a != nil && c.Failed {
+		return
+	}
+	r.relay.heardAt = r.Now()
+	if a := r.relay.asked[c.Number]; a != nil && c.Failed {
 		a.retryAt = 0
 	} else if a != nil {
 		delete(r.relay.asked, c.Number)

@@ -9,7 +9,7 @@ That call was repeated within milliseconds of each `no_quorum`, and passed among
 
 **Fix.**
 
-- A request stays in the relay, with one regional after another. Only an edge that has no regional of its metro in reach asks the shard itself, 32 at a time on each lane.
+- A request stays in the relay, with one regional after another. An edge asks the shard itself only if no regional of its metro is in reach (32 at a time on each lane), or if the relay has answered nothing for two tries (one at a time).
 - A lane of a regional has at most two batches in flight for a shard. Later requests gather behind them.
 - A verdict must be past doubt before a request changes its relay, and the tries are evenly spaced. They used to crowd towards the deadline.
 
@@ -17,14 +17,14 @@ That call was repeated within milliseconds of each `no_quorum`, and passed among
 
 | the regionals' slowness (a third have three times that) | births a second | failed | calls between nodes, thousands |
 | --- | --- | --- | --- |
-| 3 | 19,800 → 25,900 | 5,475 → 35 | 290 → 31 |
-| 6 | 10,300 → 11,800 | 5,527 → **9,178** | 377 → 99 |
-| 12 | 817 → 4,187 | 29,852 → 16,983 | 485 → 196 |
-| 24 | 16 → 655 | 35,040 → 27,842 | 432 → 170 |
+| 3 | 19,800 → 23,600 | 5,475 → 0 | 290 → 35 |
+| 6 | 10,300 → 13,200 | 5,527 → **7,198** | 377 → 91 |
+| 12 | 817 → 4,272 | 29,852 → 16,295 | 485 → 199 |
+| 24 | 16 → 759 | 35,040 → 26,351 | 432 → 159 |
 
-The three parts were not timed apart.
+The three parts were not timed apart. A first version never left a relay that was in reach, and failed the story in which no relayed request arrives.
 
-**What it costs.** With 3,000 in flight, and only a third of the regionals slow, by a hundred times, the old way was better: 11,500 births a second and none failed, against 6,500 and 2,673.
+**What it costs.** With 3,000 in flight, and only a third of the regionals slow, by a hundred times, the old way was better: 11,500 births a second and none failed, against 6,500 and 2,673 with that first version.
 Its storm probably had the slow regionals taken for dead, and their shards taken over. A regional that is slow but answers should hand its shards on, and doesn't yet.
 
 **A wrong guess.** We first suspected that day's rule that [spares swamped voters](../../decisions/overload/swamped-regionals.md). The counts of messages by kind ruled it out.
