@@ -296,6 +296,22 @@ func TestIdleConnectionsCloseAndReopen(t *testing.T) {
 	})
 }
 
+func TestRedialsPileUpNoConnections(t *testing.T) {
+	a, b := pair(t)
+	for range 3 * mostOpen {
+		var l *link
+		a.inTurn(func() { l = &a.peer("b").links[env.Prompt]; a.startDial(l) })
+		a.until("the dial ends", func() bool { return !l.dialing })
+	}
+	for _, s := range []*station{a, b} {
+		s.until("few are left", func() bool { return len(s.conns) <= mostOpen })
+	}
+	a.say("b", "there")
+	b.expect("a", "there")
+	b.say("a", "back")
+	a.expect("b", "back")
+}
+
 func TestAPeerWithoutTheClustersCertificateGetsNothing(t *testing.T) {
 	stranger := must(must(pki.NewAuthority()).NewIdentity(pki.Holder{Name: "b", Kind: member.Regional}))
 	genuine := must(authority.NewIdentity(pki.Holder{Name: "b", Kind: member.Edge}))

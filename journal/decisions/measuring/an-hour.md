@@ -24,7 +24,7 @@ Three things grow after the first quarter:
 | --- | --- |
 | Voters, by 1,100 a minute, and with them disk and memory | None. These are the game's trades, which the replay gives no life span |
 | The history of changes, which was 40% of an edge's heap at minute 24 | 64 MiB |
-| Connections that a redial has replaced, up to 50 at an edge | They close after 15 to 30 idle minutes |
+| Connections that a redial has replaced, up to 50 at an edge | They close after 15 to 30 idle minutes. There are now [three for a link](../../bugs/serving/redials-pile-up.md) at most |
 
 ## Costs that grow with the cluster
 
