@@ -72,4 +72,4 @@ A phone with its own socket got to its third entry within 400 ms in all but 12 o
 ## What is left
 
 In a crowd, it is the second after a **long** outage ends as another begins. Every owner then sends the node that is back some 10,000 groups a second, while every commit needs its vote.
-With seeds 8102 and 8103, 70 to 100% of that cell's calls and 14 to 60% of the others' were late for a second. Two of those four runs then had a storm of retries, with 1.2 to 1.3 attempts a call and 500 timeouts. We have not traced that.
+With seeds 8102 and 8103, 70 to 100% of that cell's calls and 14 to 60% of the others' were late for a second. Two of those four runs then had a storm of retries, with 1.2 to 1.3 attempts a call and 500 timeouts. We [traced that later](pace-of-a-return.md).
