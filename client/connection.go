@@ -46,7 +46,11 @@ func (l *link) stayConnected() {
 			lookouts++
 		}
 		began := time.Now()
-		if dead := l.fail(l.converse()); dead {
+		dead := l.fail(l.converse())
+		if time.Since(began) > latestLookout {
+			lookouts = 0
+		}
+		if dead {
 			failures = 0
 			continue
 		}

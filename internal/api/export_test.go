@@ -11,6 +11,7 @@ import (
 
 	"tagalong/internal/api/turnstile"
 	"tagalong/internal/call"
+	"tagalong/internal/openfiles"
 )
 
 // Endpoints lists the routes as "METHOD /path".
@@ -140,8 +141,13 @@ func (s *Server) ShareOf(player string) int64 { return s.rules().limits.Of(playe
 // Connections counts those that a Listener has open.
 func Connections(clients net.Listener) int64 { return clients.(*listener).open.used.Load() }
 
-// LimitConnections is for a Listener that has yet to accept any.
-func LimitConnections(clients net.Listener, limit int64) { clients.(*listener).open.limit = limit }
+// Crowd takes places, so that a Listener drops its lookouts beyond so many more connections.
+func Crowd(clients net.Listener, left int64) (taken int64) {
+	open := &clients.(*listener).open
+	taken = min(open.limit, int64(openfiles.Shares().Clients))/4*3 - left
+	open.used.Add(taken)
+	return taken
+}
 
 // Bases gives the bytes that watches keep for their deltas.
 func (s *Server) Bases() *atomic.Int64 { return &s.bases.used }

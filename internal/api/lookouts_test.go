@@ -45,9 +45,9 @@ func TestALookoutHearsOnlyAlarmsAndTheirEnds(t *testing.T) {
 }
 
 func TestLookoutsGiveWayToOtherSockets(t *testing.T) {
-	const places = 16
+	const places = 12
 	n := apitest.Start(t, "a").Nodes[0]
-	api.LimitConnections(n.HTTP.Listener, places)
+	taken := api.Crowd(n.HTTP.Listener, places)
 	promoted := lookout(t, n)
 	promoted.send(record.Record{Type: record.Lookout})
 	promoted.settle()
@@ -55,9 +55,9 @@ func TestLookoutsGiveWayToOtherSockets(t *testing.T) {
 		lookout(t, n)
 	}
 	others := []*socket{promoted}
-	for len(others) < places-2 {
+	for len(others) < places+2 {
 		others = append(others, login(t, n, apitest.AdminToken))
-		apitest.Await(t, "a lookout has made room", func() bool { return api.Connections(n.HTTP.Listener) <= int64(max(places*3/4, len(others))) })
+		apitest.Await(t, "a lookout has made room", func() bool { return api.Connections(n.HTTP.Listener)-taken <= int64(max(places, len(others))) })
 	}
 	for _, k := range others {
 		k.settle()
@@ -65,13 +65,13 @@ func TestLookoutsGiveWayToOtherSockets(t *testing.T) {
 }
 
 func TestALookoutTakesNoOtherLookoutsPlace(t *testing.T) {
-	const places = 16
+	const places = 12
 	n := apitest.Start(t, "a").Nodes[0]
-	api.LimitConnections(n.HTTP.Listener, places)
+	taken := api.Crowd(n.HTTP.Listener, places)
 	first := lookout(t, n)
-	for range places {
+	for range places + 4 {
 		login(t, n, apitest.AdminToken).send(record.Record{Type: record.Lookout, IsLookout: true})
-		apitest.Await(t, "a lookout has made room", func() bool { return api.Connections(n.HTTP.Listener) <= places*3/4 })
+		apitest.Await(t, "a lookout has made room", func() bool { return api.Connections(n.HTTP.Listener)-taken <= places })
 	}
 	first.settle()
 }

@@ -108,6 +108,7 @@ namespace Tagalong
                 if (made.Ended is { } cause)
                 {
                     if (made.Dead || (made.Node != "" && context.Loop.Now - began > SteadyAfterMs)) failures = 0;
+                    if (context.Loop.Now - began > LatestLookoutDialMs) lookoutDials = 0;
                     Fail(cause);
                     return;
                 }

@@ -108,6 +108,7 @@ export class Link {
   #notice(connection: Connection, began: number): void {
     if (connection.ended) {
       if (connection.dead || (connection.node && performance.now() - began > steadyAfterMs)) this.#failures = 0;
+      if (performance.now() - began > latestLookoutDialMs) this.#lookoutDials = 0;
       this.#fail(connection.ended);
     } else {
       [this.name, this.failure] = [connection.node || this.name, undefined];
