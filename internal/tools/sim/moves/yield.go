@@ -29,6 +29,12 @@ func loseAmidCalls(s *stage.Stage, lost ...*sim.Machine) time.Duration {
 	}
 	s.Pass(3 * time.Second)
 	s.Isolate(lost...)
+	// The owner's own outage starts their 35 s afresh, so that both are lost at one moment.
+	s.Do(s.Owner, s.Put())
+	s.Pass(5 * time.Second)
+	resume := s.Owner.Pause()
+	s.Pass(3 * time.Second)
+	resume()
 	var first time.Duration
 	before, began := stage.Status(s.Owner).Counters.Repairs, s.Now
 	for repairs := uint64(0); repairs < yieldingGroups; repairs = stage.Status(s.Owner).Counters.Repairs - before {
