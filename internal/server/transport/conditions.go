@@ -22,7 +22,8 @@ type Conditions struct {
 	// Switchboard is the path of the file that says which links are cut.
 	Switchboard string
 
-	apart bool // every peer is taken to be on another machine
+	apart    bool          // every peer is taken to be on another machine
+	patience time.Duration // added to unacknowledgedFor, for tests whose reader may be starved for longer
 }
 
 func (c *Conditions) slows() bool { return c.RoundTrip != nil || c.Jitter > 0 || c.LinkMbit > 0 }

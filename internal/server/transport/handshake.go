@@ -56,7 +56,7 @@ func (n *Network) shake(ctx context.Context, tcp net.Conn, dialed *link) (*conn,
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = tcp.Close() })
-	socket, err := eager.New(tcp.(*net.TCPConn), unacknowledgedFor)
+	socket, err := eager.New(tcp.(*net.TCPConn), unacknowledgedFor+n.cfg.Conditions.patience)
 	if err != nil {
 		return nil, err
 	}

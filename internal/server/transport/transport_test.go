@@ -183,7 +183,7 @@ func TestAPeerIsAnsweredOnItsOwnConnection(t *testing.T) {
 }
 
 func TestFramesOfEverySizeArriveWholeAndInOrder(t *testing.T) {
-	a, b := pair(t, func(c *Config) { c.QueueBytes = 128 << 20 })
+	a, b := pair(t, func(c *Config) { c.QueueBytes, c.Conditions.patience = 128<<20, time.Hour })
 	source := rand.NewChaCha8([32]byte{1})
 	r := rand.New(source)
 	for _, priority := range []env.Priority{env.Prompt, env.Bulk} {
