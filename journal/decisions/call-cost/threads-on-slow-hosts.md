@@ -40,6 +40,16 @@ The first and the last took turns of 1 s on six edges, with nothing stolen. The 
 
 With turns of 0.3 ms in the rule, `flaky` had 2.7% late, or 0.075: a few outages decide those shares. Still, **on a quiet host, early threads seem to meet an outage better**. We chose for the hosts that steal, where they lost nine points.
 
+So we tried early threads only while a close neighbour is out, past doubt (`experiments/lane-threads/beside-an-outage.patch`). Three ways took turns of 1.2 s in 150 s of that `flaky`, and the first 0.4 s of each turn isn't counted.
+
+| 40 turns each | CPU a call, µs | late, % | without the best and worst fifth |
+| --- | --- | --- | --- |
+| the chosen rule | 258 | 0.41 | 0.041 |
+| that, and from 55% beside an outage | 341 | 0.51 | 0.021 |
+| always from 55% | 343 | 0.13 | 0.005 |
+
+It took as much more CPU as early threads, without their gain, and was not kept. The price of the chosen rule is thus about 0.3 points in a crowd's outages on a quiet host, for a quarter less CPU.
+
 The crowd of 20,000 was played three times with each, on a machine of 32 cores whose host stole 4 to 52% in five runs of the six. The four of `flaky` failed, with either rule.
 `steady` took 436 µs and was 98.1% on time with the first, at 4.5% stolen, and 324 µs and 99.4% with the last, at 0.1%. That is no fair comparison.
 

@@ -58,6 +58,17 @@ Ways took turns in one city, which is good to about 2%. Builds ran as two cities
 
 We weighed leaving a byte unread, which stops Linux from acknowledging every second small segment. It was not built: a one-way run of frames would then fill a small congestion window.
 
+## Beside earlier builds
+
+`commute` on `far-12-dense-2ms`, at 6,000 calls/s for 55 s, with data in memory and nothing stolen. Each pair is two cities at once on the same eleven cores, played once.
+
+| | CPU a call, µs | on time, % | p99 at the player, ms |
+| --- | --- | --- | --- |
+| 4ac7e012, which paces; 30f57b2aa | 487; 500 | 99.74; 99.90 | 27.2; 24.6 |
+| 0715a4c5; 30f57b2aa, on a fuller machine | 454; 448 | 98.16; 98.99 | 35.6; 30.3 |
+
+So a call takes 1.03 of the release's CPU, where the target was 0.85. Shared cores leave few to spare, so the second row shows little of what the rule for threads saves. Groups had no backstop yet, and the counted work of `callcost` was unchanged.
+
 ## What stands in the way
 
 The same code takes 490 µs a call at 500 calls/s an edge, and 240 at 2,200, where a call has half the frames, a third of the syncs and a third of the turns, and finds the caches warm.
