@@ -39,7 +39,7 @@ For its first 300 ms such a node also counts as overdue and as lagging, so a spa
 
 ## Figures
 
-**The storm.** Seed 8102 on 32 cores, for 25 s, with 6,400 own sockets and the nodes counting. The last three rows share a machine and a commit, on which threads began only after 150 to 300 ms of load.
+**The storm.** Seed 8102 on 32 cores, for 25 s, with 6,400 own sockets and the nodes counting. The last three rows share a machine and a commit, on which threads began only after 150 to 300 ms of load. The last two also had `can-wait.patch`.
 
 | build | stolen, % | on time, % | attempts a call | timeouts | late in the outage after the long one |
 | --- | --- | --- | --- | --- | --- |
@@ -62,7 +62,7 @@ We have no run at this size with today's rule for threads.
 
 - **The pace alone, where cores are to spare.** At 14,000 players a run had 4,743 late calls without it and 4,731 with it. It ends the storm, and not the first 200 ms.
 - **Leaving the node out of commits that can do without it** (`can-wait.patch`). It was sent 5.9 MB in four such first tenths of a second, against 6.1. The groups that are large and busy nearly all need it.
-- **Threads for a standby at each verdict.** They halved the late calls of three outages while threads came late. But a slow host has a false verdict every second, and threads cost most there. They now [start within 20 ms](../call-cost/threads-on-slow-hosts.md) anyway.
+- **Threads for a standby at each verdict.** Together with those of the node that is back, they halved the late calls of three outages while threads came late. But a slow host has a false verdict every second, and threads cost most there. They now [start within 20 ms](../call-cost/threads-on-slow-hosts.md) anyway.
 
 We did not build one election for all of a node's groups. In a standby's first 200 ms, bids and the calls that they carried took 43 ms of its 458. Its notices to clients took 73.
 
