@@ -69,6 +69,8 @@ Two cities of twelve edges ran side by side, on 16 cores each, with single outag
 **So single outages gain nothing, and a call cost 6 to 9% more,** for one more update a write. We had guessed 4%. The simulator had promised half as many late calls beside an outage's first 200 ms, which these runs can't show.
 
 A backstop's updates therefore gather for 2 s. In the simulator (`far-9-dense-2ms`, 400 calls/s a cell) a call then has 2.60 updates answered and 2.96 frames, against 2.33 and 2.86 with a voting regional. Without gathering it would have about 2.82, by arithmetic.
+Two more pairs, on seven cores each and beside other work, then took 502 and 531 µs a call, and 465 and 493. **That is still 6% more,** so gathering relieves the regionals more than the whole. We have not timed the second pulse by itself.
+They were 98.47 and 97.86% on time, and 98.74 and 99.45%: each time the city on the same seven cores did worse.
 
 Edges store a quarter more. And three of five edges are out 0.008% of the time if each is for 2%, where three of four were for 0.003%. In return no call waits for the regional when two are, which [the model](../placement/replica-menu.md#five-edges-and-no-regional) put at 0.03% of calls.
 A busy group replaces two silent edges to narrow that. When all did so at once, the changes made more calls late than the outage itself.
