@@ -91,3 +91,18 @@ A busy group replaces two silent edges to narrow that. When all did so at once, 
 
 A call at a third entry has 4 ms to spare, and that entry has one or two more cells' calls, nearly all of them bids at first. So any noise of the host shows there before anywhere else.
 A hot domain's first 300 ms stay half late, as its waiting calls all arrive together.
+
+## The radio, and a studio's functions
+
+Single outages, one run each, on 14 cores with under 0.05% stolen. The first four are the city above, for 40 s on seed 7802, before backstops' updates gathered.
+
+| `commute` | on time, % | |
+| --- | --- | --- |
+| the samples | 99.84 | |
+| with `--radio-p99 20ms` | 99.53 | 0.04% were out of any design's reach |
+| `--functions go`; `ts` | 96.7; 95.6 | The cores were 74 and 66% busy, partly with other work, and two hot edges had two thirds of the late calls |
+| `far-12-dense-2ms`, 10,000 players and 3,000 calls/s for 35 s, seed 7803: the samples | 99.975 | The cores were 11% busy |
+| there, Go; TypeScript | 99.947; 99.885 | 22 and 17% busy |
+
+With cores to spare both are within 0.1 points. But those two runs had 1.01 and 1.08 attempts a call, and 2 and 19 timeouts. In Go's, a few players' updates of their presence got `stale_id` hundreds of times, each under a new ID.
+We have not traced that. Our guess is that a client's overlapping writes of one key keep overtaking each other.
