@@ -16,3 +16,7 @@ The backup took 12 s, so each edge exported 1,400 groups a second, three times i
 | **An export's read is confirmed lazily while players call** | Built. It then needs no frames of its own |
 
 With both, the backup took 69 s of a run of 100 s that was 99.81% on time, and 99.4% in its worst 9 s. That run's cores had other work, and 1.3% stolen. Each figure is one run.
+
+## Forced moves
+
+These needed no change. The same game with `--moves-per-minute 600`, which is these edges' share of 20,000 among 400, was 99.92% on time in one run of 40 s. An earlier build had the same without them.
