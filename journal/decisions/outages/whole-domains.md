@@ -103,6 +103,7 @@ Single outages, one run each, on 14 cores with under 0.05% stolen. The first fou
 | `--functions go`; `ts` | 96.7; 95.6 | The cores were 74 and 66% busy, partly with other work, and two hot edges had two thirds of the late calls |
 | `far-12-dense-2ms`, 10,000 players and 3,000 calls/s for 35 s, seed 7803: the samples | 99.975 | The cores were 11% busy |
 | there, Go; TypeScript | 99.947; 99.885 | 22 and 17% busy |
+| the first city with `--outages busiest`, 62 s, seed 7804 | 99.959 | 111 of its 156 late calls were in the cell that was out |
 
 With cores to spare both are within 0.1 points. But those two runs had 1.01 and 1.08 attempts a call, and 2 and 19 timeouts. In Go's, a few players' updates of their presence got `stale_id` hundreds of times, each under a new ID.
 We have not traced that. Our guess is that a client's overlapping writes of one key keep overtaking each other.
