@@ -126,10 +126,9 @@ func (g *governor) steer() {
 }
 
 // heapGrowth is the garbage that may gather between collections. Where the budget allows, that is a second's at least.
-// A large heap gets more, since its mark takes every idle core for long enough to make calls late. A node with a crowd, which has no idle core, gets most.
+// A large heap gets more, since its mark takes every idle core for long enough to make calls late.
 func heapGrowth(live, allocatedEachSecond, total int64) int64 {
-	room := min(max(total/4, 16*allocatedEachSecond), total/2)
-	return max(minHeapGrowth, live, min(allocatedEachSecond, total/8), min(4*(live-quickMarkBytes), room))
+	return max(minHeapGrowth, live, min(allocatedEachSecond, total/8), min(4*(live-quickMarkBytes), total/4))
 }
 
 // moved updates a setting that is off by more than one part in so many. Each change stops every goroutine.

@@ -22,14 +22,6 @@ func TestOnlyALargeHeapInALargeBudgetGathersMoreGarbageThanItsSize(t *testing.T)
 	}
 }
 
-func TestANodeThatAllocatesQuicklyGathersGarbageUpToHalfItsBudget(t *testing.T) {
-	for perSecond, want := range map[int64]int64{32: 512, 48: 768, 200: 1024} {
-		if got := heapGrowth(400<<20, perSecond<<20, 2048<<20) >> 20; got != want {
-			t.Errorf("at %d MiB a second it gathers %d, not %d", perSecond, got, want)
-		}
-	}
-}
-
 func TestTheSmallestNodesCachesMakeRoomForItsModules(t *testing.T) {
 	for budget, want := range map[int]int64{128: 4, 160: 12, 2048: 248} {
 		if got := shareOut(member.Profile{MemoryMiB: budget}).store >> 20; got != want {

@@ -43,9 +43,8 @@ In the 0.7 s after a change of outage the nodes took 1.7 cores more, and **1.0 o
 | A lobby's read ran five times a second, for one change | Any write runs it | A *memo*: a small run notes the keys that it got, and stands while they hold the same | `look` was 5% of a hot edge. CPU a call at full size: 753, 753 µs before; 737, 735, 729 after |
 | A cell's watches resume in the 100 ms in which its calls need elections | | They read behind the calls, and share a memo | Not timed alone |
 | Each step of a diversion was written to every socket | Clients draw their own lots | The entry draws a player's, and tells only that tenth | A tenth of the writes, by count |
-| At full size, 66,000 connections for 40,000 | One edge is the third entry of most players, and closed its oldest lookout for each that came. So nobody's pause grew | It closes the newest | Not timed alone |
-| Edges that had just returned served half their cells for 10 s and more, while a neighbour took 9,000 calls/s | We infer that they diverted for their own catching up. It happened just when the next node to go out was no close neighbour, which would have kept them from it | No diverting for 3 s after a return | In the simulator, none are diverted where 80% were |
-| A calm second with a collection has more late calls | A mark takes 0.2 s of a core, in a tenth of a second | Garbage may take half the budget, at 64 MiB a second | Not timed alone |
+| At full size, 66,000 connections for 40,000 | One edge is the third entry of most players, and closed its oldest lookout for each that came. We reckoned that nobody's pause grew | It closes the newest | **None seen:** 67,000 and 71,000 after. The rest are untraced |
+| Edges that had just returned served half their cells for 10 s and more, while a neighbour took 9,000 calls/s | We infer that they diverted for their own catching up. It happened just when the next node to go out was no close neighbour, which would have kept them from it | No diverting for 3 s after a return | In the simulator, none are diverted where 80% were. At full size a returned edge still served half its cell |
 
 A memo is held against the state at each use, so no write path knows of it. We did not build the usual design, in which each write is matched with the watchers' keys: a patch, an import or a migration that forgot it would freeze a watch.
 
@@ -55,14 +54,20 @@ A memo is held against the state at each use, so no write path knows of it. We d
 
 | build | stolen, % | on time, % | in the last minute | refused, % | generator's lag, p99, ms | timer to watcher, p99, ms | check |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| a96af86b, without the last three changes | 0.94 | 77.7 | 70.4 | 0.73 | 4.6 | 540 | skipped |
+| a96af86b, without the last two changes | 0.94 | 77.7 | 70.4 | 0.73 | 4.6 | 540 | skipped |
 | | 0.12 | 89.7 | 85.1 | 0.26 | 1.0 | 373 | skipped |
 | | 0.27 | 92.4 | 90.2 | 0 | 0.9 | 140 | skipped |
+| With those, [backstops](../outages/whole-domains.md) and more garbage, on another such machine | 0.50 | 68.3 | 54.1 | 1.26 | 9.4 | 975 | passed |
+| | 0.17 | 85.8 | 78.7 | 0.51 | 1.3 | 388 | passed |
+
+**The goal of 95% is missed, and the later build did worse.** A call took it 724 and 691 µs, against 742, 681 and 667, and twice as many groups moved for a diversion.
+We could not play the two builds in turns, so we don't know whether the machine or a change is the cause. The generator is sound in all five runs.
 
 ## Wrong guesses, and what lost
 
 - **That Go's idle markers starve a busy node's lanes.** They never steal from another processor's queue, so we expected the node to run on one core during a mark. `experiments/park/stirred-lanes.patch` forces collections, and wakes them in three ways.
   At two cores of load the lanes kept their cores, and no way differed from none: the run was 99.94% on time.
+- **More garbage between collections,** up to half the budget (`experiments/park/more-garbage.patch`). Calm seconds with a collection were 22% late, and the others 13%. But a hot edge then held 1,780 of its 2,048 MiB, and we could show no gain, so it was taken out.
 - **A park of one minute as a stand-in.** Players then arrive three times as fast, so a paused entry wakes to three times the handshakes. It gave 55 to 65% on a host with 3 to 6% stolen, and could show nothing else.
 - **Fewer pings.** They are about a tenth of a cool edge, but few at a hot one, which already asks for rest. And they are how a phone notices a new address within a second.
 - **TLS resumption** was not built. The storms were of handshakes that nobody needed.
@@ -71,3 +76,9 @@ A memo is held against the state at each use, so no write path knows of it. We d
 
 In the third run a late call took 51 ms, where its floor was 18. It waited 14 ms for its peers, 8 in queues, 4 to be forwarded and 3 for a takeover.
 At full load each change of outage makes about half a second's calls late, and there is one every 8 s. That is over half of the late calls. The rest come in calm seconds, in which four edges each take 2.6 to 3 of their four cores.
+
+So the park has no CPU to spare, and a few percent more a call tip it: edges then divert to neighbours that are as full, and keep diverting for up to a minute. We would next try to end a diversion as soon as its refuge is the busier.
+
+## Twice an edge's capacity, again
+
+`bench excess/client`, as [before](excess-on-threads.md#figures), but beside other cores that were overloaded. In turns, cb7cd6aa kept 79 and 62% of its peak in time at the step of 1.5, and 0715a4c5 kept 85 and 65%. That is too noisy to rank them, and short of 90%.
