@@ -44,7 +44,7 @@ func (k *Keeper) steer(heard sample, sinceLast time.Duration) (disputed bool) {
 	case k.lagBehind(clocks) > 0:
 		k.catchUp(target, sinceLast)
 	case (clocks-k.date).Abs() > nudge && (clocks-k.date).Abs() <= service.ClockReach && !mutant.On("the time ignores the clocks"):
-		target = clocks
+		target = min(clocks, target+2*nudge) // one that drew further ahead would make the others look frozen
 	}
 	if mutant.On("the time jumps with the clocks") {
 		k.date, target = clocks, clocks
