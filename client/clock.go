@@ -9,6 +9,8 @@ import (
 
 const (
 	clockJitter = time.Second
+	// timeKeeps is how soon after its Ping a Pong must come for its time to count. A later one may be as old as its entry's pause.
+	timeKeeps = 5 * time.Second
 	// leadLasts is the longest bound that a function may have.
 	leadLasts = time.Hour
 )

@@ -216,6 +216,9 @@ func (l *link) hear(r *record.Record, c *connection) {
 		l.publish(l.node(), func(n *news) { n.diverted = r.Diverted })
 	case record.Welcome, record.Pong:
 		l.restFor(r.RestMs)
+		if r.Type == record.Pong && web.clock.uptime()-time.Duration(r.Tag)*time.Millisecond > timeKeeps {
+			return
+		}
 		if web.clock.hear(l.node(), r.Time); r.Expires != 0 {
 			web.tokens.expiresAt(time.UnixMilli(r.Expires), time.UnixMilli(r.Time))
 		}

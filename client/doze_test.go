@@ -10,7 +10,7 @@ func TestAWatchingLinkSleepsThroughItsRestUnlessACallIsSent(t *testing.T) {
 	const rest = 5 * time.Second
 	for _, calls := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			l := &link{pool: new(Pool), alive: t.Context(), news: &news{connection: new(connection)}, pending: map[uint64]*attempt{}}
+			l := &link{pool: &Pool{web: newWeb(Config{})}, alive: t.Context(), news: &news{connection: new(connection)}, pending: map[uint64]*attempt{}}
 			l.restFor(rest.Milliseconds())
 			want := time.Now().Add(rest)
 			_ = l.send(&attempt{watching: true})

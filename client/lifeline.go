@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"tagalong/internal/api/record"
 )
 
 const (
@@ -140,7 +138,7 @@ func (l *link) silenceBorne() time.Duration {
 // ask needs the link's lock.
 func (l *link) ask() {
 	if l.news.connection != nil && l.lifeline.asked.IsZero() {
-		l.queue(&record.Record{Type: record.Ping})
+		l.ping()
 		open := 0
 		for _, a := range l.pending {
 			open += a.bytes

@@ -58,7 +58,7 @@ func TestAPongMayWaitForALargeArgumentThatWasSentAfterThePing(t *testing.T) {
 
 func TestAPongMayWaitForABacklogOfSmallCallsButNotForAStreamBehindIt(t *testing.T) {
 	for ahead, late := range map[int]bool{0: true, 100: false} {
-		l := &link{pool: new(Pool), alive: t.Context(), news: &news{connection: new(connection)}, pending: map[uint64]*attempt{}}
+		l := &link{pool: &Pool{web: newWeb(Config{})}, alive: t.Context(), news: &news{connection: new(connection)}, pending: map[uint64]*attempt{}}
 		l.lifeline.since = time.Now() // so that no timer starts
 		send := func(calls int) {
 			for range calls {

@@ -218,6 +218,11 @@ func (l *link) queue(r *record.Record) {
 	}
 }
 
+// ping needs the link's lock. Its tag is the uptime in milliseconds, so that the Pong shows how late it is.
+func (l *link) ping() {
+	l.queue(&record.Record{Type: record.Ping, Tag: uint64(l.pool.web.clock.uptime().Milliseconds())})
+}
+
 // tend keeps the connection alive, and reports whether the link is still wanted.
 func (l *link) tend(now time.Time) bool {
 	l.mu.Lock()
@@ -233,7 +238,7 @@ func (l *link) tend(now time.Time) bool {
 			connection.drop()
 		} else if since := now.Sub(l.pinged); since > 3*pingEvery || min(since, now.Sub(l.heard)) > pingEvery {
 			l.pinged = now
-			l.queue(&record.Record{Type: record.Ping})
+			l.ping()
 		}
 	}
 	return true

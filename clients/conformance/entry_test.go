@@ -37,7 +37,8 @@ type entry struct {
 	script     func(*attempt)
 	attempts   []*attempt
 	pings      int
-	accepted   int // connections
+	takesPong  func(*websocket.Conn, record.Record) // in place of its being sent
+	accepted   int                                  // connections
 	paused     chan struct{}
 	skew       time.Duration // of its time
 	approaches []record.Record
@@ -153,7 +154,11 @@ func (e *entry) hear(socket *websocket.Conn, r record.Record) {
 		e.send(socket, append([]record.Record{{Type: record.Welcome, Node: e.name, Time: now}}, e.notices...)...)
 	case record.Ping:
 		e.pings++
-		e.send(socket, record.Record{Type: record.Pong, Tag: r.Tag, Time: now})
+		if pong := (record.Record{Type: record.Pong, Tag: r.Tag, Time: now}); e.takesPong != nil {
+			e.takesPong(socket, pong)
+		} else {
+			e.send(socket, pong)
+		}
 	case record.Observe:
 		e.observed = append(e.observed, r.Node)
 	case record.Lookout:

@@ -79,6 +79,7 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a watch takes deltas, and drops a socket that sends a bad one", deltas)
 		tell("refused watches are tried again at one pace", refusedWatches)
 		tell("an entry that was frozen doesn't take a call's time back", entryThatWasFrozen)
+		tell("a Pong that comes late doesn't take the IDs back", latePong)
 		tell("a new client sends no time until two nodes have told it", firstEntryWasFrozen)
 		tell("the device's date stands in for a second node, if there is none", ownDateStandsInForAStandby)
 		tell("a given-up write that is now refused is called off", callOff)

@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/coder/websocket"
+
+	"tagalong/internal/api/record"
 )
 
 // These are about the time that a call says it was sent at, which shows a node that it has been frozen.
@@ -19,6 +23,29 @@ func entryThatWasFrozen(s *stage) {
 	p.call(g, "get", "after")
 	before, after := s.a.gets("a call", with("before")).Sent, s.a.gets("a call", with("after")).Sent
 	equal(s, "the call's time has gone back", after.Before(before.Add(-time.Second)), false)
+}
+
+// An entry may be paused between making a Pong and sending it. So as to be brief, this Pong is dated as if it had waited longer.
+func latePong(s *stage) {
+	var socket *websocket.Conn
+	var pong record.Record
+	s.locked(func() {
+		s.a.takesPong = func(to *websocket.Conn, made record.Record) { socket, pong, s.a.takesPong = to, made, nil }
+	})
+	p := s.attach(s.a)
+	first := p.start(g, "put", "first")
+	await(s, "the silent entry is pinged", func() (pinged bool) {
+		s.locked(func() { pinged = socket != nil })
+		return pinged
+	})
+	s.a.plays(save)
+	before := first.reply().id
+	time.Sleep(5500 * time.Millisecond)
+	pong.Time -= 20_000
+	s.locked(func() { s.a.send(socket, pong) })
+	p.call(g, "put", "answered behind the Pong")
+	after := p.call(g, "put", "last").id
+	equal(s, after+" is above "+before, after > before, true)
 }
 
 // timeSent gives the time that a new read brings to entry a, or zero if it has none.

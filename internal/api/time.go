@@ -36,7 +36,11 @@ func (s *Server) onClusterClock(t time.Time) time.Time {
 // withLag gives what a time of the cluster's is by the clocks, which login services and plain HTTP callers go by.
 func (s *Server) withLag(t time.Time) time.Time { return t.Add(time.Duration(s.lag.Load())) }
 
+// maxReadingGap is how far apart the node's time and the machine's may be read. A pause between them would count as skew.
+const maxReadingGap = 100 * time.Millisecond
+
 func (s *Server) learnTime(n service.Node) (now time.Time) {
+	began := time.Since(s.started)
 	cluster, latest := n.TimeByClocks()
 	lag := n.Lag()
 	if latest.IsZero() && s.cfg.TimeByUptime != nil {
@@ -45,6 +49,9 @@ func (s *Server) learnTime(n service.Node) (now time.Time) {
 		}
 	}
 	now, sure := time.Now(), n.SureOfTime()
+	if now.Sub(s.started)-began > maxReadingGap {
+		return s.learnTime(n)
+	}
 	if !sure {
 		s.sureOfTime.Store(false)
 		lag = 0

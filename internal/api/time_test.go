@@ -3,6 +3,7 @@ package api_test
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -24,6 +25,21 @@ func TestPlayersLogInWhileTheClustersTimeIsBehindTheClocks(t *testing.T) {
 	}
 	callAs(t, n, beginningIn(0)).want(t, 200)
 	callAs(t, n, beginningIn(30*time.Minute)).want(t, 401)
+}
+
+func TestANodeThatIsPausedAsItReadsTheTimeTellsNoOldTime(t *testing.T) {
+	t.Parallel()
+	const pause = 500 * time.Millisecond
+	c, key := apitest.Start(t, "a"), newLoginKey("k")
+	n, token := c.Nodes[0], key.sign("", claimsOf("alice", time.Hour))
+	pasteKeys(t, n, key.jwk("")).want(t, 200)
+	callAs(t, n, token).want(t, 200)
+	began := time.Now()
+	c.Turn(func() { n.Stalls = pause })
+	told, _ := strconv.ParseInt(callAs(t, n, token).want(t, 200).Header.Get(schema.TimeMs), 10, 64)
+	if passed := time.UnixMilli(told).Sub(began); passed < pause/2 {
+		t.Errorf("after a pause of %v, it says that %v have passed", pause, passed)
+	}
 }
 
 func TestNoTokenEndsByAClockThatIsYetToBeChecked(t *testing.T) {

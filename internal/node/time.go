@@ -23,8 +23,11 @@ func (n *Node) AwaitsTime() bool { return n.mesh.Time.Awaited() }
 // SureOfTime implements service.Node.
 func (n *Node) SureOfTime() bool { return n.mesh.Time.Known() }
 
-// TimeByClocks implements service.Node.
-func (n *Node) TimeByClocks() (likely, latest time.Time) { return n.mesh.Time.ByClocks() }
+// TimeByClocks implements service.Node. Callers count on from it, so it mustn't be from before a pause in this turn.
+func (n *Node) TimeByClocks() (likely, latest time.Time) {
+	n.mesh.Arrive()
+	return n.mesh.Time.ByClocks()
+}
 
 // Lag implements service.Node.
 func (n *Node) Lag() time.Duration { return n.mesh.Time.Lag() }

@@ -79,7 +79,7 @@ export class Connection {
   readonly #socket: WebSocket;
   readonly #inbox = new Inbox();
   readonly #pending = new Map<number, Pending>();
-  readonly #pongs = new Map<number, () => void>();
+  readonly #pongs = new Map<number, { askedAt: number; resolve: () => void }>();
   readonly #observed = new Set<string>();
   #lookout = false;
   #lastTag = 0;
@@ -159,12 +159,18 @@ export class Connection {
     this.#lookout = lookout;
   }
 
-  /** Ends once the clock has been set afresh, or the connection is lost. */
+  /** Ends once the entry has told the time, or the connection is lost. */
   ping(): Promise<void> {
     if (this.ended) return Promise.resolve();
-    this.send(outgoing.ping(++this.#lastTag));
+    const answered = this.#sendPing();
     this.#expectAnswer();
-    return new Promise((resolve) => this.#pongs.set(this.#lastTag, resolve));
+    return answered;
+  }
+
+  #sendPing(): Promise<void> {
+    const tag = ++this.#lastTag;
+    this.send(outgoing.ping(tag));
+    return new Promise((resolve) => this.#pongs.set(tag, { askedAt: performance.now(), resolve }));
   }
 
   keepAlive(): void {
@@ -206,7 +212,7 @@ export class Connection {
   sound(): void {
     if (this.#soundedAt !== undefined) return;
     this.#soundedAt = performance.now();
-    this.send(outgoing.ping(0));
+    void this.#sendPing();
   }
 
   /** Ends the connection if it is still silent after the entry has answered on another. */
@@ -241,7 +247,7 @@ export class Connection {
     this.changed();
     const lost = new TagalongError(cause.code, cause.detail, "unknown");
     for (const { hear } of this.#pending.values()) hear(lost);
-    for (const resolve of this.#pongs.values()) resolve();
+    for (const { resolve } of this.#pongs.values()) resolve();
     this.#pending.clear();
   }
 
@@ -310,12 +316,15 @@ export class Connection {
         this.node = record.node;
         this.changed();
         break;
-      case "pong":
-        clock.set(this.node, record.time);
+      case "pong": {
+        const ping = this.#pongs.get(record.tag);
+        // A late one may be as old as its entry's pause.
+        if (ping && performance.now() - ping.askedAt <= answerWithinMs) clock.set(this.node, record.time);
         this.#restMs = Math.min(record.restMs, maxRestMs);
-        this.#pongs.get(record.tag)?.();
+        ping?.resolve();
         this.#pongs.delete(record.tag);
         break;
+      }
       case "health":
         if (record.up) this.silent.delete(record.node);
         else this.silent.set(record.node, performance.now());

@@ -72,6 +72,7 @@ type Node struct {
 
 	// Use the rest within a Turn.
 	OnCall     func(call.Request, func(call.Reply)) // by default, echoes the argument
+	Stalls     time.Duration                        // once, just after it has read the time
 	Mute       bool                                 // answers no Query
 	Calls      []call.Request
 	Approaches []call.Request
@@ -426,7 +427,9 @@ func (n inner) Time() time.Time {
 }
 
 func (n inner) TimeByClocks() (likely, latest time.Time) {
-	if likely = n.Time(); n.NoClocks {
+	likely = n.Time()
+	time.Sleep(n.Stalls)
+	if n.Stalls = 0; n.NoClocks {
 		return likely, time.Time{}
 	}
 	return likely, likely.Add(n.ClocksAhead + n.Lags)
