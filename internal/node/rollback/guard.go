@@ -156,8 +156,8 @@ func (g *Guard) peer(id member.ID) *peer { return g.peers.Get(id) }
 
 func (g *Guard) names(of func(*peer) bool) (names []string) {
 	for _, p := range g.peers.All {
-		if name := g.net.Name(p.id); name != "" && of(p) {
-			names = append(names, name)
+		if of(p) && g.net.Name(p.id) != "" {
+			names = append(names, g.net.Name(p.id))
 		}
 	}
 	return names

@@ -25,7 +25,7 @@ That call was repeated within milliseconds of each `no_quorum`, and passed among
 The three parts were not timed apart. A first version never left a relay that was in reach, and failed the story in which no relayed request arrives.
 
 **What it costs.** With 3,000 in flight, and only a third of the regionals slow, by a hundred times, the old way was better: 11,500 births a second and none failed, against 6,500 and 2,673 with that first version.
-Its storm probably had the slow regionals taken for dead, and their shards taken over. A regional that is slow but answers should hand its shards on, and doesn't yet.
+Its storm probably had the slow regionals taken for dead, and their shards taken over. A regional that is slow but answers should hand its shards on, and [doesn't yet](slow-regional-holds-up-births.md).
 
 **A wrong guess.** We first suspected that day's rule that [spares swamped voters](../../decisions/overload/swamped-regionals.md). The counts of messages by kind ruled it out.
 

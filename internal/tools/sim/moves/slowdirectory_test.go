@@ -3,59 +3,77 @@ package moves
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 )
 
-// BenchmarkLoadBesideSlowRegionals keeps 12,000 bulk births in flight, while the regionals' processors are slow. A third of them are three times slower still.
-func BenchmarkLoadBesideSlowRegionals(b *testing.B) {
-	const inFlight, lasts = 12_000, 15 * time.Second
-	for _, slowness := range []int{3, 6, 12, 24} {
-		b.Run(fmt.Sprint(slowness), func(b *testing.B) {
-			w := sim.NewWorld(sim.Calm(sim.SmallCity(city.Far, 3, 12, 48, 1)), rand.New(rand.NewPCG(1, 1)), nil)
-			edges := slices.DeleteFunc(slices.Clone(w.Machines), func(m *sim.Machine) bool { return m.Kind != member.Edge })
-			var begun, born, failed int
-			var bear func(at *sim.Machine)
-			bear = func(at *sim.Machine) {
-				begun++
-				request := call.Request{Group: stage.Named("kv", strconv.Itoa(begun)), Method: "dump", Argument: sim.Encode(sim.Argument{}), Bulk: true}
-				w.Stranger().Send(at, request, func(reply call.Reply) {
-					if born++; reply.Err != nil {
-						born, failed = born-1, failed+1
-					}
-					bear(at)
-				})
+// loadBeside keeps so many bulk births in flight, while the regionals' processors are slower by some factors, in turn.
+func loadBeside(t testing.TB, w *sim.World, inFlight int, lasts time.Duration, slowness ...float64) (born, failed int) {
+	edges, begun := w.AllOf(member.Edge), 0
+	var bear func(at *sim.Machine)
+	bear = func(at *sim.Machine) {
+		begun++
+		request := call.Request{Group: stage.Named("kv", strconv.Itoa(begun)), Method: "dump", Argument: sim.Encode(sim.Argument{}), Bulk: true}
+		w.Stranger().Send(at, request, func(reply call.Reply) {
+			if reply.Err != nil {
+				failed++
+			} else {
+				born++
 			}
-			if failure := w.Try(func() {
-				w.Found()
-				w.AddGroup("kv", call.Strict)
-				for i, m := range w.Machines {
-					if m.Kind == member.Regional {
-						m.Cpu = &sim.Cpu{Slowness: float64(slowness * []int{3, 1, 1}[i%3])}
-					}
-				}
-				for i := range inFlight {
-					bear(edges[i%len(edges)])
-					w.Pass(ms / 10)
-				}
-				w.Pass(lasts)
-				messages := stage.MessagesByKind(w)
-				b.ReportMetric(float64(born)/lasts.Seconds(), "births/s")
-				b.ReportMetric(float64(failed), "failed")
-				for _, kind := range []string{"call", "consultation", "ping"} {
-					b.ReportMetric(float64(messages[kind]), kind+"s")
-				}
-			}); failure != "" {
-				b.Fatal(failure)
-			}
+			bear(at)
 		})
 	}
+	if failure := w.Try(func() {
+		w.Found()
+		w.AddGroup("kv", call.Strict)
+		for i, m := range w.AllOf(member.Regional) {
+			m.Cpu = &sim.Cpu{Slowness: slowness[i%len(slowness)]}
+		}
+		for i := range inFlight {
+			bear(edges[i%len(edges)])
+			w.Pass(ms / 10)
+		}
+		w.Pass(lasts)
+	}); failure != "" {
+		t.Fatal(failure)
+	}
+	return born, failed
+}
+
+func threeMetros(regionals, edges int) *sim.World {
+	return sim.NewWorld(sim.Calm(sim.SmallCity(city.Far, 3, regionals, edges, 1)), rand.New(rand.NewPCG(1, 1)), nil)
+}
+
+func BenchmarkLoadBesideSlowRegionals(b *testing.B) {
+	const lasts = 15 * time.Second
+	for _, slowness := range []float64{3, 6, 12, 24} {
+		b.Run(fmt.Sprint(slowness), func(b *testing.B) {
+			w := threeMetros(12, 48)
+			born, failed := loadBeside(b, w, 12_000, lasts, 3*slowness, slowness, slowness)
+			b.ReportMetric(float64(born)/lasts.Seconds(), "births/s")
+			b.ReportMetric(float64(failed), "failed")
+			b.ReportMetric(float64(stage.MessagesByKind(w)["call"]), "calls")
+		})
+	}
+}
+
+// One that is slower still is taken for dead, and holds nothing up.
+func TestALoadGoesOnBesideOneSlowRegional(t *testing.T) {
+	t.Parallel()
+	born, failed := loadBeside(t, threeMetros(9, 12), 1000, 10*time.Second, 30, 1, 1, 1, 1, 1, 1, 1, 1)
+	knownbug.Shows(t, "slow-regional-holds-up-births", func() error {
+		const withNoneSlow = 33_000
+		if failed > 0 || born < withNoneSlow*3/4 {
+			return fmt.Errorf("%d groups were born, and %d were not", born, failed)
+		}
+		return nil
+	})
 }
