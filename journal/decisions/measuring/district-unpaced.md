@@ -66,3 +66,14 @@ Five cities ran at once, each on its own cores, with data in memory. The release
 We have not traced the last row, which is worse.
 
 A studio's functions were played only on a machine that other work kept 63 to 89% busy, for 20 s on twelve edges at 3,000 calls/s. The samples were 99.81% on time, Go 99.46% and TypeScript 95.6%. That needs a quiet machine.
+
+## Beside the fifth release
+
+4ac7e012 and `04ba8179` took turns on one 32-core machine, by `experiments/crowd/play` with 6,400 own sockets. Every run passed its check. Each cell has three seeds.
+
+| case | build | on time, % | CPU a call, µs | stolen, % |
+| --- | --- | --- | --- | --- |
+| the district, 120 s, seeds 78301 to 78303 | 4ac7e012 | 99.03, 99.67, 99.75 | 618, 576, 621 | 0.11, 0.06, 0.13 |
+| | `04ba8179` | 99.947, 99.900, 99.779 | 694, 713, 776 | 0.38, 0.09, 0.26 |
+| a crowd's `flaky`, 25 s, seeds 78201 to 78203 | 4ac7e012 | 63.7, 89.2, 69.0 | 367, 307, 345 | 0.12, 0.04, 0.09 |
+| | `04ba8179` | 97.7, 99.3, 95.4 | 407, 427, 448 | 0.08, 0.23, 1.09 |

@@ -54,3 +54,20 @@ A regional lost its power from second 113 to 158, and a backup was asked for at 
 
 **The question.** Where does the time go at the brief's size, and do the promises hold there? The metro did not run cleanly, but its regionals had 3 cores of the 16 that the brief gives them, and [swamped voters are now spared](../../decisions/overload/swamped-regionals.md).
 We could afford either another metro or the full size, and only the full size answers both questions. Its regionals get 8 cores. Neighbours share a machine, since scattered edges kept the metro's machines three quarters busy at a lower load than these will have.
+
+**It was not played.** Three tries each stopped before the clock began, and each showed a fault that no smaller city had.
+
+| try | machines | what happened | since |
+| --- | --- | --- | --- |
+| `8d716896` | 204 of 8 cores, and 40 regionals of 8 | Seeding collapsed after 15 s, in [a storm of calls](../../bugs/serving/slow-regional-starts-a-storm-of-calls.md) | Mended |
+| `b6a0c945` | 198 of 8 cores, and 40 regionals of 6 | [Founding](../../bugs/membership/founding-a-large-city-stalls.md) had not ended after two minutes | One cause is mended |
+| the same, started in steps | the same | About 16 of 20 million groups were born in three minutes, and then [a few slow regionals held up the rest](../../bugs/serving/slow-regional-holds-up-births.md) | Open |
+
+So the full size's table is still owed. The largest city that we did play follows.
+
+## The metro again
+
+**The question.** With the storm mended and regionals of 6 cores, does a metro hold its promises, and where does its time go?
+
+[The table](time-of-a-metro.md) has the answer. Its histories passed the check, and every final total held. The regionals' machines were 43 to 82% idle, where the first metro's had been full.
+It had no power cut, backup or forced moves, so those remain to be shown.
