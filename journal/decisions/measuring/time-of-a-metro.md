@@ -13,7 +13,7 @@ It was **76.9% on time**, and 99.53% were answered, on hosts that stole 16% of t
 | a typical call | 20.0 ms | 13.9 ms: 12 of radio, and the city's delays and a median sync with every group at its caller. It leaves out the tunnel | | Beyond the radio: 2.8 waiting for peers, 1.9 wire and sync, 1.1 in the entry's queue, 1.0 in sockets, 0.8 forwarding, 0.3 generator, **0.1 in the function** | |
 | a typical strict write | 22.0 ms | 14.6 ms | | 4.6 waiting for peers, of which about 2 is the tunnel; 2.6 wire and sync; 1.9 queue and sockets | |
 | the slowest 1% of calls | 1,883 ms | 18.1 ms | | 1,334 in the generator, 382 in sockets, 90 in the entry's queue, 36 forwarding, 12 peers, 10 a takeover or a route | Slower machines, whose generators starved with their nodes |
-| the nodes' CPU for a call | 921 µs | about 200 µs, [by arithmetic](../call-cost/where-the-cpu-goes.md) | | 4.15 frames, 0.81 syncs and 3.95 packets between machines | |
+| the nodes' CPU for a call | 921 µs | about a third of that, which [a skeleton took](../call-cost/where-the-cpu-goes.md) on other machines | | 4.15 frames, 0.81 syncs and 3.95 packets between machines | |
 
 The machines' shares are each the median over machines for a whole phase, so they needn't add up. The kernel's time stands for sending, and has the waking of threads in it too.
 
@@ -30,7 +30,7 @@ So we can't show that this build is better or worse there. Its call cost less CP
 
 ## What stands in the way
 
-1. **Waiting for a core, at every hop.** The typical call is within twice its limit, and the tail is a hundred times it. The median machine was 37% idle, yet its nodes' threads stood ready for 64% as long as they ran. A write needs about six wake-ups on three machines. Fewer wake-ups and packets for a call would help most.
+1. **Waiting for a core, at every hop.** The typical call is within twice its limit, and the tail is a hundred times it. The median machine was 37% idle, yet its nodes' threads stood ready for 64% as long as they ran. A write waits for a core at its entry, at each voter, and in each tunnel. Fewer wake-ups and packets for a call would help most.
 2. **Work that a slow host causes.** 231 outages brought 34,000 verdicts, 1.1 million takeovers and 746,000 moves, a third of those for diverting. Frames a call still rose, from 3.8 to 4.4. With neighbours on one machine, a diverted player has nowhere better to go.
-3. **Nothing repeats a starved machine's work.** Ten machines made over a third of the late calls. Their generators were starved too, so no design of the cluster could have saved those calls here. Generators on machines of their own would show how much is ours.
+3. **Nothing repeats a starved machine's work.** Ten machines made over a third of the late calls. Their generators were starved too, so no design of the cluster could have saved many of those calls here. Generators on machines of their own would show how much is ours.
 4. **Hot cells are no longer the main cause.** Cells with over 1,000 calls a second were 72% on time, and the others 81%.
