@@ -77,3 +77,12 @@ A studio's functions were played only on a machine that other work kept 63 to 89
 | | `04ba8179` | 99.947, 99.900, 99.779 | 694, 713, 776 | 0.38, 0.09, 0.26 |
 | a crowd's `flaky`, 25 s, seeds 78201 to 78203 | 4ac7e012 | 63.7, 89.2, 69.0 | 367, 307, 345 | 0.12, 0.04, 0.09 |
 | | `04ba8179` | 97.7, 99.3, 95.4 | 407, 427, 448 | 0.08, 0.23, 1.09 |
+
+The same again with `747ead69`, which has no pacing, later threads, lookouts and backstops. The district for 50 s, with 4,200 own sockets. The first seed met a host that stole much, and both of its runs failed for their generator; the others passed.
+
+| seeds 78401 to 78403 | on time, % | CPU a call, µs | stolen, % | median strict write, bounded write and presence update, without the radio, ms |
+| --- | --- | --- | --- | --- |
+| 4ac7e012 | 62.0, 99.71, 99.52 | 699, 537, 560 | 33, 0.02, 0.02 | 10.2 to 10.5; 12.1; 13.1 to 13.3 |
+| `747ead69` | **0.3**, 99.93, 99.86 | 690, 625, 647 | 53, 0.03, 0.04 | 9.0; 10.5; 9.0 to 9.2 |
+
+On a quiet host a quarter of the late calls are left, for 16% more CPU. With half of the time stolen, the generator ran seconds behind.
