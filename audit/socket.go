@@ -16,7 +16,7 @@ import (
 	"github.com/coder/websocket"
 )
 
-// The records of docs/websocket.md that a call needs.
+// The records of docs/internals/websocket.md that a call needs.
 const (
 	authRecord, callRecord    = 1, 2
 	resultRecord, errorRecord = 130, 131

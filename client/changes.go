@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/service"
 )
 
-// What a function's feed gives, and what a patch takes. docs/feed.md describes the fields.
+// What a function's feed gives, and what a patch takes. docs/guide/feed.md describes the fields.
 type (
 	FeedQuery     = service.FeedQuery
 	FeedStatus    = service.FeedStatus

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/function"
 )
 
-// The switches of a live game. docs/live.md describes them.
+// The switches of a live game. docs/guide/live.md describes them.
 type (
 	GameConfig    = schema.Config
 	ConfigChange  = schema.ConfigChange

@@ -29,7 +29,7 @@ func nodeStatus(t *testing.T, c *localtest.Cluster, name string) client.NodeStat
 
 func TestEveryCommandHasHelpAndIsInTheManual(t *testing.T) {
 	t.Parallel()
-	manual, err := os.ReadFile("../docs/cli.md")
+	manual, err := os.ReadFile("../docs/reference/cli.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +45,7 @@ func TestEveryCommandHasHelpAndIsInTheManual(t *testing.T) {
 			t.Errorf("%s --help: %v", command, r)
 		}
 		if !strings.Contains(string(manual), "`"+command) {
-			t.Errorf("docs/cli.md doesn't mention `%s`", command)
+			t.Errorf("docs/reference/cli.md doesn't mention `%s`", command)
 		}
 	}
 	for _, command := range strings.Split("demo,up,node,init,deploy,call,status,inspect,move,replay,check,"+

@@ -84,7 +84,7 @@ func TestOperationsPage(t *testing.T) {
 }
 
 func blocksUnder(t *testing.T, heading string) (blocks []string) {
-	page, err := os.ReadFile("../docs/operations.md")
+	page, err := os.ReadFile("../docs/guide/operations.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ func TestTutorial(t *testing.T) {
 			t.Skipf("the tutorial needs %s", tool)
 		}
 	}
-	page, err := os.ReadFile("../docs/tutorial.md")
+	page, err := os.ReadFile("../docs/guide/tutorial.md")
 	if err != nil {
 		t.Fatal(err)
 	}

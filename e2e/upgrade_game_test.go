@@ -23,7 +23,7 @@ var (
 	upgradeInTurn = flag.Bool("upgrade-in-turn", false, "signal each node of a domain only once the last is back")
 )
 
-// TestUpgradeProof plays one game twice, and upgrades the city during the second. It needs cores of its own: see docs/upgrades.md.
+// TestUpgradeProof plays one game twice, and upgrades the city during the second. It needs cores of its own: see docs/guide/upgrades.md.
 func TestUpgradeProof(t *testing.T) {
 	if *upgradeFrom == "" {
 		t.Skip("needs -upgrade-from")
@@ -134,7 +134,7 @@ func (g upgradedGame) begin(t *testing.T) *gameRun {
 	return r
 }
 
-// upgrade follows the steps of docs/upgrades.md. The first edge goes back after its domain's turn, and forth again at the end.
+// upgrade follows the steps of docs/guide/upgrades.md. The first edge goes back after its domain's turn, and forth again at the end.
 func (r *gameRun) upgrade() {
 	c := r.c
 	var domains []string

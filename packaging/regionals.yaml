@@ -1,4 +1,4 @@
-# Three regionals of one metro, for Kubernetes. No kubelet has run this: see docs/containers.md#kubernetes.
+# Three regionals of one metro, for Kubernetes. No kubelet has run this: see docs/guide/containers.md#kubernetes.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata: {name: data-north-0, labels: {step: found}} # which the StatefulSet adopts

@@ -44,7 +44,7 @@ func parseState(t testing.TB, text string) state {
 
 func (s state) before(other state) bool { return s.count < other.count || s.value < other.value }
 
-// check holds a history to the promises of docs/clients.md and docs/guarantees.md.
+// check holds a history to the promises of docs/guide/clients.md and docs/guide/guarantees.md.
 func (h history) check() error {
 	return errors.Join(h.checkErrors(), h.checkOrder(), h.checkReads(), h.checkWatch())
 }

@@ -11,7 +11,7 @@ import (
 	"tagalong/internal/function"
 )
 
-// The names of version 1 of the guest ABI, which docs/abi.md specifies.
+// The names of version 1 of the guest ABI, which docs/internals/abi.md specifies.
 const (
 	abiModule        = "tagalong_v1"
 	initializeExport = "_initialize"

@@ -1,4 +1,4 @@
-// Adapter lets the conformance suite drive the Go client. See docs/conformance.md.
+// Adapter lets the conformance suite drive the Go client. See docs/internals/conformance.md.
 package main
 
 import (

@@ -54,7 +54,7 @@ namespace Tagalong
         public static Answer Of(TagalongException error) => new() { Error = error };
     }
 
-    /// <summary>The records of docs/websocket.md.</summary>
+    /// <summary>The records of docs/internals/websocket.md.</summary>
     internal static class Records
     {
         public const string Subprotocol = "tagalong.v1";

@@ -29,7 +29,7 @@ namespace Tagalong
     [Flags]
     public enum Detours
     {
-    #pragma warning disable CS1591 // docs/reference.md describes them
+    #pragma warning disable CS1591 // docs/reference/api.md describes them
         None = 0,
         ColdRoute = 1,
         Rerouted = 2,

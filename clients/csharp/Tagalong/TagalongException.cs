@@ -43,7 +43,7 @@ namespace Tagalong
     /// <summary>The codes of the HTTP API, and two that clients add.</summary>
     public static class ErrorCode
     {
-    #pragma warning disable CS1591 // docs/reference.md describes them
+    #pragma warning disable CS1591 // docs/reference/api.md describes them
         public const string BadRequest = "bad_request";
         public const string Unauthenticated = "unauthenticated";
         public const string Forbidden = "forbidden";

@@ -8,7 +8,7 @@ using System.Threading;
 using System.Threading.Tasks;
 using Tagalong;
 
-/// <summary>Lets the conformance suite drive the client: see docs/conformance.md.</summary>
+/// <summary>Lets the conformance suite drive the client: see docs/internals/conformance.md.</summary>
 internal static class Adapter
 {
     private static readonly TextWriter Output = TextWriter.Synchronized(new StreamWriter(Console.OpenStandardOutput()) { AutoFlush = true });

@@ -1,4 +1,4 @@
-// The records of docs/websocket.md: those that a client writes, and those that it reads.
+// The records of docs/internals/websocket.md: those that a client writes, and those that it reads.
 
 import { type ErrorCode, Refusal, type TagalongError } from "./error.js";
 

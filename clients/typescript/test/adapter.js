@@ -1,4 +1,4 @@
-// Lets the conformance suite drive the client: see docs/conformance.md.
+// Lets the conformance suite drive the client: see docs/internals/conformance.md.
 
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";

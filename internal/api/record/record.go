@@ -1,4 +1,4 @@
-// Package record encodes what clients and entries say to each other over a WebSocket. See docs/websocket.md.
+// Package record encodes what clients and entries say to each other over a WebSocket. See docs/internals/websocket.md.
 package record
 
 import (

@@ -8,7 +8,7 @@ type EndpointSettings struct {
 	Headers map[string]string `json:"headers,omitempty"`
 	// SigningSecrets are one, or two during a rotation. With none, the endpoint keeps those that it has, or is given one.
 	SigningSecrets []string `json:"signing_secrets,omitempty"`
-	// OAuth has the credentials, if any, with which regionals get and renew the requests' bearer tokens. docs/requests.md has their forms.
+	// OAuth has the credentials, if any, with which regionals get and renew the requests' bearer tokens. docs/guide/requests.md has their forms.
 	OAuth  json.RawMessage `json:"oauth,omitempty"`
 	Scopes []string        `json:"scopes,omitempty"`
 }

@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/node/mutant"
 )
 
-// invariant has the number that docs/protocol.md gives it.
+// invariant has the number that docs/internals/protocol.md gives it.
 type invariant int
 
 const (

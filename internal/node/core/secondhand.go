@@ -14,7 +14,7 @@ import (
 
 // Owners catch up a node that is back. If one of them is out by then, that node lags in all its groups just when they need it, as a voter
 // or as the candidate. So a follower sends it the state at second hand. To the protocol that is an update of the owner's which took
-// a longer way. docs/protocol.md has the rules, and journal/decisions/outages/second-hand.md the figures.
+// a longer way. docs/internals/protocol.md has the rules, and journal/decisions/outages/second-hand.md the figures.
 const (
 	ownersCatchUpIn = 10 * time.Second // after a return
 	searchedAtOnce  = 32               // replicas

@@ -1,7 +1,7 @@
 // Package paxos decides for one group: what a voter answers, who has won an election, and what a quorum holds.
 //
 // Each role is a small value with step functions. They read no clock, do no I/O, and allocate nothing in the usual case.
-// Package core stores and sends what they decide. docs/protocol.md numbers the invariants that they keep.
+// Package core stores and sends what they decide. docs/internals/protocol.md numbers the invariants that they keep.
 package paxos
 
 import (

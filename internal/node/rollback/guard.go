@@ -4,7 +4,7 @@
 // synced (storedcounts.go), or an unconfirmed write in its place (unconfirmed.go), and a restarted node votes only once they have vouched for it.
 // Those that it has forgotten are summoned (summons.go). One that is away may be excused (shutdown.go, watermark.go, promises.go, trusted.go). A witness may go back
 // too (uncleanstarts.go). Seencounts.go, hearing.go, copied.go and wentback.go narrow what a majority of old disks, or old memory, can do.
-// Tags.go keeps a peer from making its stored count up. docs/protocol.md has the argument.
+// Tags.go keeps a peer from making its stored count up. docs/internals/protocol.md has the argument.
 package rollback
 
 import (

@@ -1,6 +1,6 @@
 package hostjson
 
-// This file is compiled into the guest too, so both sides agree on these layouts. docs/abi.md specifies them.
+// This file is compiled into the guest too, so both sides agree on these layouts. docs/internals/abi.md specifies them.
 
 // A shape describes a type to the host.
 type shape struct {

@@ -7,7 +7,7 @@ import (
 	"tagalong/internal/wire"
 )
 
-// A node can assert only what it knows. The world checks the invariants of docs/protocol.md that span turns and disks,
+// A node can assert only what it knows. The world checks the invariants of docs/internals/protocol.md that span turns and disks,
 // on each voter as it is stored. That finds a broken rule even where no client happens to see it.
 
 type positionOf struct {

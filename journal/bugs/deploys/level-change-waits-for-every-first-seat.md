@@ -9,7 +9,7 @@
 **What was considered, and not built.** Most of each set's word would do if a seat that has the notice refused to follow an unlisted newborn. But the one that began it keeps its seat, and any later roll call enters that group, at the old level, since it can't tell
 a birth that never committed from one that did.
 
-A fix exists while most of each set answers. The seats would be fenced by the notice, as they are by lost disks, and the name born again in [generation 1](../../../docs/minted-names.md#birth-on-other-voters). But the directory would also have to refuse a roll call's entry at an earlier level, and a silent regional be kept from bearing groups when it returns. A mistake there would lose a write. The refusal loses nothing, and the code can be deployed under another name.
+A fix exists while most of each set answers. The seats would be fenced by the notice, as they are by lost disks, and the name born again in [generation 1](../../../docs/internals/minted-names.md#birth-on-other-voters). But the directory would also have to refuse a roll call's entry at an earlier level, and a silent regional be kept from bearing groups when it returns. A mistake there would lose a write. The refusal loses nothing, and the code can be deployed under another name.
 
 **Test.** `TestALevelChangesBesideAnEdgeThatIsOut` is expected to fail.
 

@@ -6,7 +6,7 @@
 
 **Cause.** That release stored no [checksum](../../decisions/old-disks/checksums.md) of a replica. It gets one from whatever it holds at its first load.
 
-**Fix.** A first sum is provisional until most voters have the same at the same write. [The rules](../../../docs/old-disks.md#a-first-checksum) also cover voters that stopped at different writes, where nothing can be compared: the latest stands, and `status` names it. A replica that an earlier release has already summed is beyond help.
+**Fix.** A first sum is provisional until most voters have the same at the same write. [The rules](../../../docs/internals/old-disks.md#a-first-checksum) also cover voters that stopped at different writes, where nothing can be compared: the latest stands, and `status` names it. A replica that an earlier release has already summed is beyond help.
 
 The inquiry of a damaged replica was not reused. Its answer has no sum if the voter is sound, so the third voter of every group, which asks after the other two have agreed, would have been emptied and copied again.
 

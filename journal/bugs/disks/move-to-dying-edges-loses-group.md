@@ -6,7 +6,7 @@
 
 **Cause.** A joint config was taken back only once it had committed, which needs most of the next voters.
 
-**Fix.** The old voters [take it back alone](../../../docs/protocol.md#taking-a-move-back), as soon as most of the next are out. One bit of the header says that no earlier ballot can have ended the move. No removal is needed, so a pause or a cut of those edges stops nothing either.
+**Fix.** The old voters [take it back alone](../../../docs/internals/protocol.md#taking-a-move-back), as soon as most of the next are out. One bit of the header says that no earlier ballot can have ended the move. No removal is needed, so a pause or a cut of those edges stops nothing either.
 
 **Not chosen.** The tester's rule, that no survivor holds the final config. The two dead edges may have committed it, and writes, unseen by any survivor.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A build installs the package that supplies `URL` if the bundle names it. zod always does, since each of its strings has the method `url`. The examples listed zod and not that package.
 
-**Fix.** They list it. [The manual](../../../docs/scripts.md#the-webs-globals) and the changelog say that zod is enough to bring it in, and how to install it beforehand.
+**Fix.** They list it. [The manual](../../../docs/guide/scripts.md#the-webs-globals) and the changelog say that zod is enough to bring it in, and how to install it beforehand.
 
 **Test.** `TestTheExamplesListWhatTheirBuildsNeed`, in `internal/tools/project`.
 

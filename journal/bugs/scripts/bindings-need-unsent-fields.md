@@ -8,7 +8,7 @@ A result that held a `Uint8Array`, a `Map` or a `Set` did the same, about `BYTES
 **Cause.** The SDK's type `Json` left out only an object's methods. It kept keys that are symbols, and the getters of the built-in collections.
 
 **Fix.** It now drops symbols. A `Map` or a `Set` is an empty object, and a typed array is a record of numbers, as they are sent.
-The compiler's types don't tell a getter of a script's own class from a field, so [the manual](../../../docs/unity.md#typed-calls) asks for plain data.
+The compiler's types don't tell a getter of a script's own class from a field, so [the manual](../../../docs/guide/unity.md#typed-calls) asks for plain data.
 
 **Test.** "a result of ... needs only the fields that are sent", in `internal/tools/project/test/bindings.test.ts`.
 

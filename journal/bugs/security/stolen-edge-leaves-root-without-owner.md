@@ -15,6 +15,6 @@ so nothing that needs the root ever worked again, though the edge was long gone.
 An edge needs no request ID there: all that it may ask for can be repeated. The root checks a node's name against its member, and a shard's against the 1,024.
 
 **Not fixed.** An edge can still use up the ballots of an ordinary group, which no import can then reach. It can also fill the directory and the root's birthplaces, since a sound edge adds to both without bound.
-[The docs](../../../docs/security.md#a-stolen-edge) had said that a restore undoes the harm, and now say when that takes a new cluster.
+[The docs](../../../docs/guide/security.md#a-stolen-edge) had said that a restore undoes the harm, and now say when that takes a new cluster.
 
 **Tests.** The stories in `stolen_platform_test.go`, with their mutants. One of them was a wrong guess: a regional that is made a buddy does push a write to the root as its own, but the root has no stream to take it.

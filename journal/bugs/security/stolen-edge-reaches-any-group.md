@@ -1,6 +1,6 @@
 # A stolen edge can read or change any group (open)
 
-**Found by** the security review, and stated in [the docs](../../../docs/security.md#a-stolen-edge).
+**Found by** the security review, and stated in [the docs](../../../docs/guide/security.md#a-stolen-edge).
 
 **How it shows.** A token is checked only by the node that a request enters at. An edge whose software skips that check is obeyed by every owner, until it is revoked.
 It is [kept from the platform](../../decisions/clients/containing-a-stolen-edge.md) and from operators' calls, but it needs neither to call a method, to subscribe to a group, or to send a seat an update.

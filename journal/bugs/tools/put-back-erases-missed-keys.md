@@ -1,6 +1,6 @@
 # Undoing a bad deploy erased items that the warehouse had missed
 
-**Found by** an independent tester (a model), following [the recipe](../../../docs/feed.md#undo-a-bad-deploy) with PostgreSQL.
+**Found by** an independent tester (a model), following [the recipe](../../../docs/guide/feed.md#undo-a-bad-deploy) with PostgreSQL.
 
 **How it showed.** A player got a sword while `stream.js` was off, and the feed then dropped its oldest changes. After a bad deploy, `put-back.js` said "is put back", and the sword was gone.
 It said the same of a satchel of over 256 KiB, and didn't bring back an item that the bad version had deleted before the feed had copied it.

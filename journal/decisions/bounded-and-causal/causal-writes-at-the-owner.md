@@ -15,7 +15,7 @@ We had patched the first twice, and had written proofs that the rest had no fix.
 | **The first, and a far site answers a blind write early, but shows it to nobody** | All three | A far write that reads takes a trip to the owner | Built |
 
 A run is blind if it read no key, and asked for neither time nor randomness. All its runs give one result, so it doesn't matter which counts. What made the old design wrong was never the early answer, but showing the write.
-[The rules](../../../docs/protocol.md#causal-writes) were first checked on a small model, in 500,000 schedules for each design. The old design showed each anomaly there with no cut.
+[The rules](../../../docs/internals/protocol.md#causal-writes) were first checked on a small model, in 500,000 schedules for each design. The old design showed each anomaly there with no cut.
 
 ## What each part gives
 

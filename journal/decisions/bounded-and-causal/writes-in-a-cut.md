@@ -16,7 +16,7 @@ Players in a cut-off cell must still see each other move.
 We had [once refused](causal-writes-at-the-owner.md) to order puts by their IDs, because a phone with a fast clock would win. That objection goes if a player stamps only its own key, and if a write that would lose is told so.
 
 A write is *portable* if it is blind, has a UUIDv7, and puts or deletes one key under the function's `LocalKeys`. Its stamp is its ID, so every run of it is the same. A site keeps only each key's latest, on a *sheet*, and the owner takes a whole sheet in one commit.
-No code runs then, and nothing ever waits for a site: a deploy, an import or a delete just begins an *era* that earlier sheets don't fit. [The protocol](../../../docs/protocol.md#causal-writes) has the rules, and [another entry](sheet-model.md) says how a model chose those for order.
+No code runs then, and nothing ever waits for a site: a deploy, an import or a delete just begins an *era* that earlier sheets don't fit. [The protocol](../../../docs/internals/protocol.md#causal-writes) has the rules, and [another entry](sheet-model.md) says how a model chose those for order.
 
 ## Choices in the node
 

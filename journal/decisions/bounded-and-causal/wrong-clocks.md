@@ -14,4 +14,4 @@ The faults, their times and the seed were the same in all three.
 
 We considered making a key wait for the group's monotonic age as well, as request IDs do. That age is only a lower bound, and
 loses all the time before a takeover, so a long-lived key might never expire. Expiry and timers therefore still trust most of
-the regionals' clocks, and docs/guarantees.md says so.
+the regionals' clocks, and docs/guide/guarantees.md says so.

@@ -10,7 +10,7 @@ The roofline is the edge's four cores. Its loop spent about 115 µs on each call
 
 ## The design
 
-Each lane takes its own turns, and the rest of the node, the hub, only sorts what comes and sends what returns. [Architecture](../../../docs/architecture.md#lanes) has the rules.
+Each lane takes its own turns, and the rest of the node, the hub, only sorts what comes and sends what returns. [Architecture](../../../docs/internals/architecture.md#lanes) has the rules.
 
 **A lane changes hands.** It is parked, and the hub's to use as before, or detached for one turn. So no queue has a lock, and every rule of the form "merge before a frame leaves or a sync starts" holds as it did.
 
@@ -79,4 +79,4 @@ A quiet node detaches nothing. It still pays for mailboxes, and for noting which
 
 - Threads cost half as much CPU again, short of the peak: each hand-over wakes a cold core, and small turns send small frames.
 - A park waits for whole turns. At a swamped edge that took up to a tenth of the hub's time. Lanes could cut their turns short.
-- A twin is shallow. Only the race detector, which [the simulator can use](../../../docs/checking.md), finds a view that reads a slice which the hub is changing.
+- A twin is shallow. Only the race detector, which [the simulator can use](../../../docs/internals/checking.md), finds a view that reads a slice which the hub is changing.

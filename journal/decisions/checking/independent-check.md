@@ -148,7 +148,7 @@ repeat or a swap all show in one read. I didn't use the marks: they say how ofte
 | part | does | demands |
 | --- | --- | --- |
 | `books` | Sixteen payers between all levels, amid faults and moves. Releases move every key, break every message and timer, and roll back. Backups are taken while messages are failing. Both clients send bursts, roam and watch | Every log in order and once; no key past its end or gone before it; no unmigrated key; ticks add up; watches never step back. The same after a restore, fresh and with `--overwrite` |
-| `go`, `typescript` | Closing with unsaved writes; losing one's own and another's; a restore under an open client; a token that ends under a watch | What [clients.md](../../../docs/clients.md) says |
+| `go`, `typescript` | Closing with unsaved writes; losing one's own and another's; a restore under an open client; a token that ends under a watch | What [clients.md](../../../docs/guide/clients.md) says |
 | `damage` | Flips, cuts, empties or removes one file of a killed node | All that a wiped disk must keep |
 | `restarts` | Clean and hard restarts beside an outage; a copy from a clean stop put back | No wrong answer; service once the outage ends |
 | `overload` | Finds the capacity of one core, offers four times that for 6 s, then half | Exact counts; 98% answered after 15 s |

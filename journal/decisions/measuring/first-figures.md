@@ -12,7 +12,7 @@ Three of its statements were wrong, and are corrected below:
 ## Performance
 
 The figure that matters is the **on-time share**: calls answered correctly within 30 ms of their scheduled time, radio included, over all
-calls scheduled. [Replay](../../../docs/replay.md) defines it, and lists what is assumed about players and links. [Throughput](#throughput) has the
+calls scheduled. [Replay](../../../docs/internals/replay.md) defines it, and lists what is assumed about players and links. [Throughput](#throughput) has the
 comparison with other systems.
 
 | far city | nodes | calls/s | cores | on time | goal of 99.5% |
@@ -161,7 +161,7 @@ Each had one such machine and seeds from 231 to 270, or where marked † a 32-co
 ### Full size
 
 **One early run reached Lanternfield's size, and was 1.5% on time.** On the next attempt, seeding its 20 million groups stalled at the regionals' machines, so the larger run below has a tenth of its players and groups.
-Both are of `commute` in the far city, [spread over](../../../docs/operations.md#a-test-city-on-several-machines) 8-core virtual machines whose traffic passes through a user-space tunnel.
+Both are of `commute` in the far city, [spread over](../../../docs/guide/operations.md#a-test-city-on-several-machines) 8-core virtual machines whose traffic passes through a user-space tunnel.
 Each edge machine also played its own cells' players. [The journal](scale.md) has the bottlenecks.
 
 | | 105 nodes | 1,240 nodes |
@@ -181,7 +181,7 @@ Each edge machine also played its own cells' players. [The journal](scale.md) ha
 | check of a 1% sample, and of all totals | passed | **failed**. No total is below its acknowledged writes. What was flagged fits the two missing records, but for [one group that had no quorum](../old-disks/old-disks.md#a-restart-beside-a-destroyed-node) at the end |
 
 An idle node costs no more in a larger cluster. These are real processes on one 32-core virtual machine (`tagalong up --city far-96`, and `far-400`), with ten groups
-born at each node, measured once over 12 s. [The simulator](../../../docs/checking.md#the-simulator) shows the same of its traffic at 1,240 nodes.
+born at each node, measured once over 12 s. [The simulator](../../../docs/internals/checking.md#the-simulator) shows the same of its traffic at 1,240 nodes.
 
 | nodes | an edge: share of a core | frames a second | memory | a regional: share of a core | frames a second | memory |
 | --- | --- | --- | --- | --- | --- | --- |

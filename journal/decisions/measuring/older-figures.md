@@ -7,7 +7,7 @@ The manual gives only the present release. These sections stood in it until the 
 1,200 edges and 40 regionals, 4 million players and 20 million groups, for ten minutes with 24 edges out at every moment. One run, at `7b3095d`.
 
 It had 1,892 cores. 216 machines of 8 cores each ran about six edges and their players, and each regional had its own machine. Traffic between them passed through user-space tunnels, on the same cores.
-That is fewer machines than [`replay plan`](../../../docs/replay.md#many-machines) allows.
+That is fewer machines than [`replay plan`](../../../docs/internals/replay.md#many-machines) allows.
 
 ```sh
 tagalong city far-lanternfield --network 2ms > city.toml    # with regionals cut down to 4 cores and 12 GiB
@@ -48,7 +48,7 @@ The edges had 75 machines of 8 cores, whose median was 59% busy as seen from out
 
 ## A machine for each node
 
-The district below, but on `far-32` and with shared sockets, [spread over](../../../docs/replay.md#many-machines) 35 machines of 4 cores, at `8df51d8`. Each edge's machine also plays its own cell's players.
+The district below, but on `far-32` and with shared sockets, [spread over](../../../docs/internals/replay.md#many-machines) 35 machines of 4 cores, at `8df51d8`. Each edge's machine also plays its own cell's players.
 
 | seed | 9601 | 9602 | 9603 |
 | --- | --- | --- | --- |

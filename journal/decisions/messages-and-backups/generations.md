@@ -9,7 +9,7 @@ A restore in place must bring back the trades that have ended since its backup, 
 | Add a generation to every message of the core | Many changes of format, on the path of every call |
 | **Put the generation in the numbers that are there** | Taken. No message changes its form |
 
-The directory replaces a deleted entry by that of the next generation. The top 24 bits of a config's number, a round and a sequence number hold the generation, and so do the serials of its first voters. [The protocol](../../../docs/protocol.md#generations) has the rules.
+The directory replaces a deleted entry by that of the next generation. The top 24 bits of a config's number, a round and a sequence number hold the generation, and so do the serials of its first voters. [The protocol](../../../docs/internals/protocol.md#generations) has the rules.
 
 The group gets a new `Born`, so sessions, feeds and archives see what they would after a restore into a new cluster.
 

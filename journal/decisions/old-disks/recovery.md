@@ -6,7 +6,7 @@ A group with most of its disks gone never answered again, though a replica with 
 
 ## The choice
 
-The group begins its next generation, as a revived one does, so that all that is left of the old loses every comparison. [The rules](../../../docs/old-disks.md#recovering-a-group) are in the docs.
+The group begins its next generation, as a revived one does, so that all that is left of the old loses every comparison. [The rules](../../../docs/internals/old-disks.md#recovering-a-group) are in the docs.
 
 | option | why not |
 | --- | --- |

@@ -10,7 +10,7 @@
 
 ## What broke
 
-Random seeds had four regionals at most. With five or six, 8 of 600 never recovered. After an unclean start a voter among five runs a [survey](../../../docs/old-disks.md#two-old-disks-of-five), which had two ways to wait for the root itself.
+Random seeds had four regionals at most. With five or six, 8 of 600 never recovered. After an unclean start a voter among five runs a [survey](../../../docs/internals/old-disks.md#two-old-disks-of-five), which had two ways to wait for the root itself.
 
 | the survey met | and waited for | now, in the root |
 | --- | --- | --- |

@@ -19,7 +19,7 @@ Leaving the elections out, with two rounds on demand, had been tried and was wor
 | fences the failed node once, for all of its groups | groups called | about a sync. Not built: three more stored records, and work for every write |
 
 The earlier "takeover in one round" lost a write because a voter stored the candidate's state on receipt. In a bid it holds the update in memory until it
-has seen a quorum's promises, and then handles it as any other update. [The rules](../../../docs/protocol.md#an-election-that-carries-a-call) are few for that reason.
+has seen a quorum's promises, and then handles it as any other update. [The rules](../../../docs/internals/protocol.md#an-election-that-carries-a-call) are few for that reason.
 
 The call runs through the owner's usual code, with the candidate's header swapped for that of the new ballot, and `Write` and `Read` caught. A prototype had its
 own copy of that code for plain writes. This way reads, repeats, refusals and migrations ride too, and nothing is written twice.

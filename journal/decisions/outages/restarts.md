@@ -47,7 +47,7 @@ Our first stories for three of these rules passed without them. Other nodes expo
 After a crash nothing on the disk says that it is the last. But one disk at a time is bad, so any four of five hold three good ones. A seat whose missing witness is down marks its votes,
 and they count only among four.
 
-That argument is wrong as it stands, because of the [bid](../../../docs/protocol.md#an-election-that-carries-a-call). Its promises aren't synced, so two good disks can forget one in the same power cut. The candidate holds the write and
+That argument is wrong as it stands, because of the [bid](../../../docs/internals/protocol.md#an-election-that-carries-a-call). Its promises aren't synced, so two good disks can forget one in the same power cut. The candidate holds the write and
 the only claims, and is the node that is out. The other four commit under the old ballot, and the candidate returns with a higher stamp that lacks their writes.
 
 | option | cost | verdict |

@@ -20,7 +20,7 @@ seats answer the entry directly.
 ## The design
 
 The name holds the level and the first seats, and is signed with the cluster's key. The first entry is then a function of the name. Anyone may offer it to the directory or to the
-seats, at any time, and it is the same group. [The protocol](../../../docs/minted-names.md) has the rules.
+seats, at any time, and it is the same group. [The protocol](../../../docs/internals/minted-names.md) has the rules.
 
 | question | chosen | not chosen, on paper only |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 package runtime
 
-// The imports that docs/abi.md specifies.
+// The imports that docs/internals/abi.md specifies.
 
 //wasm:import tagalong_v1 input
 func input(field uint32) uint32

@@ -25,7 +25,7 @@ func mustLack(g stage.Aside, session string, at *sim.Machine, key string) {
 	}
 }
 
-// The rules have the numbers of docs/protocol.md.
+// The rules have the numbers of docs/internals/protocol.md.
 var _ = Stories.Tell(
 	// 1
 	stage.Story{Name: "another call comes under a used ID, and a write is repeated, at two sites in reach", Kind: stage.Causal, Play: func(s *stage.Stage) {
