@@ -2,9 +2,15 @@ package main
 
 import (
 	"cmp"
+	"maps"
+	"reflect"
 	"slices"
 	"strconv"
+	"time"
 )
+
+// presenceLasts is the life of a player's position, less a second for the nodes' clocks.
+const presenceLasts = 10*time.Minute - time.Second
 
 // A causality is what a causal group's history says about what came before what.
 type causality struct {
@@ -85,6 +91,11 @@ func heldBy(c *call, f fault) bool {
 
 func isPut(w *write) bool { return w.Method == "put" || w.Method == "update" }
 
+// mayHaveEnded reports whether a read came late enough to miss the position that a write gave.
+func mayHaveEnded(w *write, read *call) bool {
+	return w != nil && w.Method == "update" && w.Start+presenceLasts < read.End
+}
+
 func (f fault) losesDisk() bool { return f.Kind == "wipe" || f.Kind == "restore" || f.Kind == "damage" }
 
 func (k *causality) fragileOf(client int) *set {
@@ -156,8 +167,8 @@ func (k *causality) require(read *call, shown, due set, p promise, found finding
 		}
 		value, present := read.Result.Values[key]
 		explains := func(w *write) bool {
-			outstamped := w.portable() && w.ID < stamp
-			return !replaced.has(w.index) && !outstamped && w.possible < read.End && (present && w == k.byValue[value] || !present && !isPut(w))
+			outstamped, gone := w.portable() && w.ID < stamp, !isPut(w) || mayHaveEnded(w, read)
+			return !replaced.has(w.index) && !outstamped && w.possible < read.End && (present && w == k.byValue[value] || !present && gone)
 		}
 		if latest != nil && !slices.ContainsFunc(writes, explains) {
 			found.add(p, "%v shows %s = %q, which was replaced; the latest due is %v", read, key, value, latest.tries)
@@ -169,7 +180,10 @@ func (k *causality) checkFinals(finals []*call, found findings) {
 	if len(finals) == 0 {
 		return
 	}
-	if !alike(finals) {
+	differs := func(a *call) bool {
+		return slices.ContainsFunc(finals, func(b *call) bool { return !reflect.DeepEqual(k.lasting(a, b), k.lasting(b, a)) })
+	}
+	if slices.ContainsFunc(finals, differs) {
 		found.add(converges, "the nodes differ on %s", finals[0].Group)
 	}
 	var due set
@@ -179,4 +193,15 @@ func (k *causality) checkFinals(finals []*call, found findings) {
 		}
 	}
 	k.require(finals[0], k.marks(finals[0], findings{}), due, converges, found)
+}
+
+// lasting gives a read's result without the keys that may have ended before another read, which lacks them.
+func (k *causality) lasting(read, other *call) result {
+	r := read.Result
+	r.Values = maps.Clone(r.Values)
+	maps.DeleteFunc(r.Values, func(key, value string) bool {
+		_, present := other.Result.Values[key]
+		return !present && mayHaveEnded(k.byValue[value], other)
+	})
+	return r
 }

@@ -44,11 +44,21 @@ func (s *script) dump(client int, version uint64, x, y int64) *call {
 	return s.read(client, version, "dump", result{Counts: map[string]int64{"x": x, "y": y}})
 }
 
+// nearby is a read at a time, which shows player p at the position that a write gave, or else nobody.
+func (s *script) nearby(client int, at moment, write ...string) *call {
+	read := s.read(client, 0, "nearby", result{Values: map[string]string{}})
+	for _, n := range write {
+		read.Result.Values["p"] = n
+	}
+	read.Start, read.End = at, at
+	return read
+}
+
 func fail(c *call, status int, applied string) { c.Status, c.Applied, c.Saved = status, applied, "" }
 
 // Each case builds a sound record, and returns the one change that breaks it.
 func TestCheckerRejectsEachKindOfBrokenRecord(t *testing.T) {
-	strict, register, bag, bounded, score, causal := kinds[0], kinds[1], kinds[2], kinds[3], kinds[4], kinds[5]
+	strict, register, bag, bounded, score, causal, square := kinds[0], kinds[1], kinds[2], kinds[3], kinds[4], kinds[5], kinds[6]
 	for name, test := range map[string]struct {
 		group
 		broken promise
@@ -141,6 +151,31 @@ func TestCheckerRejectsEachKindOfBrokenRecord(t *testing.T) {
 			read := s.read(4, 0, "dump", result{Values: map[string]string{"k": "1"}})
 			read.Final = true
 			return func() { read.Result.Values["k"] = "2" }
+		}},
+		"a position that ends early": {square, causalOrder, func(s *script) func() {
+			s.write(1, 1, "update", "p")
+			read := s.nearby(1, 10*time.Minute)
+			return func() { read.Start, read.End = presenceLasts, presenceLasts }
+		}},
+		"a new position that ends with the old one": {square, converges, func(s *script) func() {
+			s.write(1, 1, "update", "p")
+			renewal := s.write(1, 2, "update", "p")
+			s.nearby(2, 11*time.Minute).Final = true
+			return func() { renewal.Start, renewal.End = 2*time.Minute, 2*time.Minute+1 }
+		}},
+		"replicas that differ on an old position": {square, converges, func(s *script) func() {
+			s.write(1, 1, "update", "p")
+			s.write(2, 2, "update", "p")
+			s.nearby(3, 10*time.Minute, "1").Final = true
+			read := s.nearby(4, 10*time.Minute)
+			read.Final = true
+			return func() { read.Result.Values["p"] = "2" }
+		}},
+		"an old value of a key that has no end": {causal, converges, func(s *script) func() {
+			s.write(1, 1, "put", "p")
+			read := s.nearby(2, time.Hour, "1")
+			read.Final = true
+			return func() { clear(read.Result.Values) }
 		}},
 		"a lower stamp that wins": {causal, converges, func(s *script) func() {
 			s.stamped(1, 2)

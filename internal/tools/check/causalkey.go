@@ -147,7 +147,7 @@ func (v view) expired(known []*causalWrite) bool {
 	if v.lasts == 0 || v.seen.set {
 		return false
 	}
-	return len(known) == 0 || slices.ContainsFunc(v.writes, func(w *causalWrite) bool {
+	return len(known) == 0 && v.initial.set || slices.ContainsFunc(v.writes, func(w *causalWrite) bool {
 		return w.start+v.lasts < v.until && !slices.ContainsFunc(known, w.precedes)
 	})
 }
@@ -215,7 +215,7 @@ func (h *causalKey) lastRequired() (last []*causalWrite) {
 func (h *causalKey) checkFinal(ctx context.Context) *Finding {
 	last := h.lastRequired()
 	// A key may expire between two final reads.
-	finals := slices.DeleteFunc(h.finals, func(v view) bool { return v.expired(last) && (len(last) > 0 || h.initial.set) })
+	finals := slices.DeleteFunc(h.finals, func(v view) bool { return v.expired(last) })
 	if len(finals) == 0 {
 		return nil
 	}

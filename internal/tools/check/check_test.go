@@ -189,6 +189,10 @@ var scripts = []struct {
 		1 0 1 update {"player":"p","lat":1,"lon":1} {}
 		1 «600000 600001|500000 500001» nearby {} {"players":[]}
 		0 600002 600003 nearby {} {"players":[]} final`},
+	{"an unsure position ends between two final reads", "presence/g", 0, Converges, `
+		1 0 1 update {"player":"p","lat":1,"lon":1} timeout?
+		0 10 11 nearby {} {"players":[{"player":"p","lat":1,"lon":1}]} final
+		0 «600000 600001|500000 500001» nearby {} {"players":[]} final`},
 	{"effect before its cause", "kv/g", call.Causal, CausalOrder, `
 		1 0 1 put {"key":"question","value":"q"} {}
 		2 2 3 get {"key":"question"} {"value":«null|"q"»}

@@ -80,7 +80,7 @@ func (c *causalCheck) checkUnlisted(a *attempt, o outcome, learned past) (found 
 			known = h.lastRequired()
 		}
 		excuses := func(w *causalWrite) bool { return !o.covered.covers(w) && v.mayShow(w, known) }
-		if !v.expired(known) && !slices.ContainsFunc(h.writes, excuses) {
+		if len(known) > 0 && !v.expired(known) && !slices.ContainsFunc(h.writes, excuses) {
 			why := fmt.Sprintf("though it lists all within %.1f m, and had to know of this write", o.covered.metres)
 			found, first = v.wrong(why, slices.MinFunc(known, latestFirst).attempts[0]), k
 		}

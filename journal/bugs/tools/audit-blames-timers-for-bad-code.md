@@ -9,4 +9,4 @@
 
 **Fix.** If a rollback fails, the audit deploys sound code. A ledger that doesn't answer is reported as that, and a timer that stands is shown with its failures.
 
-**What is left.** That run also lasted over ten minutes, so `presence` had forgotten its players, and the audit took them for lost writes.
+That run also lasted over ten minutes, which showed [another fault](checkers-call-ended-positions-lost.md).
