@@ -100,7 +100,11 @@ func (b *batches) send() {
 	items := b.open
 	// Room is counted in groups of the usual size, so that larger ones don't fill the memory.
 	weight := max(len(items), b.bytes>>12)
-	if b.open, b.bytes = nil, 0; len(items) == 0 || b.window.Enter(b.ctx, weight) != nil {
+	if b.open, b.bytes = nil, 0; len(items) == 0 {
+		return
+	}
+	place := b.window.Enter(b.ctx, weight)
+	if place == nil {
 		return
 	}
 	if b.pace != nil {
@@ -117,7 +121,7 @@ func (b *batches) send() {
 		if refused {
 			took = max(took, 2*slowBatch)
 		}
-		defer b.window.Leave(weight, took)
+		defer b.window.Leave(place, took)
 		for _, item := range items {
 			left[item.Group] = true
 		}

@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"math/rand/v2"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"tagalong/client"
 	"tagalong/internal/call"
 	"tagalong/internal/tools/bulk"
-	"tagalong/internal/tools/history"
 )
 
 // Untimed calls run in a closed loop, with this many in flight.
@@ -22,13 +20,11 @@ const (
 	widestWindow  = 4096
 	// Without a bound for each cell, the whole window gathers at the slowest.
 	windowPerCell = 384
-	seedTries     = 4
-	seedTimeout   = 30 * time.Second // with a busy node, before those tries
 )
 
 // pacer runs untimed calls as fast as the cluster takes them.
 type pacer struct {
-	window  chan struct{}
+	window  *bulk.Window
 	cells   map[int]chan struct{}
 	perCell int
 	calls   sync.WaitGroup
@@ -44,7 +40,7 @@ func (r *run) crowding() float64 {
 
 func (r *run) newPacer() *pacer {
 	window := min(int(r.crowding()*float64(windowPerEdge*len(r.net.edges)/r.Part.Of)), widestWindow)
-	p := &pacer{window: make(chan struct{}, max(window, windowPerEdge)), cells: map[int]chan struct{}{}, perCell: windowPerCell}
+	p := &pacer{window: bulk.NewWindow(window, math.MaxInt64), cells: map[int]chan struct{}{}, perCell: windowPerCell}
 	if !r.ByMachine {
 		p.perCell = max(windowPerCell/r.Part.Of, windowPerEdge)
 	}
@@ -57,29 +53,24 @@ func (p *pacer) start(ctx context.Context, at int, call func()) bool {
 		p.cells[at] = make(chan struct{}, p.perCell)
 	}
 	cell := p.cells[at]
-	for _, limit := range []chan struct{}{cell, p.window} {
-		select {
-		case limit <- struct{}{}:
-		case <-ctx.Done():
-			return false
-		}
+	select {
+	case cell <- struct{}{}:
+	case <-ctx.Done():
+		return false
 	}
-	p.calls.Go(func() {
-		defer func() { <-p.window; <-cell }()
-		call()
-	})
-	return true
+	return p.startIn(ctx, p.window, func() { call(); <-cell })
 }
 
-// startIn is start for a call of a bulk load, which has a window of its own.
+// startIn is start with no bound for a cell. A bulk load has a window of its own.
 func (p *pacer) startIn(ctx context.Context, window *bulk.Window, call func()) bool {
-	if window.Enter(ctx, 1) != nil {
+	place := window.Enter(ctx, 1)
+	if place == nil {
 		return false
 	}
 	p.calls.Go(func() {
 		began := time.Now()
 		call()
-		window.Leave(1, time.Since(began))
+		window.Leave(place, time.Since(began))
 	})
 	return true
 }
@@ -95,63 +86,6 @@ func (r *run) newBulkWindow() *bulk.Window {
 }
 
 func (p *pacer) wait() { p.calls.Wait() }
-
-// seed makes the calls of one stage of the setup. The first that fails for good ends the run.
-func (r *run) seed(stage iter.Seq[*step]) error {
-	ctx, fail := context.WithCancelCause(r.ctx)
-	defer fail(nil)
-	calls, births, progress := r.newPacer(), r.newBulkWindow(), r.newMeter("seeding")
-	for s := range stage {
-		seed := func() {
-			if err := r.seedOne(ctx, s); err != nil {
-				fail(fmt.Errorf("seed %s with %s: %w", s.group, s.method, err))
-			}
-			progress.tick()
-		}
-		if s.bulk && !calls.startIn(ctx, births, seed) || !s.bulk && !calls.start(ctx, int(s.phone.cell.Load()), seed) {
-			break
-		}
-	}
-	calls.wait()
-	return context.Cause(ctx)
-}
-
-func (r *run) seedOne(ctx context.Context, s *step) error {
-	if s.level != 0 {
-		if err := r.admins[s.phone.cell.Load()].Create(ctx, s.group.Function, s.group.Name, s.level); err != nil {
-			return err
-		}
-		r.recorder.out.Group(history.Group{Name: s.group.String(), Level: s.level})
-	}
-	req := s.request()
-	// A closed loop is slow by design. A hedge would double its work, and might bear the group in the wrong cell.
-	req.Timeout, req.Once = call.MaxTimeout/4, true
-	reply, err := s.caller().Call(ctx, req)
-	for began := time.Now(); client.CodeOf(err) == client.Overloaded && r.worthRetrying(began) && ctx.Err() == nil; {
-		time.Sleep(rand.N(time.Second))
-		req.ID = reply.ID
-		reply, err = s.caller().Call(ctx, req)
-	}
-	for try := 1; err != nil && try < seedTries && ctx.Err() == nil; try++ {
-		// An ID may expire in a minute. The parts of a run play the game, whose seeding can be done twice.
-		if req.Timeout, req.Once, req.ID = call.MaxTimeout, false, reply.ID; try > 1 && r.Part.Of > 1 {
-			req.ID = ""
-		} else if try > 1 {
-			break
-		}
-		reply, err = s.caller().Call(ctx, req)
-	}
-	if err == nil {
-		r.seededAt.Store(time.Now().UnixMilli())
-		r.ledger.seeded(s)
-	}
-	return err
-}
-
-// worthRetrying reports whether a refused call should go on trying. Among thousands, one may be unlucky for long while the others get through.
-func (r *run) worthRetrying(began time.Time) bool {
-	return min(time.Since(began), time.Since(time.UnixMilli(r.seededAt.Load()))) < seedTimeout
-}
 
 // meter shows how far a batch of calls has come.
 type meter struct {

@@ -68,7 +68,6 @@ type run struct {
 	phones        []*phone
 	quitting      sync.WaitGroup // apps
 	sessions      atomic.Uint64
-	seededAt      atomic.Int64 // when a call of the setup last succeeded, in Unix milliseconds
 	untimed       atomic.Int64 // calls made
 	hasCredential bool
 	wrongOnce     sync.Once // one wrong answer of a studio's function fails the run
