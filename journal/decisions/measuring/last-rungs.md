@@ -6,3 +6,27 @@
 
 **The question.** Do the promises hold at 400 edges through a regional's power cut, 20,000 forced moves a minute and a backup, all in one run? The first such run failed on regionals of 3 cores, and its report was lost.
 One machine holds 32 edges at this load, and its regionals have a twentieth of a metro's seats each, so it can't say. The full size is played only after this.
+
+`commute` for four minutes at `5a30b9e1`, seed 79401, laid out as [the last metro](time-of-a-metro.md): 1,333,000 players and 200,000 calls/s on 84 machines of 8 cores, and 13 regionals of 6.
+One regional lost its power from about second 65 to 110. The backup began at second 161, and the forced moves went on throughout.
+
+**They hold.** The run passed: 2.8 million operations and 2.1 million final totals were checked, and none was wrong. Of 49.7 million calls 99.94% were answered, and **86.9% were on time**, on hosts that stole 13.5% of the time.
+
+| trouble | what happened |
+| --- | --- |
+| the power cut | Up to 345,000 groups were under strength, from second 99 to 152. Only 17,900 were repaired, since the regional came back. Nine calls of the whole run got `no_quorum` |
+| the backup | 6.8 million groups and 15 GB in 217 s, to a file of 5.8 GB. Its first 79 s were beside the game. We did not restore it |
+| 78,400 forced moves | 189 ms at the median and 1.6 s at p99; 1.0% were refused |
+
+The goal is under half a point lost to each, and this run can't tell so little: by tens of seconds the share went from 81 to 91%, with the hosts. It was 88.4% in the 40 s of the cut, 85.0% in the 30 s after the regional's return, and 88.6% beside the backup.
+The minute before the cut had 84.5%. So only the return may have cost anything that shows.
+
+The late calls follow the hosts from moment to moment. Each machine's run is here cut into stretches of about 5 s:
+
+| stolen from the player's machine in that stretch | under 2% | 2 to 5 | 5 to 10 | 10 to 20 | 20 to 35 | more |
+| --- | --- | --- | --- | --- | --- | --- |
+| share of calls, % | 18 | 20 | 20 | 19 | 13 | 10 |
+| on time, % | 96.3 | 94.8 | 94.1 | 90.3 | 78.8 | 43.0 |
+| share of late calls, % | 5 | 8 | 9 | 14 | 21 | 43 |
+
+A quiet machine's players still depend on owners and voters at slow ones. Frames a call rose from 3.85 to 4.50, the last minute having the backup's too. The 244 outages came with 37,800 verdicts and 1.15 million takeovers, two thirds of them for diverting.
