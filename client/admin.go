@@ -20,7 +20,7 @@ import (
 	"tagalong/internal/service"
 )
 
-// What Admin sends and receives. docs/reference/api.md describes the fields.
+// What Admin sends and receives. internal/api/openapi.yaml describes the fields.
 type (
 	GroupInfo     = service.GroupInfo
 	Deployment    = function.Deployment

@@ -10,7 +10,7 @@ import (
 	"tagalong/internal/service"
 )
 
-// Messages and timers that have failed. docs/reference/api.md describes the fields.
+// Messages and timers that have failed. internal/api/openapi.yaml describes the fields.
 type (
 	Failed        = service.Failed
 	FailingGroups = schema.FailingGroups

@@ -342,7 +342,7 @@ func TestDocumentedMetricsExist(t *testing.T) {
 			t.Errorf("an alert uses %s, which isn't served", name)
 		}
 	}
-	reference, err := os.ReadFile("../../docs/reference/api.md")
+	reference, err := os.ReadFile("../../docs/reference/metrics.md")
 	if err != nil {
 		t.Fatal(err)
 	}

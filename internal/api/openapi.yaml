@@ -29,7 +29,7 @@ paths:
         - {name: Tagalong-Timeout-Ms, in: header, schema: {type: integer, minimum: 0}, description: "How long the entry may keep trying; 5000 by default, 60000 at most."}
         - {name: Tagalong-Sent-Ms, in: header, schema: {$ref: "#/components/schemas/Decimal"}, description: "When the request was sent, in Unix milliseconds. It can only make a bounded read fresher."}
         - {name: Tagalong-Order, in: header, schema: {type: string}, description: "A write's place among its client's writes: the order of a WebSocket's Call record, in base64url."}
-        - {name: Tagalong-After, in: header, schema: {$ref: "#/components/schemas/Decimal"}, description: "Holds a read until the version passes this one or the function is deployed, or for 10 s."}
+        - {name: Tagalong-After, in: header, schema: {$ref: "#/components/schemas/Decimal"}, description: "Holds a read until the version passes this one or the function is deployed, or for 10 s, or for three quarters of its timeout. A cut-off causal site also answers, at the same version, when a key has ended."}
       requestBody:
         description: The argument.
         content:
@@ -44,10 +44,10 @@ paths:
             Tagalong-Consistency: {required: true, schema: {$ref: "#/components/schemas/Level"}}
             Tagalong-Epoch: {schema: {$ref: "#/components/schemas/Decimal"}, description: "Rises whenever the owner changes."}
             Tagalong-Version: {required: true, schema: {$ref: "#/components/schemas/Decimal"}, description: "Rises with every write."}
-            Tagalong-Saved: {schema: {type: string, enum: ["yes", local]}, description: "On writes. Keep a local one and send it again under the same ID."}
+            Tagalong-Saved: {schema: {type: string, enum: ["yes", local]}, description: "On writes. A local one is shown by a cut-off site, which saves it when the cut heals."}
             Tagalong-Function-Version: {required: true, schema: {$ref: "#/components/schemas/Decimal"}}
             Tagalong-Created: {schema: {type: string, enum: ["yes"]}, description: "This call created the group."}
-            Tagalong-Path: {schema: {type: string}, description: "What slowed the call: any of cold_route, rerouted, retried, failover and caught_up, joined by commas."}
+            Tagalong-Path: {schema: {type: string}, description: "What slowed the call: any of cold_route, rerouted, retried, failover, caught_up and stopped, joined by commas."}
             Server-Timing: {schema: {type: string}, description: "Where the time at the entry went, in milliseconds: queue, function, commit and forwarding."}
             Tagalong-Time-Ms: {required: true, schema: {$ref: "#/components/schemas/Decimal"}, description: "The cluster's clock, in Unix milliseconds."}
           content:
@@ -102,7 +102,7 @@ paths:
       summary: List a page of a function's groups, in no useful order.
       parameters:
         - $ref: "#/components/parameters/function"
-        - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: "The last page's next."}
+        - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: "The last page's next. A list that begins at the cursor `partial` leaves out what it can't reach, and doesn't say so."}
         - {name: deleted, in: query, schema: {type: boolean}, description: List the deleted groups that had sent or taken messages.}
         - {name: revived, in: query, schema: {type: boolean}, description: List the living groups that a restore has revived.}
       responses:
@@ -154,6 +154,7 @@ paths:
       operationId: exportGroup
       tags: [admin]
       summary: Give a group's state at one point.
+      description: An export that breaks off ends the connection.
       parameters:
         - {name: partial, in: query, schema: {type: boolean}, description: "Take an archive that may lack the saved writes of a silent causal site, in place of a 503."}
       responses:
@@ -163,6 +164,7 @@ paths:
       operationId: importGroup
       tags: [admin]
       summary: Replace a group's state with an archive's, creating the group if need be.
+      description: Another function's archive is a 409.
       parameters:
         - {name: seen_version, in: query, schema: {$ref: "#/components/schemas/Count"}, description: Give 409 if the group has had another import since this version.}
         - {name: despite_messages, in: query, schema: {type: boolean}, description: "Without it, give 409 if the group has sent or taken messages since the archive."}
@@ -237,6 +239,7 @@ paths:
       operationId: retryFailed
       tags: [admin]
       summary: Try those with the IDs, or all, again now.
+      description: With a message go the other failed ones to its receiver, in order. A kept write, or a message that may have run before a restore or an import, goes only by its ID.
       parameters:
         - $ref: "#/components/parameters/function"
         - $ref: "#/components/parameters/group"
@@ -249,6 +252,7 @@ paths:
       operationId: discardFailed
       tags: [admin]
       summary: Give up those with the IDs for good.
+      description: It leaves one that is being sent again just then.
       parameters:
         - $ref: "#/components/parameters/function"
         - $ref: "#/components/parameters/group"
@@ -261,6 +265,7 @@ paths:
       operationId: listFailingGroups
       tags: [admin]
       summary: List the groups that keep failed messages or timers.
+      description: It names `silent` nodes only if the page may lack a group. For a group whose owner is out, `failed` is 1.
       parameters:
         - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}}
       responses:
@@ -301,7 +306,7 @@ paths:
     post:
       operationId: keepCounts
       tags: [admin]
-      summary: Have no group forget a message count for a while. Backup and restore use it.
+      summary: Have no group forget a message count for five minutes. Backup and restore use it.
       responses:
         "200": {description: For how long., content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -327,7 +332,7 @@ paths:
       operationId: raiseBarrier
       tags: [admin]
       summary: Begin a step of a restore. Its requests carry the barrier as Tagalong-Barrier, and get 409 once the step is over.
-      description: From cluster version 8 on, a first step must have `close`, which may be empty, or `reopen`.
+      description: From cluster version 8 on, a first step must have `close`, which may be empty, or `reopen`. A group that the step holds or imports gives 503 `stale` to changes that began before it.
       requestBody:
         required: true
         content:
@@ -437,6 +442,7 @@ paths:
       operationId: prepareBound
       tags: [admin]
       summary: Have the nodes keep to a lower staleness bound, ahead of its deploy. A restore uses it.
+      description: While a node that is out may go by the old bound, this and such a deploy get 503 with `retry_after_ms`.
       parameters:
         - $ref: "#/components/parameters/function"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NextBound"}}}}

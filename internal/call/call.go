@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Limits that users can reach. docs/reference/api.md lists them.
+// Limits that users can reach. docs/reference/limits.md lists them.
 const (
 	MaxNameBytes      = 512 // of a function, group or method
 	MaxRequestIDBytes = 8 << 10

@@ -14,7 +14,7 @@ import (
 // Function stands for one in a request's receiver, whose name is the endpoint's.
 const Function = "$http"
 
-// Limits that users can reach. docs/reference/api.md lists them.
+// Limits that users can reach. docs/reference/limits.md lists them.
 const (
 	MaxBodyBytes = outward.MaxBodyBytes
 	MaxPathBytes = 8 << 10

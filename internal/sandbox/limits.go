@@ -6,7 +6,7 @@ import (
 	"tagalong/internal/call"
 )
 
-// Limits that functions can reach. docs/guide/functions.md lists them.
+// Limits that functions can reach. docs/reference/limits.md lists them.
 const (
 	MaxModuleBytes = 32 << 20
 

@@ -12,7 +12,7 @@ import (
 	"tagalong/internal/tools/history"
 )
 
-// Rule names what a history can break. docs/guide/guarantees.md explains each.
+// Rule names what a history can break. docs/internals/promises.md explains each.
 type Rule string
 
 // The rules.

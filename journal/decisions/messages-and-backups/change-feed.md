@@ -30,7 +30,7 @@ At a tenth of that it is 12 minutes. So the feed was a buffer, and the history t
 - A group must wake in case its owner dies with changes. Each write puts that off, so only one that is followed by five quiet minutes pays for a second write.
   The first choice was one minute. But of writes that come at random once a minute, 37% would then pay, against 0.7%. To keep the lag after a restart short, a node notes when it last shipped, and looks for the groups that it wrote about then.
 
-`tagalong bench feed` gives [the figures](../../../docs/guide/feed.md#what-it-costs). A first version of it, with three turns of 10 s, gave 17% more CPU in one run at 4,000 writes a second and 36% in another under the profiler: the machine's speed drifted by more than the difference.
+`tagalong bench feed` gives [the figures](../../../docs/costs.md#a-feed). A first version of it, with three turns of 10 s, gave 17% more CPU in one run at 4,000 writes a second and 36% in another under the profiler: the machine's speed drifted by more than the difference.
 Eight short turns are steadier. In the profile, recording a change is about 1.5% of a write, and making a reader's JSON 2%. Most of the rest is on the regionals, which are nearly idle otherwise, and wake for each batch and each of a reader's polls. [A closer profile](cost-of-a-feed.md) found more.
 
 On `far-6`, with one log filled past its 256 MiB at 6 MB/s, each regional killed in turn and one wiped, a reader that kept up had every one of about 18,000 acknowledged writes, with no gap. Its lag was 0.51 s at p99 when calm, and 1.7 s at worst.

@@ -19,7 +19,7 @@ Only one change may refer, so that a write needn't search the backlog for the ke
 
 ## What is left
 
-[The figures](../../../docs/guide/feed.md#what-it-costs) meet the aim with no reader, unless values are large and random. With a reader they miss it.
+[The figures](../../../docs/costs.md#a-feed) meet the aim with no reader, unless values are large and random. With a reader they miss it.
 A fed value crosses about five more links and reaches three more disks. At about 9 ns a byte for each copy in a shard, 4 KB that don't compress cost over 100 µs, which no small change removes.
 
 Not built: longer waits between batches and between polls, for which the lag has 0.4 s to spare; reads of a shard that ask no quorum; and fewer copies of a page on its way to the reader.
