@@ -14,6 +14,8 @@ const (
 	maxIDLead = 10 * time.Second
 	// counterBits follow a UUIDv7's milliseconds and its version.
 	counterBits = 12
+	// awaitTime is how long a write waits for its entry to tell the time, when no ID could pass its key's stamp.
+	awaitTime = 100 * time.Millisecond
 )
 
 // A tick orders UUIDv7s. It is their Unix milliseconds, and then their counter.
@@ -31,8 +33,11 @@ func (t tick) id() string {
 // risingIDs makes a group's request IDs. They must rise, since the ID of a write may be its stamp.
 type risingIDs struct{ last tick }
 
+// outOfReach reports whether a date is too far ahead for an ID, unless this clock is behind.
+func outOfReach(t tick, now time.Time) bool { return t > tickAt(now.Add(maxIDLead+clockJitter)) }
+
 func (r *risingIDs) next(now time.Time) string {
-	if r.last > tickAt(now.Add(maxIDLead+clockJitter)) { // from a clock that has since been put right
+	if outOfReach(r.last, now) { // from a clock that has since been put right
 		r.last = 0
 	}
 	r.last = max(r.last+1, tickAt(now))
@@ -68,4 +73,15 @@ func (op *operation) outbids(stampMs int64) bool {
 	op.mintID()
 	op.raise = !player
 	return true
+}
+
+// tryAboveStamp follows outbids. If no ID can pass the stamp, the client's clock may be behind, so it first asks for the time.
+func (op *operation) tryAboveStamp(entry *link, stampMs int64) {
+	if op.raise || !outOfReach(tickAt(time.UnixMilli(stampMs+1)), op.client.pool.web.clock.now()) {
+		op.try()
+		return
+	}
+	entry.askTime()
+	op.retryDue = true
+	op.wakeIn(awaitTime)
 }

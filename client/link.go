@@ -223,6 +223,14 @@ func (l *link) ping() {
 	l.queue(&record.Record{Type: record.Ping, Tag: uint64(l.pool.web.clock.uptime().Milliseconds())})
 }
 
+func (l *link) askTime() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.news.connection != nil { // over plain HTTP, every answer tells it
+		l.ping()
+	}
+}
+
 // tend keeps the connection alive, and reports whether the link is still wanted.
 func (l *link) tend(now time.Time) bool {
 	l.mu.Lock()

@@ -402,7 +402,7 @@ func (op *operation) refused(a *attempt, reply *Reply) {
 	case err.Code == StaleID && op.outbids(err.StampMs):
 		op.lastError = err
 		op.breakLine(a)
-		op.try()
+		op.tryAboveStamp(a.link, err.StampMs)
 	case err.RetryAfter > 0:
 		op.comeBack(reply, err)
 	default:

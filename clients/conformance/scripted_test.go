@@ -68,6 +68,8 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("IDs rise, also past the program's own", idsRise)
 		tell("a player's stale write goes on, in its turn, under a higher ID", func(s *stage) { staleID(s, s.attachPlayer(s.a), false) })
 		tell("a server's stale write goes on, in its turn, and asks to be raised", func(s *stage) { staleID(s, s.attach(s.a), true) })
+		tell("a player whose clock is behind asks for the time, and gets past a stamp", clockBehindAStamp)
+		tell("a player pauses at a stamp that no ID can pass", stampOutOfReach)
 		tell("a stale write that may have run keeps its ID, and is settled", staleIDInDoubt)
 		tell("a raised write is settled as one", raisedWriteIsSettledAsRaised)
 		tell("writes go on at a cut-off site behind one that was lost", updateLostAsTheCutBegins)

@@ -83,6 +83,29 @@ func staleID(s *stage, p *phone, raises bool) {
 	s.locked(func() { equal(s, "the writes that ran", fmt.Sprint(ran), "[1 2 3 4]") })
 }
 
+// Its entry was frozen when it told the time. Unless the client asks again, its IDs stay below the stamp until the write times out.
+func clockBehindAStamp(s *stage) {
+	s.locked(func() { s.a.skew = -time.Hour })
+	s.a.plays(serve)
+	p := s.attachPlayer(s.a)
+	p.call(g, "get", "")
+	s.locked(func() { s.a.skew = 0 })
+	var ran []string
+	s.a.plays(stamped(time.Now(), &ran))
+	writes := []*command{p.start(g, "put", "1"), p.start(g, "put", "2")}
+	for _, write := range writes {
+		write.must()
+	}
+	s.locked(func() { equal(s, "the writes that ran", fmt.Sprint(ran), "[1 2]") })
+	equal(s, "it took over three attempts", len(s.a.got(with("1"))) > 3, false)
+}
+
+func stampOutOfReach(s *stage) {
+	s.a.plays(stamped(time.Now().Add(time.Hour), new([]string)))
+	s.attachPlayer(s.a).startWith(g, "put", "1", time.Second, "").fails("stale_id", "timeout")
+	equal(s, "it made over 20 attempts in a second", len(s.a.got(with("1"))) > 20, false)
+}
+
 // Under a new ID, the write might count twice.
 func staleIDInDoubt(s *stage) {
 	for _, id := range []string{"", lastIDOf(time.Now())} {

@@ -23,6 +23,8 @@ namespace Tagalong
         /// <summary>A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others.</summary>
         private const double OverdueAfterMs = 1000;
         private const double ClockPollMs = 5;
+        /// <summary>How long a write waits for its entry to tell the time, when no ID could pass its key's stamp.</summary>
+        private const double AwaitTimeMs = 100;
         private const double ClockJumpMs = 10_000;
         /// <summary>A group remembers a request ID for at least this long.</summary>
         private const double RememberedMs = 60_000;
@@ -281,7 +283,7 @@ namespace Tagalong
             if (order != null) Past.Line.Stops.NoteAnswer(sending, order, answer);
             if (answer.Error is not { } error) return answer;
             if (ChangedNothing(error)) doubtful--;
-            if (error.Code == ErrorCode.OutOfTurn || (error.Code == ErrorCode.StaleId && Outbids(answer)))
+            if (error.Code == ErrorCode.OutOfTurn || (error.Code == ErrorCode.StaleId && Outbids(answer, connection)))
             {
                 Writes = true;
                 if (asRead) return Rejoin();
@@ -302,12 +304,17 @@ namespace Tagalong
         /// Takes in that a key has a higher stamp than the call's ID, and reports whether the call can go on under a new one. A player gets
         /// above the stamp by its ID. Any other caller asks the owner to raise the write, so that players can't drag its IDs ahead.
         /// </summary>
-        private bool Outbids(Answer stale)
+        private bool Outbids(Answer stale, Connection connection)
         {
             var player = Context.Tokens.ArePlayers;
             if (player) Past.Ids.PassStamp(stale.StampMs);
             if (!Fresh || doubtful > 0 || GivenUp) return false;
             (id, raise, LastError) = ("", !player, stale.Error);
+            if (player && RisingIds.OutOfReach(stale.StampMs + 1, Context.Clock.Now))
+            {
+                connection.Ping();
+                RetryAt = Now + AwaitTimeMs;
+            }
             return true;
         }
 

@@ -20,10 +20,13 @@ namespace Tagalong
                 ? Convert.ToInt64(digits.Substring(0, 12), 16)
                 : null;
 
+        /// <summary>Whether a date is too far ahead for an ID, unless this clock is behind.</summary>
+        public static bool OutOfReach(double ms, double now) => ms > now + MaxLeadMs + JitterMs;
+
         public string Next(double now)
         {
             // It is from a clock that has since been put right.
-            if (last > TickAt(now + MaxLeadMs + JitterMs)) last = 0;
+            if (OutOfReach(last >> CounterBits, now)) last = 0;
             last = Math.Max(last + 1, TickAt(now));
             var random = Chance.Bytes(8);
             random[0] = (byte)(random[0] & 0x3f | 0x80);

@@ -1,6 +1,6 @@
 import { type Connection, carryMs } from "./connection.js";
 import { isSessionLost, Refusal, TagalongError } from "./error.js";
-import { timeOfId } from "./ids.js";
+import { outOfReach, timeOfId } from "./ids.js";
 import type { Holder, Place } from "./line.js";
 import type { Link } from "./link.js";
 import { type Context, Operation } from "./operation.js";
@@ -35,6 +35,8 @@ const maxOpen = 3;
 const overdueAfterMs = 1000;
 /** How often a call looks whether an entry has told the time. */
 const clockPollMs = 5;
+/** How long a write waits for its entry to tell the time, when no ID could pass its key's stamp. */
+const awaitTimeMs = 100;
 const clockJumpMs = 10_000;
 /** A group remembers a request ID for at least this long. */
 const rememberedMs = 60_000;
@@ -334,7 +336,7 @@ export class Call<T> extends Operation implements Holder {
       if (!this.#place?.givenUp) this.past.rewind(request.session, answer);
       return this.#failForLoss(answer);
     }
-    if (answer instanceof Refusal && answer.code === "stale_id" && this.#outbids(answer)) {
+    if (answer instanceof Refusal && answer.code === "stale_id" && this.#outbids(answer, connection)) {
       this.context.writes.set(this.#kind, true);
       sending?.park();
       return again;
@@ -347,11 +349,15 @@ export class Call<T> extends Operation implements Holder {
    * Takes in that a key has a higher stamp than the call's ID, and reports whether the call can go on under a new one. A player gets
    * above the stamp by its ID. Any other caller asks the owner to raise the write, so that players can't drag its IDs ahead.
    */
-  #outbids(refusal: Refusal): boolean {
+  #outbids(refusal: Refusal, connection: Connection): boolean {
     const player = this.context.tokens.arePlayers;
     if (player) this.past.ids.passStamp(refusal.stampMs);
     if (!this.fresh || this.#doubtful > 0 || this.#place?.givenUp) return false;
     [this.#id, this.#raise, this.lastError] = ["", !player, refusal];
+    if (player && outOfReach(refusal.stampMs + 1, this.context.clock.now())) {
+      void connection.ping();
+      this.retryAt = performance.now() + awaitTimeMs;
+    }
     return true;
   }
 

@@ -10,6 +10,9 @@ const randomBits = 20;
 
 const tickAt = (ms: number) => BigInt(Math.floor(ms)) * ticksPerMs;
 
+/** Whether a date is too far ahead for an ID, unless this clock is behind. */
+export const outOfReach = (ms: number, now: number) => ms > now + maxLeadMs + jitterMs;
+
 /** Gives nothing for any ID but a UUIDv7. */
 export function timeOfId(id: string): number | undefined {
   return validate(id) && version(id) === 7 ? Number.parseInt(id.slice(0, 8) + id.slice(9, 13), 16) : undefined;
@@ -21,7 +24,7 @@ export class RisingIds {
 
   next(now: number): string {
     // It is from a clock that has since been put right.
-    if (this.#last > tickAt(now + maxLeadMs + jitterMs)) this.#last = 0n;
+    if (outOfReach(Number(this.#last / ticksPerMs), now)) this.#last = 0n;
     this.#last++;
     this.#reach(tickAt(now));
     const seq = Math.floor((Number(this.#last % ticksPerMs) + Math.random()) * 2 ** randomBits);
