@@ -1,4 +1,4 @@
-# Prometheus alerts, for the job "tagalong". See operations.md#prometheus-and-grafana.
+# Prometheus alerts, for the job "tagalong". See watching.md#prometheus-and-grafana.
 groups:
   - name: tagalong
     rules:

@@ -37,13 +37,14 @@ systemctl() (
 export -f useradd runuser systemctl
 `
 
-// The page's commands run as written, but for its hosts, ports and folders.
+// The operators' pages' commands run as written, but for their hosts, ports and folders.
 func TestOperationsPage(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("jq"); err != nil || runtime.GOOS != "linux" {
 		t.Skip("the page needs Linux and jq")
 	}
-	install, start, backup := blocksUnder(t, "Install"), blocksUnder(t, "Start a cluster"), blocksUnder(t, "Back up and restore")
+	install, start := blocksUnder(t, "installing", "Install"), blocksUnder(t, "installing", "Start a cluster")
+	backup, restore := blocksUnder(t, "backups", "Back up"), blocksUnder(t, "backups", "Restore a cluster")
 	packaged, err := os.ReadFile("../packaging/node.env")
 	city, port, user := t.TempDir(), reservePorts(t, 8), os.Getuid()
 	if user == 0 {
@@ -70,7 +71,7 @@ func TestOperationsPage(t *testing.T) {
 		script += fmt.Sprintf("mkdir -p %[1]s/{usr/local/bin,etc/systemd/system}\ncp \"$(which tagalong)\" \"$unit\" *.pem %[1]s\n"+
 			"cat >%[1]s/node.env <<'END'\n%[2]sEND\nssh root@%[1]s '%[3]s'\n", host, settings, install[0])
 	}
-	script += strings.Join(start[1:], "") + backup[0] +
+	script += strings.Join(start[1:], "") + backup[0] + restore[0] +
 		"until tagalong status --url https://r1.example.net:7480 | grep e01; do test $SECONDS -lt 300; sleep 0.2; done\necho all done\n"
 
 	unit, _ := filepath.Abs("../packaging/tagalong.service")
@@ -83,8 +84,8 @@ func TestOperationsPage(t *testing.T) {
 	}
 }
 
-func blocksUnder(t *testing.T, heading string) (blocks []string) {
-	page, err := os.ReadFile("../docs/guide/operations.md")
+func blocksUnder(t *testing.T, name, heading string) (blocks []string) {
+	page, err := os.ReadFile("../docs/guide/" + name + ".md")
 	if err != nil {
 		t.Fatal(err)
 	}

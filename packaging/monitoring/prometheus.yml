@@ -1,4 +1,4 @@
-# Finds and scrapes every node. See docs/guide/operations.md#prometheus-and-grafana.
+# Finds and scrapes every node. See docs/guide/watching.md#prometheus-and-grafana.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

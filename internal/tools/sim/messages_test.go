@@ -22,7 +22,7 @@ import (
 // A line of testdata/messages-N.txt has a message that a node of version N sent, and what it means.
 func messagesPath(v version.Cluster) string { return fmt.Sprintf("testdata/messages-%d.txt", v) }
 
-// If this fails, a release couldn't work beside the last: see "Changing a format" in docs/guide/upgrades.md.
+// If this fails, a release couldn't work beside the last: see "Changing a format" in docs/internals/architecture.md.
 // After a field is renamed, -record gives the same bytes their new words.
 func TestMessagesKeepTheirBytesAndTheirMeaning(t *testing.T) {
 	s := stage.StoredWorld()

@@ -161,7 +161,7 @@ Each had one such machine and seeds from 231 to 270, or where marked † a 32-co
 ### Full size
 
 **One early run reached Lanternfield's size, and was 1.5% on time.** On the next attempt, seeding its 20 million groups stalled at the regionals' machines, so the larger run below has a tenth of its players and groups.
-Both are of `commute` in the far city, [spread over](../../../docs/guide/operations.md#a-test-city-on-several-machines) 8-core virtual machines whose traffic passes through a user-space tunnel.
+Both are of `commute` in the far city, [spread over](../../../docs/internals/replay.md#a-test-city-on-several-machines) 8-core virtual machines whose traffic passes through a user-space tunnel.
 Each edge machine also played its own cells' players. [The journal](scale.md) has the bottlenecks.
 
 | | 105 nodes | 1,240 nodes |
