@@ -148,6 +148,7 @@ func operateAsThief(s *stage.Stage, entry *sim.Machine) {
 		{Op: route.Export, Argument: wire.Encode(new(route.Exporting))}, {Op: route.Review, Argument: list},
 		{Op: route.Move, Argument: wire.Encode(&route.Destination{Node: stage.ID(s.C)})}, {Op: route.Hold, Argument: wire.Encode(&route.Holding{Millis: 60_000})},
 		{Op: route.Import, Argument: archive}, {Op: route.Delete},
+		{Op: 19}, {Op: 255}, // which no release has
 	} {
 		c.Group, c.Entry, c.Via, c.Timeout, c.Began = state.GroupOf(s.G.Group), stage.ID(entry), stage.ID(s.C), time.Second, 1<<20
 		c.ID = state.NewRequestID(s.WallMillis(), s.Rand)
