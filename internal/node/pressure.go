@@ -28,7 +28,7 @@ func (n *Node) feelPressure(now time.Duration) {
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
 	// A load passes, but the groups that were born without a voter here would lack their standby for good.
 	if pressed = pressed && !m.Health.Loading() || voters > n.config.voters() || n.shortOfSpace(); m.Health.Regional {
-		pressed, strain = m.SlowSync() > 0, max(strain, wait) // owners spare a swamped voter, and a second later it would be far behind
+		pressed, strain = m.SlowSync() > 0 || n.planner.Behind(now), max(strain, wait) // owners spare a swamped voter, and a second later it would be far behind
 	}
 	if pressed != m.Links.Pressed {
 		m.Log.Info("pressure has changed", "shedding", pressed, "strain", strain, "voters", voters)

@@ -32,6 +32,7 @@ type pressure struct {
 	strained int           // seconds in a row
 	busy     bool          // the pressure is mostly on its processor
 	bar      float32
+	rest     rest
 }
 
 // Feel takes a sample of this node's strain: how long work is waiting for its processor and its disk.
@@ -50,6 +51,7 @@ func (p *Planner) Feel(processor, disk, now time.Duration) (strain time.Duration
 			f.strained = 0
 		}
 		f.busy, f.bar = f.strained >= pressedAfter && 2*f.onDisk < f.sum, max(f.bar/2, busyHeat)
+		p.judgeRegional((f.sum-f.onDisk)/time.Duration(f.samples), now)
 		f.sum, f.onDisk, f.samples, f.judgeAt = 0, 0, 0, now+time.Second
 	}
 	return f.own, f.strained >= pressedAfter

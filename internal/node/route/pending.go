@@ -124,7 +124,7 @@ func (e *pendingCall) choose() member.ID {
 	if e.direct != 0 {
 		return e.direct
 	}
-	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && r.Health.Steady(owner) && !r.Health.Diverting(owner) && r.Links.Name(owner) != "" {
+	if owner := e.route.Owner; owner != 0 && e.attempts == 0 && e.fit(owner) && !r.Health.Diverting(owner) && r.Links.Name(owner) != "" {
 		return owner
 	}
 	// An edge that has a voter takes the group itself, so a cell's groups spread over its neighbours as its callers do.
@@ -137,7 +137,7 @@ func (e *pendingCall) choose() member.ID {
 			return r.Self
 		}
 	}
-	for _, usable := range []func(member.ID) bool{r.Health.Steady, r.Health.Up, func(member.ID) bool { return true }} {
+	for _, usable := range []func(member.ID) bool{e.fit, r.Health.Steady, r.Health.Up, func(member.ID) bool { return true }} {
 		var nodes []member.ID
 		for _, node := range append([]member.ID{e.route.Owner}, e.route.Voters...) {
 			if r.Links.Name(node) != "" && usable(node) && node != outdated && !slices.Contains(e.missed, node) && !slices.Contains(nodes, node) {
@@ -149,6 +149,12 @@ func (e *pendingCall) choose() member.ID {
 		}
 	}
 	return 0
+}
+
+// fit is false of a regional that is giving up its system groups. Another voter knows sooner who has them.
+func (e *pendingCall) fit(node member.ID) bool {
+	health := e.router.Health
+	return health.Steady(node) && (!e.call.Group.System() || !health.Full(node))
 }
 
 func (e *pendingCall) backoff() time.Duration { return turn.Tick / 2 << min(e.failures, 5) }

@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -44,6 +45,7 @@ type consulted struct {
 	Number       uint64
 	Shard        uint32
 	Failed       bool
+	Receipt      bool // the answer is yet to come
 	Entry        []byte
 }
 
@@ -53,7 +55,7 @@ func (m *consulted) Code(c *wire.Coder) {
 	wire.Fixed32(c, &m.Owner)
 	wire.Fixed64(c, &m.Number)
 	wire.Uint(c, &m.Shard)
-	wire.Flags(c, &m.Failed)
+	wire.Flags(c, &m.Failed, &m.Receipt)
 	wire.Bytes(c, &m.Entry)
 }
 
@@ -74,18 +76,23 @@ type relay struct {
 	askOrder  []uint64 // numbers, some of which have ended
 	answered  []*asking
 	unrelayed int
-	heardAt   time.Duration // of the last answer for this node
-	regionals []member.ID   // of this metro and in reach, as of this tick; nil until needed
+	heardAt   time.Duration // of the last answer or receipt for this node
+	regionals []member.ID   // of this metro and in reach, and not behind unless all are, as of this tick; nil until needed
 	owners    [directory.Shards]member.ID
 	gatherer
 }
 
 func (r *Router) openRelay() {
 	r.relay.asked, r.relay.batches = map[uint64]*asking{}, map[uint32]*batch{}
-	frames.HandleInPlace(r.Links.Inbox, func(_ frames.Sender, c *consultation) {
-		if !c.Group.System() || mutant.On("a regional relays any request") { // or it would pass for this regional's own
-			r.pass(c)
+	frames.HandleInPlace(r.Links.Inbox, func(from frames.Sender, c *consultation) {
+		if c.Group.System() && !mutant.On("a regional relays any request") { // it would pass for this regional's own
+			return
 		}
+		// A repeat may wait long for its shard, and its asker must not take the relay for broken.
+		if c.Gather && c.Via == 0 && r.Links.Version() >= version.Fourth && !mutant.On("a hub gives no receipt") {
+			r.Links.Post(from.ID, &consulted{Asker: from.ID, Number: c.Number, Receipt: true}, turn.Lazily)
+		}
+		r.pass(c)
 	})
 	frames.HandleInPlace(r.Links.Inbox, func(from frames.Sender, c *consulted) {
 		if r.Links.IsRegional(from.ID) {
@@ -137,7 +144,7 @@ func (r *Router) ask(number uint64, a *asking) {
 	}
 }
 
-// mayGoAlone reports whether the relay is out of reach. One that is only silent may be slow, so a single request at a time finds out.
+// mayGoAlone reports whether the relay is out of reach. Hubs that give not even a receipt may only be slow, so a single request at a time finds out.
 func (r *Router) mayGoAlone(a *asking) bool {
 	if a.via == 0 {
 		return r.relay.unrelayed < maxUnrelayed
@@ -153,6 +160,9 @@ func (r *Router) hub(try int) member.ID {
 	}
 	if r.relay.regionals == nil {
 		r.relay.regionals = slices.DeleteFunc(slices.Clone(r.Places.MetroRegionals()), func(node member.ID) bool { return !r.Health.Up(node) })
+		if fit := slices.DeleteFunc(slices.Clone(r.relay.regionals), r.Health.Full); len(fit) > 0 {
+			r.relay.regionals = fit
+		}
 	}
 	if len(r.relay.regionals) == 0 {
 		return 0
@@ -163,7 +173,7 @@ func (r *Router) hub(try int) member.ID {
 func (r *Router) pass(c *consultation) {
 	shard := directory.ShardOf(c.Group)
 	switch owner := r.shardOwner(shard); {
-	case c.Gather || owner == 0 || owner == r.Self:
+	case c.Gather || owner == 0 || owner == r.Self || r.Health.Full(owner):
 		r.gather(shard, c, gatherFor)
 	case !r.Health.Up(owner):
 		r.gather(shard, c, falseAlarm)
@@ -191,7 +201,9 @@ func (r *Router) passBack(c *consulted) {
 		r.Links.Post(c.Asker, c, turn.Lazily)
 		return
 	}
-	r.relay.heardAt = r.Now()
+	if r.relay.heardAt = r.Now(); c.Receipt {
+		return
+	}
 	if a := r.relay.asked[c.Number]; a != nil && c.Failed {
 		a.retryAt = 0
 	} else if a != nil {

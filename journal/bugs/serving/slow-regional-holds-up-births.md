@@ -15,7 +15,6 @@ In the simulator, with one regional of nine slowed and 1,000 births in flight fo
 
 So a regional that is nearly dead does less harm than one that is slow.
 
-**What a fix needs.** A regional that is behind should hand its shards to their other voters, and edges should relay through another. A request should leave the relay only if its hub is silent, and not just its shard.
-A loader could also set the slow shards' names aside, and go on with the others.
+**Fix.** [A regional that is behind](../../decisions/overload/a-regional-behind.md) loses its shards, and edges relay through another. A request leaves the relay only if its hubs are silent. A loader sets slow births aside.
 
-**Test.** `TestALoadGoesOnBesideOneSlowRegional` is expected to fail.
+**Tests.** `TestALoadGoesOnBesideOneSlowRegional`, `TestSeedingGoesOnPastASlowShardAndComesBackToIt`, and the mutant "a hub gives no receipt".

@@ -29,6 +29,8 @@ type spreader struct {
 	spread                          bool // no group was found that could be wider
 	narrow                          bool // one that this node must see to could be so at once
 	spreadAt, returnAt, stepAsideAt time.Duration
+	relieveAt                       time.Duration
+	farBehind                       []member.ID     // regionals, at the last look
 	version                         version.Cluster // at which it last looked
 }
 
@@ -40,6 +42,9 @@ func (rp *Repairer) tickSpread() {
 		rp.spread, rp.version = false, now
 	}
 	rp.stepAside()
+	if rp.Health.Regional() && rp.Now() >= rp.relieveAt {
+		rp.relieve()
+	}
 	if rp.Health.Regional() && rp.Now() >= rp.returnAt {
 		rp.returnShards()
 	}

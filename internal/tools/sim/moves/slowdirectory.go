@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
 )
 
 var _ = Stories.Tell(
@@ -60,4 +61,17 @@ var _ = Stories.Tell(
 			s.Failf("%d are born", born)
 		}
 	}, Catches: []string{"a slow request leaves the relay", "a slow shard is sent ever more batches"}},
+
+	stage.Story{Name: "a request stays in the relay while its hubs answer and its shard does not", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g, ended := s.NameInShardOf(s.G), false
+		s.Pass(2 * time.Second)
+		lift, before := s.Drop(stage.Anyone, stage.Anyone, wire.Update), stage.Status(s.C).InFlight
+		request := call.Request{Group: g, Method: "dump", Argument: sim.Encode(sim.Argument{}), Bulk: true, Timeout: 4 * time.Second}
+		for s.Stranger().Send(s.C, request, func(call.Reply) { ended = true }); !ended; s.Pass(100 * ms) {
+			if calls := stage.Status(s.C).InFlight - before; calls > 1 {
+				s.Failf("its entry has %d calls in flight for it", calls)
+			}
+		}
+		lift()
+	}, Catches: []string{"a hub gives no receipt"}},
 )

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
@@ -65,15 +65,22 @@ func BenchmarkLoadBesideSlowRegionals(b *testing.B) {
 	}
 }
 
-// One that is slower still is taken for dead, and holds nothing up.
+// The first regional owns the root, in which the shards have yet to be born.
 func TestALoadGoesOnBesideOneSlowRegional(t *testing.T) {
 	t.Parallel()
-	born, failed := loadBeside(t, threeMetros(9, 12), 1000, 10*time.Second, 30, 1, 1, 1, 1, 1, 1, 1, 1)
-	knownbug.Shows(t, "slow-regional-holds-up-births", func() error {
-		const withNoneSlow = 33_000
-		if failed > 0 || born < withNoneSlow*3/4 {
-			return fmt.Errorf("%d groups were born, and %d were not", born, failed)
+	const withNoneSlow = 33_000
+	if born, failed := loadBeside(t, threeMetros(9, 12), 1000, 10*time.Second, 30, 1, 1, 1, 1, 1, 1, 1, 1); failed > 0 || born < withNoneSlow*3/4 {
+		t.Errorf("%d groups were born, and %d were not", born, failed)
+	}
+}
+
+func TestRegionalsThatAreAllSlowKeepTheirShards(t *testing.T) {
+	t.Parallel()
+	w := threeMetros(3, 6)
+	loadBeside(t, w, 1000, 6*time.Second, 20)
+	for _, m := range w.AllOf(member.Regional) {
+		if status := stage.Status(m); status.TakeoversByCause["diverted"] > 0 || status.Owned < directory.Shards/5 {
+			t.Errorf("%s owns %d groups, after these takeovers: %v", m.Name, status.Owned, status.TakeoversByCause)
 		}
-		return nil
-	})
+	}
 }

@@ -1,0 +1,39 @@
+# A regional that is behind
+
+## The problem
+
+[One slow regional held up a whole load](../../bugs/serving/slow-regional-holds-up-births.md). It owns a fortieth of the directory, relays for thirty edges, and takes a seat in each of their new groups.
+It gave those up only while its syncs were slow. A real regional that we stopped for 90% of its time showed what that does: a sync's end waits in its queue too, so its pressure came and went 15 times in a minute, and its shards with it.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Take it for dead | Its 500,000 seats would be repaired, to spare a few dozen shards |
+| Judge it by a fixed wait | Under a load that is too heavy for all, each would hand its work to the others |
+| **It is behind if its work waits 100 ms for the processor, and three times as long as the median regional's** | Built. Strain is capped at 250 ms, so none is behind once the median has 85 |
+| End that when its queue is gone | Its queue goes because its work has. So it **rests for 10 s, and twice as long after each relapse**, up to 160 |
+| It hands off its shards, as for a slow disk | Kept, but a handoff passes its queue three times. At 1.5 s of backlog the shards came free after 6 s, and past 3 s a handoff is given up |
+| **The other voters take them, once it reports the highest strain twice in a row** | Built. It needs nothing of the slow node |
+| All go to its successor | That one's share doubles. Each fit voter now gets some |
+
+A regional that is behind says that it is under pressure. So edges give it no new seats, as before, and now relay through another. Calls for the root and the shards try another voter first.
+
+A hub also sends a *receipt* for a request that is repeated. An edge used to take a slow shard for a broken relay, and each of its lanes then asked that shard itself.
+
+## The loader
+
+A birth that two windows of others have overtaken gives up its place, and doesn't narrow the window. A timer would do the same for one slow shard, but would open the loop when all are slow.
+The window keeps a quarter of its width: at 32, a part of the full size would need most of an hour. The replay tries its failed calls again after the others.
+
+## What it gains
+
+In the simulator, with the root's owner slowed among nine regionals, and 1,000 births in flight for 10 s. The loader there is a plain window, so this is the nodes' gain alone. One seed; we did not time the nodes' changes apart.
+
+| its slowness | 1 | 30 | 60 | 120 | 240 |
+| --- | --- | --- | --- | --- | --- |
+| born, before | 33,685 | 15,878 | 20,227 | 25,457 | 29,772 |
+| born, after | 33,685 | 28,325 | 24,146 | 26,910 | 30,917 |
+| failed, before → after | 0 | 45 → 0 | 0 | 0 | 0 → **3** |
+
+What is still lost goes in the first three or four seconds. The load then runs at its full rate.
