@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// PerRegional is how many groups a whole load may have in flight for each regional. That is about 6,000 a second.
-	PerRegional = 2048
+	// PerRegional is how many groups a whole load may have in flight for each regional. That is up to 12,000 a second; half as many left regionals 70% idle.
+	PerRegional = 4096
 	// Slow is twice what a bulk birth takes in an idle cluster. The rest has been spent in queues.
 	Slow = 700 * time.Millisecond
 

@@ -76,7 +76,7 @@ func (c *Cluster) paceBesideCalls(ctx context.Context) *rate.Limiter {
 }
 
 func (c *Cluster) newBatches(ctx context.Context, regionals int, job bulkJob) *batches {
-	b := &batches{bulkJob: job, cluster: c, regionals: regionals, window: bulk.NewWindow(2*bulk.PerRegional*regionals, slowBatch)}
+	b := &batches{bulkJob: job, cluster: c, regionals: regionals, window: bulk.NewWindow(bulk.PerRegional*regionals, slowBatch)}
 	b.running, b.ctx = errgroup.WithContext(ctx)
 	return b
 }
