@@ -58,7 +58,7 @@ func removeCommand() *cobra.Command {
 		Long: `Drain a node, and take it out of the cluster. It can then be switched off.
 
 With --dead the node's disk is given up as lost, and its groups are repaired from their other replicas.
-That is refused if any node still hears it, or if some groups would be left without a majority for good.
+That is refused if any node still hears it, or if some groups would be left without a majority for good. It also is while it holds a replica of a lost group: recover those first.
 A removed name stays removed, even on a new machine, until "tagalong drain --undo".`,
 		Args: operands(1, 1),
 	}

@@ -119,7 +119,7 @@ func objection(node string, all map[string]reliance, allowed terms) *call.Error 
 		return call.Errorf(call.Conflict, "%s is alive, and answers %s: mend the network, or leave out --dead, and it hands its replicas over first", node, someOf(hearers))
 	case allowed.loseGroups || mutant.On("a removal strands groups"):
 	case most > 0:
-		return call.Errorf(call.Conflict, "without %s's disk, at least %d groups would lose their majority for good, such as %s: bring that disk back, or give it up with `tagalong remove --dead --lose-groups %[1]s` and then `tagalong recover --all`",
+		return call.Errorf(call.Conflict, "without %s's disk, at least %d groups would lose their majority for good, or a replica to recover from, such as %s: bring that disk back, or give it up with `tagalong remove --dead --lose-groups %[1]s` and then `tagalong recover --all`",
 			node, max(most, len(stranded)), someOf(stranded))
 	case len(counting) > 0:
 		return call.Errorf(call.Timeout, "nothing was changed, since the groups that need %s are still being counted at %s", node, someOf(counting))

@@ -109,7 +109,7 @@ func (c *Cluster) awaitDrained(ctx context.Context, draining client.Member, prog
 			return n.Member, nil
 		case n.Status.Remnants > 0 && n.Status.Holdings() == n.Status.Remnants:
 			return n.Member, fmt.Errorf("%s holds %d replicas of groups that have lost most of their disks, and can't hand those over: "+
-				"first use `tagalong recover --all`, or to give them up, stop the node and use `tagalong remove --dead %[1]s`", n.Name, n.Status.Remnants)
+				"first use `tagalong recover --all`, or to give them up, stop the node and use `tagalong remove --dead --lose-groups %[1]s`", n.Name, n.Status.Remnants)
 		default:
 			silences = 0
 			progress(n.Status.Holdings())

@@ -28,7 +28,7 @@ func TestADrainEndsWhenOnlyRemnantsOfLostGroupsAreLeft(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	err := Connect([]string{node.URL}, "token").Remove(ctx, "e1", func(int64) {})
-	if err == nil || !strings.Contains(err.Error(), "remove --dead e1") || n.Status.Voters != 1 {
+	if err == nil || !strings.Contains(err.Error(), "remove --dead --lose-groups e1") || n.Status.Voters != 1 {
 		t.Errorf("with %d voters left: %v", n.Status.Voters, err)
 	}
 }

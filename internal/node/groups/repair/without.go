@@ -24,6 +24,7 @@ type configured struct {
 }
 
 // StrandedWithout names the first groups that would never have a quorum again if a node's disk were retired too, and counts the rest.
+// One that has none already counts if the disk has a replica of it, since that may be the best to recover from.
 // It looks at this lane's voters, and at the entries in its shards, whose groups may have no voter in reach. So a node may count a group twice.
 func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Group, more int)) {
 	if !rp.mayNeed(node) {
@@ -32,7 +33,9 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Grou
 	}
 	live := rp.unretired()
 	rp.find(func(_ state.Group, config *state.Config) bool {
-		return !config.Quorum(func(voter state.VoterID) bool { return voter.Node != node && live(voter) }) && config.Quorum(live)
+		return !config.Quorum(func(voter state.VoterID) bool { return voter.Node != node && live(voter) }) &&
+			slices.ContainsFunc(config.Replicas(), func(voter state.VoterID) bool { return voter.Node == node && live(voter) }) &&
+			(config.Quorum(live) || !mutant.On("a lost group's replica may go"))
 	}, func(found []configured, more int) { done(namesOf(found), more) })
 }
 

@@ -41,6 +41,28 @@ var _ = Stories.Tell(
 		}
 	}, Catches: []string{"a backstop is sent no writes", "a backstop's updates gather for ever"}},
 
+	stage.Story{Name: "a lost group's backstop starts without its volume", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.AddRegional("r4", "hall4", "m0")
+		edges := fiveEdges(s)
+		g := countOn(s, call.Strict, append(edges, s.B)...)
+		s.Pass(3 * time.Second)
+		for _, m := range edges {
+			m.Crash()
+		}
+		s.WriteOff(edges...)
+		mount := s.B.StartUnmounted()
+		s.Pass(20 * time.Second)
+		mustRefuseOne(s, "a replica to recover from", s.RemoveDead(s.ByName["r4"], s.B))
+		mount()
+		s.Pass(10 * time.Second)
+		mustRecover(s, g.Group, service.Recovery{}, service.WasRecovered, "at "+s.B.Name)
+		s.AddOne(g, s.B)
+		for _, m := range edges {
+			m.Start()
+			s.SetStanding(member.Active, m)
+		}
+	}, Catches: []string{"a lost group's replica may go"}},
+
 	stage.Story{Name: "two voters and their backstop are cut off from the other three", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		edges := fiveEdges(s)
 		s.SettleOn(append(edges, s.B)...)
