@@ -96,6 +96,7 @@ type Catalog struct {
 
 	written         turn.Mark
 	staged          changes // pages that await the rest
+	longPages       longPages
 	pullAt, pollAt  time.Duration
 	rootIsAlone     bool      // as of the last read
 	readFrom        member.ID // the node that answered it

@@ -191,6 +191,10 @@ func (k *Catalog) tellRoot(method string, request any, warning string) {
 			k.Log.Warn(warning, "cause", a.Err.Detail)
 			k.tellAt = k.Now() + time.Second/2
 		}
-		k.Refresh(func(*call.Error) { k.telling = false })
+		k.Refresh(func(unread *call.Error) {
+			if k.telling = false; unread != nil && unread.Code == call.Overloaded { // so many others are asking too
+				k.tellAt = k.Now() + time.Second + time.Duration(k.Rand.Int64N(int64(3*time.Second)))
+			}
+		})
 	})
 }

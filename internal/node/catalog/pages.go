@@ -83,6 +83,9 @@ func (k *Catalog) pullFrom(peer member.ID, _ uint64) {
 
 // onPull at an edge sends only what its seal can prove: all the news at once.
 func (k *Catalog) onPull(from frames.Sender, p *pull) {
+	if k.longPages.putsOff(k, from.ID, p.Since) {
+		return
+	}
 	news := after(k.entries, p.Since)
 	page := pageOf(k.Disk, p.Since, k.Links.CatalogVersion, news)
 	if page.Seal = k.seal; k.self.Kind == member.Regional || len(k.seal) > 0 && len(page.Entries) == len(news) {

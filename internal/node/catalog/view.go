@@ -57,6 +57,8 @@ type View struct {
 	original *Catalog
 	twin     Catalog
 	lane     *turn.Agenda
+
+	longPages longPages
 }
 
 // NewView makes a lane's view.

@@ -79,7 +79,7 @@ func (r *run) learnEntries() error {
 			return r.admins[node].Entries(ctx)
 		}
 		named, err := ask()
-		for ; err != nil && r.Part.Of > 1 && time.Since(began) < time.Minute && r.ctx.Err() == nil; time.Sleep(pollEvery) {
+		for ; err != nil && r.Part.Of > 1 && time.Since(began) < seedingStalls && r.ctx.Err() == nil; time.Sleep(pollEvery) {
 			named, err = ask() // one part that gives up costs all the others their run
 		}
 		if err != nil {

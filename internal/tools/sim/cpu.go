@@ -20,6 +20,7 @@ type Cpu struct {
 	Slowness  float64
 	Runs      func(*function.Invocation) time.Duration // if set, what a function takes beyond runCost
 	PerByte   time.Duration                            // that is stored
+	PerSent   time.Duration                            // byte, to a peer
 	PerAnswer time.Duration                            // to a client, a refusal too
 	Threaded  bool                                     // lanes take their own turns, which share the processor with the hub's
 	freeAt    time.Duration
@@ -45,6 +46,12 @@ func (p *Process) work(cost time.Duration) {
 func (p *Process) workToStore(bytes int) {
 	if p.Cpu != nil {
 		p.work(time.Duration(bytes) * p.Cpu.PerByte)
+	}
+}
+
+func (p *Process) workToSend(bytes int) {
+	if p.Cpu != nil {
+		p.work(time.Duration(bytes) * p.Cpu.PerSent)
 	}
 }
 

@@ -101,6 +101,7 @@ func (p *Process) Send(peer string, priority env.Priority, frame []byte) {
 	}
 	w.absorb(frame)
 	p.FramesSent++
+	p.workToSend(len(frame))
 	if p.SentTo != nil {
 		p.SentTo[to] = true
 	}
