@@ -76,7 +76,21 @@ Volumes were tried on five regionals and three edges that shared three cores, wi
 - With room for 384 MiB, 2.3 GiB passed through at 16 MB/s, and no write was refused. That is 13 times a shard's share of 100,000 writes a second. The number of groups didn't grow.
 - The feed then held 425 to 500 MiB, since volumes are dropped whole. The five stores took 3.9 to 5.3 GB, or about three times its three copies.
 
-Neither the full rate nor batches of single changes have been run.
+### One shard at the full rate
+
+Shards share nothing but their regionals, so an independent tester (a model) gave one shard its sixteenth of 300,000 writes a second. Each run had five regionals, a complete feed with room for six hours, a reader that was away, and one edge always paused.
+A few edges make too few batches, so the last two runs had a build that ships at once. The values were random text. Each row is one run.
+
+| writes a second | bytes | batches a second | busiest regional | stolen | the reader then got |
+| --- | --- | --- | --- | --- | --- |
+| 19,000 | 150 | under 100 | 0.38 cores | 1.5% | all 1,425,001 |
+| 3,300 | 1,150 | about 1,000 | 0.32 cores | 0.7% | all 297,001 |
+| 5,000 | 720 | about 1,400 | 0.28 cores | 0.1% | all 500,000 |
+
+No write was refused, and each run moved batches to volumes. The full city would send 3,000 batches a second, which we didn't reach. If all of the last two rows' work were for batches, that would take up to a core of one lane.
+The regionals' stores, with the groups' backstops, took 8 to 11 times what the feed held. At that, six hours' 1.2 TiB take about 300 GiB at each of 40 regionals. No run lasted over 100 s, or had more than a few volumes.
+
+The runs also showed that [a reader would never have caught up](../../bugs/messages/feed-reader-never-catches-up.md).
 
 ## Tests
 

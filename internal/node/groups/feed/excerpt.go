@@ -6,7 +6,25 @@ import (
 	"tagalong/internal/wire"
 )
 
+// An excerpt has excerptBytes, or up to stepBytes if its reader asks for more.
 const excerptBytes = 128 << 10
+
+// wish is the argument of a read. The fifth release sends and heeds only its From.
+type wish struct {
+	stretch // a shard ignores its end
+	Reader  string
+	Bytes   uint32
+}
+
+func (w *wish) Code(c *wire.Coder) {
+	if wire.Uint(c, &w.From); wire.More(c, true) {
+		wire.Uint(c, &w.To)
+		wire.String(c, &w.Reader)
+		wire.Uint(c, &w.Bytes)
+	}
+}
+
+func (w *wish) excerpt() *excerpt { return &excerpt{Next: w.From, most: int(min(w.Bytes, stepBytes))} }
 
 // excerpt is the batches that follow a position.
 type excerpt struct {
@@ -15,7 +33,7 @@ type excerpt struct {
 	Gap, More bool
 	Volume    volume // unless it is zero, has the batches from Next on
 
-	bytes int // once unpacked
+	bytes, most int // once unpacked
 }
 
 func (x *excerpt) Code(c *wire.Coder) {
@@ -35,9 +53,11 @@ func (x *excerpt) plainBytes() (sum int) {
 	return sum
 }
 
+func (x *excerpt) full() bool { return x.bytes >= max(x.most, excerptBytes) }
+
 // take is offered the batches from Next on, in order, and reports whether it took this one. Only its first may come after a gap.
 func (x *excerpt) take(position uint64, batch []byte) bool {
-	if x.bytes >= excerptBytes || x.bytes > 0 && position != x.Next {
+	if x.full() || x.bytes > 0 && position != x.Next {
 		return false
 	}
 	x.Batches, x.Gap = append(x.Batches, bytes.Clone(batch)), x.Gap || position != x.Next

@@ -107,7 +107,7 @@ type testReader struct {
 
 func (r *testReader) read(t *testing.T, l *testLog) (more bool) {
 	t.Helper()
-	Send(l.send).readShard(testShardName, r.position, r.name, func(x *excerpt, _ bool) {
+	Send(l.send).readShard(testShardName, wish{stretch{From: r.position}, r.name, l.rand.Uint32N(2 * stepBytes)}, func(x *excerpt, _ bool) {
 		if len(x.Batches) == 0 && x.Gap {
 			r.seen = 1 << 62 // the next may be any
 		}
@@ -241,8 +241,8 @@ func TestAShardFromBeforeVersion8KeepsItsChangesAndCursors(t *testing.T) {
 
 func FuzzShardAndVolume(f *testing.F) {
 	f.Add(ackMethod, placeOf(1<<62, "named"))
-	f.Add(readMethod, placeOf(1, "other"))
-	f.Add(readMethod, wire.Encode(&stretch{1, 1 << 63}))
+	f.Add(readMethod, wire.Encode(&wish{stretch{From: 1}, "other", 1 << 31}))
+	f.Add(readMethod, wire.Encode(&wish{stretch: stretch{1, 1 << 63}}))
 	f.Add(tendMethod, wire.Encode(&report{Failed: true, Emptied: chain{{Number: 1}}}))
 	f.Add(storeMethod, wire.Encode(&chunks{{1 << 63, []byte{packedMark, 1}}}))
 	f.Fuzz(func(t *testing.T, method string, argument []byte) {

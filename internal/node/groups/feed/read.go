@@ -20,8 +20,8 @@ import (
 const readTimeout = 2 * time.Second
 
 const (
-	// Every page has room for an excerpt of up to shareBytes from each shard.
-	shareBytes = excerptBytes * 3 / 2
+	// A reader's shards share pageBytes. A page takes up to four round trips between metros, so small excerpts would keep one of many readers behind for good.
+	pageBytes = service.FeedShards * excerptBytes
 	// largeBytes bounds a page's larger excerpts, unless there is only one.
 	largeBytes = 3 << 20
 )
@@ -63,8 +63,9 @@ func (send Send) Read(function string, history state.History, q service.FeedQuer
 	}
 	r.turns = r.cursor.drawTurns()
 	awaited := (service.FeedShards-q.Reader)/q.Readers + 1
+	r.share = pageBytes / awaited
 	for n := q.Reader - 1; n < service.FeedShards; n += q.Readers {
-		send.readShard(Shard(function, n), r.cursor.positions[n], q.As, func(x *excerpt, absent bool) {
+		send.readShard(Shard(function, n), wish{stretch{From: r.cursor.positions[n]}, q.As, uint32(r.share)}, func(x *excerpt, absent bool) {
 			r.take(n, x, absent)
 			if awaited--; awaited > 0 {
 				return
@@ -82,9 +83,9 @@ func (send Send) Read(function string, history state.History, q service.FeedQuer
 }
 
 // readShard gives nil if the shard, or the volume that it names, gives no answer.
-func (send Send) readShard(shard state.Group, from uint64, reader string, done func(x *excerpt, absent bool)) {
-	ask := func(group state.Group, argument []byte, done func(x *excerpt, absent bool)) {
-		send(&route.Call{Group: group, Method: readMethod, Argument: argument}, route.Options{Timeout: readTimeout}, func(a *route.Answer) {
+func (send Send) readShard(shard state.Group, w wish, done func(x *excerpt, absent bool)) {
+	ask := func(group state.Group, done func(x *excerpt, absent bool)) {
+		send(&route.Call{Group: group, Method: readMethod, Argument: wire.Encode(&w)}, route.Options{Timeout: readTimeout}, func(a *route.Answer) {
 			x := new(excerpt)
 			if a.Err != nil || wire.Decode(a.Result, x) != nil {
 				x = nil
@@ -92,12 +93,13 @@ func (send Send) readShard(shard state.Group, from uint64, reader string, done f
 			done(x, a.Absent)
 		})
 	}
-	ask(shard, placeOf(from, reader), func(x *excerpt, absent bool) {
+	ask(shard, func(x *excerpt, absent bool) {
 		if x == nil || x.Volume.To == 0 {
 			done(x, absent)
 			return
 		}
-		ask(x.Volume.group(shard), wire.Encode(&stretch{x.Next, x.Volume.To}), func(older *excerpt, _ bool) {
+		w.stretch = stretch{x.Next, x.Volume.To}
+		ask(x.Volume.group(shard), func(older *excerpt, _ bool) {
 			if older != nil {
 				older.Gap = older.Gap || x.Gap
 			}
@@ -110,6 +112,7 @@ func (send Send) readShard(shard state.Group, from uint64, reader string, done f
 type reading struct {
 	function   string
 	acceptsGap bool
+	share      int // of pageBytes. Every shard has room for half as much again
 	cursor     cursor
 	batches    [][]byte
 	turns      []int          // by shard: the lowest has the first claim on largeBytes
@@ -130,7 +133,7 @@ func (r *reading) take(shard int, read *excerpt, absent bool) {
 	case read == nil:
 		r.failure = call.Errorf(call.NoQuorum, "shard %d of the feed of %q is out of reach", shard, r.function)
 		r.page.Silent++
-	case x.plainBytes() > shareBytes:
+	case x.plainBytes() > r.share*3/2:
 		r.offerLarge(x)
 	default:
 		r.add(x)

@@ -30,11 +30,15 @@ func (f testFeed) add(shard int, group string, bytes int) {
 	f[Shard("f", shard)].run(appendMethod, wire.Encode(&item{group, append(wire.Encode(&head{Version: 1}), values...)}))
 }
 
-func (f testFeed) read(cursor string) (page service.ChangePage) {
+func (f testFeed) read(cursor string) service.ChangePage {
+	return f.ask(service.FeedQuery{Cursor: cursor})
+}
+
+func (f testFeed) ask(q service.FeedQuery) (page service.ChangePage) {
 	send := Send(func(c *route.Call, _ route.Options, done func(*route.Answer)) {
 		done(&route.Answer{Result: f[c.Group].run(c.Method, c.Argument)})
 	})
-	send.Read("f", 0, service.FeedQuery{Cursor: cursor}, func(decode service.PageDecoder, _ *call.Error) { page, _ = decode() })
+	send.Read("f", 0, q, func(decode service.PageDecoder, _ *call.Error) { page, _ = decode() })
 	return page
 }
 
@@ -55,6 +59,20 @@ func TestLargeChangesOfManyShardsComeInSeveralPages(t *testing.T) {
 	}
 	if len(seen) != service.FeedShards {
 		t.Errorf("the pages have %v", seen)
+	}
+}
+
+func TestAReaderOfFewShardsGetsMoreOfEach(t *testing.T) {
+	const changeBytes = 10_000
+	f := newTestFeed()
+	for i := range 200 {
+		f.add(0, strconv.Itoa(i), changeBytes)
+	}
+	for readers, want := range map[int]int{1: excerptBytes, 4: 4 * excerptBytes, 16: stepBytes} {
+		page := f.ask(service.FeedQuery{Reader: 1, Readers: readers})
+		if got := len(page.Changes) * changeBytes; got < want-changeBytes || got > want+changeBytes || !page.More {
+			t.Errorf("one of %d readers gets %d bytes, and more: %v", readers, got, page.More)
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ func errNoCursor(function, text string) *call.Error {
 	return call.Errorf(call.BadRequest, "%.40q is not a cursor that the feed of %q gave", text, function)
 }
 
-// placeOf is the argument of a read or an acknowledgement.
+// placeOf is the argument of an acknowledgement.
 func placeOf(position uint64, reader string) []byte {
 	return append(binary.AppendUvarint(nil, position), reader...)
 }

@@ -25,8 +25,8 @@ const Function = "$feed"
 
 const (
 	appendMethod = "append" // takes a batch
-	readMethod   = "read"   // takes a position and perhaps a reader's name, and gives an excerpt
-	ackMethod    = "ack"    // takes the same
+	readMethod   = "read"   // takes a wish, and gives an excerpt
+	ackMethod    = "ack"    // takes a position and a reader's name
 	lookMethod   = "look"   // gives the extent
 	tendMethod   = "tend"   // takes a report, and gives a plan
 
@@ -94,11 +94,12 @@ func (policy Policies) RunShard(inv *function.Invocation) function.Outcome {
 	}
 	s.adopt(policy(functionOf(inv.Group.Name)))
 	var r report
+	var w wish
 	switch position, length := binary.Uvarint(inv.Argument); {
 	case inv.Method == appendMethod && len(inv.Argument) > 0:
 		return s.outcome(nil, s.append(inv.Argument))
-	case inv.Method == readMethod && length > 0:
-		return function.Outcome{Result: wire.Encode(s.read(position, string(inv.Argument[length:])))}
+	case inv.Method == readMethod && wire.Decode(inv.Argument, &w) == nil:
+		return function.Outcome{Result: wire.Encode(s.read(w))}
 	case inv.Method == ackMethod && length > 0:
 		return s.outcome(nil, s.acknowledge(string(inv.Argument[length:]), position))
 	case inv.Method == lookMethod:
@@ -182,13 +183,13 @@ func (s *shard) acknowledge(name string, position uint64) *call.Error {
 }
 
 // read takes zero for where the named reader has got to, or else for the shard's first position.
-func (s *shard) read(from uint64, name string) *excerpt {
-	if r := s.reader(name); r != nil && from == 0 {
-		from = r.Cursor
+func (s *shard) read(w wish) *excerpt {
+	if r := s.reader(w.Reader); r != nil && w.From == 0 {
+		w.From = r.Cursor
 	}
-	x := &excerpt{Next: from}
-	if from == 0 || from > s.End {
-		x.Next, x.Gap = s.Began, from != 0
+	x := w.excerpt()
+	if w.From == 0 || w.From > s.End {
+		x.Next, x.Gap = s.Began, w.From != 0
 	}
 	if x.Next < s.Trimmed {
 		if x.Volume = s.chain().holding(x.Next); x.Volume.To != 0 {

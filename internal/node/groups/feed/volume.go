@@ -22,7 +22,7 @@ const VolumeFunction = "$feed-volume"
 const (
 	storeMethod = "store" // takes chunks
 	emptyMethod = "empty" // takes a stretch, drops some of the chunks that end by its end, and gives a byte if more remain
-	// readMethod takes a stretch.
+	// readMethod takes a wish.
 
 	chunkKeys = "c"
 )
@@ -105,6 +105,7 @@ func (cs *chunks) Code(c *wire.Coder) {
 func RunVolume(inv *function.Invocation) (outcome function.Outcome) {
 	var stored chunks
 	var s stretch
+	var w wish
 	switch {
 	case inv.Method == storeMethod && wire.Decode(inv.Argument, &stored) == nil:
 		for _, k := range stored {
@@ -112,8 +113,8 @@ func RunVolume(inv *function.Invocation) (outcome function.Outcome) {
 		}
 	case inv.Method == emptyMethod && wire.Decode(inv.Argument, &s) == nil:
 		outcome = emptyVolume(inv.State, s.To)
-	case inv.Method == readMethod && wire.Decode(inv.Argument, &s) == nil:
-		outcome.Result = wire.Encode(readVolume(inv.State, s))
+	case inv.Method == readMethod && wire.Decode(inv.Argument, &w) == nil:
+		outcome.Result = wire.Encode(readVolume(inv.State, w))
 	default:
 		outcome.Err = call.Errorf(call.BadRequest, "a feed's volume can't run %q on that argument", inv.Method)
 	}
@@ -138,8 +139,8 @@ func emptyVolume(keys function.State, through uint64) (outcome function.Outcome)
 }
 
 // readVolume gives nothing from beyond the stretch, since the volume may have been used again since the shard named it.
-func readVolume(keys function.State, s stretch) *excerpt {
-	x := &excerpt{Next: s.From}
+func readVolume(keys function.State, w wish) *excerpt {
+	x, s := w.excerpt(), w.stretch
 	scanPositions(keys, chunkKeys, s.From+1, func(end uint64, packed []byte) bool {
 		var stored excerpt
 		if plain, sound := new(packer).unpack(packed); !sound || wire.Decode(plain, &stored) != nil {
@@ -148,7 +149,7 @@ func readVolume(keys function.State, s stretch) *excerpt {
 		stored.visit(func(position uint64, batch []byte) bool {
 			return position < s.From || position < s.To && x.take(position, batch)
 		})
-		return x.bytes == 0 && end < s.To
+		return (x.bytes == 0 || x.Next == end && !x.full()) && end < s.To
 	})
 	x.end(s.To)
 	x.More = true // the shard has the newest
