@@ -57,6 +57,8 @@ type Function struct {
 	methods  []method
 
 	migrations []string
+	attendedBy string // a read
+	grace      time.Duration
 }
 
 type method struct {
@@ -151,6 +153,30 @@ func (f *Function) CompleteFeed(reader string, others ...string) *Function {
 	return f
 }
 
+// Attendance tells a function who is in a group. See [Function.Attendance].
+type Attendance struct {
+	// Watch names a read. A player is present while a client of hers watches it on the group.
+	Watch string
+	// Grace is how long she may be away, as in a tunnel, and not leave: from 3 s to an hour. The default is 10 s.
+	Grace time.Duration
+	// Joined and Left are writes, whose Caller is the player. One that fails has no effect, and is tried again for as long as it is due.
+	Joined, Left func(c *Call) error
+}
+
+// Attendance has the function told when a player joins a group and when she leaves it: by turns, and once each.
+// A change of cell or of entry is no leave, and the group isn't written while she stays.
+func (f *Function) Attendance(a Attendance) *Function {
+	if a.Watch == "" || a.Joined == nil || a.Left == nil {
+		panic("guest: the Attendance of function " + f.name + " needs Watch, Joined and Left")
+	}
+	f.attendedBy, f.grace = a.Watch, a.Grace
+	return f.Write("$attendance.joined", NoPlayers, withNoResult(a.Joined)).Write("$attendance.left", NoPlayers, withNoResult(a.Left))
+}
+
+func withNoResult(run func(c *Call) error) Handler {
+	return func(c *Call) ([]byte, error) { return nil, run(c) }
+}
+
 // Read declares a method that changes nothing.
 func (f *Function) Read(name string, access Access, handler Handler) *Function {
 	return f.declare(method{name, false, access, handler})
@@ -167,7 +193,7 @@ func (f *Function) Write(name string, access Access, handler Handler) *Function 
 // The list may only grow: a deploy or a rollback that drops, renames or reorders a step is refused. A step's body may change.
 func (f *Function) Migration(name string, step func(c *Call) error) *Function {
 	f.migrations = append(f.migrations, name)
-	return f.Write("$"+name, NoPlayers, func(c *Call) ([]byte, error) { return nil, step(c) })
+	return f.Write("$"+name, NoPlayers, withNoResult(step))
 }
 
 // Migrate declares a hook that runs on a group before its first call under another version of the function, so no deploy can be rolled back.

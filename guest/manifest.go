@@ -35,6 +35,9 @@ func (f *Function) Manifest() []byte {
 	if len(f.migrations) > 0 {
 		text += `,"migrations":[` + f.listMigrations() + "]"
 	}
+	if f.attendedBy != "" {
+		text += `,"attendance":{"watch":` + quote(f.attendedBy) + `,"grace_ns":` + strconv.FormatInt(int64(f.grace), 10) + "}"
+	}
 	text += `,"methods":{`
 	for i, m := range f.methods {
 		if i > 0 {

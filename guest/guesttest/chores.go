@@ -34,17 +34,23 @@ func (c *chore) due() int64 {
 // chores lists the messages, and then the timers, in an order that is the same in every run.
 func (w *World) chores() []*chore { return slices.Concat(w.messages, w.timers()) }
 
+// timers includes the joins and leaves that are to come.
 func (w *World) timers() (timers []*chore) {
 	for _, g := range w.groups {
 		timers = slices.AppendSeq(timers, maps.Values(g.timers))
 	}
+	for _, a := range w.attendees {
+		if a.next != nil {
+			timers = append(timers, a.next)
+		}
+	}
 	slices.SortFunc(timers, func(a, b *chore) int {
-		return cmp.Or(cmp.Compare(a.due(), b.due()), cmp.Compare(a.group, b.group), cmp.Compare(a.caller.ID, b.caller.ID))
+		return cmp.Or(cmp.Compare(a.due(), b.due()), cmp.Compare(a.group, b.group), cmp.Compare(a.caller.ID, b.caller.ID), cmp.Compare(a.method, b.method))
 	})
 	return timers
 }
 
-// Failed counts the messages and timers that have failed, and wait to be tried again.
+// Failed counts the messages, timers, joins and leaves that have failed, and wait to be tried again.
 func (w *World) Failed() int {
 	return len(slices.DeleteFunc(w.chores(), func(c *chore) bool { return c.failures == 0 }))
 }
@@ -129,6 +135,10 @@ func (w *World) Advance(by time.Duration) {
 
 // fire sets the timer's next tick before its call, which may replace or cancel it. So may a migration, which comes first.
 func (w *World) fire(t *chore) {
+	if isAttendance(t.method) {
+		w.seat(t)
+		return
+	}
 	name := t.caller.ID
 	if !w.succeeded(t, w.migrate(t.group)) || w.groups[t.group].timers[name] != t {
 		return

@@ -58,7 +58,7 @@ func (w *World) transact(d *deployment, r request) (result []byte, err error) {
 	}
 	if d.Methods[r.method].Write {
 		h.draft.migrations = len(d.Migrations)
-		if step, migrates := strings.CutPrefix(r.method, "$"); migrates {
+		if step, migrates := strings.CutPrefix(r.method, "$"); migrates && !isAttendance(r.method) {
 			h.draft.migrations, r.method = slices.Index(d.Migrations, step)+1, migrateMethod
 		}
 		w.groups[r.group], w.messages = &h.draft, append(w.messages, h.sent...)
@@ -158,7 +158,7 @@ func (h *host) Delete(key string) {
 }
 
 func (h *host) Add(key string, n, expires int64) int64 {
-	if d := h.deployment; d.Level == guest.Causal && d.LocalKeys != "" && strings.HasPrefix(key, d.LocalKeys) && !strings.HasPrefix(h.method, "$") {
+	if d := h.deployment; d.Level == guest.Causal && d.LocalKeys != "" && strings.HasPrefix(key, d.LocalKeys) && (!strings.HasPrefix(h.method, "$") || isAttendance(h.method)) {
 		h.fail("can't add to %q: in a causal group, a key that begins with %q is only put or deleted", key, d.LocalKeys)
 	}
 	counter, err := h.draft.keys[key].Add(n, expires)

@@ -30,6 +30,7 @@ func (w *World) Delete(group string) {
 	w.messages = slices.DeleteFunc(w.messages, func(m *chore) bool { return m.http != nil && m.failures > 0 && m.caller.ID == group })
 	delete(w.groups, group)
 	w.deleted[group] = true
+	w.planAll()
 }
 
 func (h *host) SendOr(function, group, method string, argument []byte, ifGone string) {

@@ -1,6 +1,6 @@
 // Package guesttest runs functions in an ordinary Go test, with no cluster and no WebAssembly.
 //
-// A World keeps the platform's rules for access, atomic calls, expiry, messages, requests and timers. It has one replica of
+// A World keeps the platform's rules for access, atomic calls, expiry, messages, requests, timers and attendance. It has one replica of
 // each group, applies no limits, and doesn't reset package variables between calls as the platform does.
 package guesttest
 
@@ -40,6 +40,7 @@ type World struct {
 	endpoints map[string]http.Handler
 	config    map[string]string
 	messages  []*chore
+	attendees map[attendeeKey]*attendee
 	changes   map[string][]Change // by function
 	fullFeeds map[string]bool     // likewise
 	now       time.Time
@@ -56,6 +57,10 @@ type deployment struct {
 	Feed        bool
 	FeedReaders []string      `json:"feed_readers"`
 	Lifespan    time.Duration `json:"lifespan_ns"`
+	Attendance  struct {
+		Watch string
+		Grace time.Duration `json:"grace_ns"`
+	}
 	// Migrations is empty if the function has only a Migrate hook.
 	Migrations []string
 	Methods    map[string]struct {
@@ -86,6 +91,7 @@ func NewForCompiled(ctx context.Context, logf func(format string, args ...any)) 
 	return &World{
 		ctx: ctx, logf: logf, config: map[string]string{}, functions: map[string]*deployment{}, groups: map[string]*group{}, deleted: map[string]bool{}, endpoints: map[string]http.Handler{},
 		now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, 2)), changes: map[string][]Change{}, fullFeeds: map[string]bool{}, began: map[string]int64{},
+		attendees: map[attendeeKey]*attendee{},
 	}
 }
 
@@ -113,6 +119,7 @@ func (w *World) deploy(name, export string, manifest []byte, serve func(*host) (
 		}
 	}
 	w.functions[name] = d
+	w.planAll()
 	w.retry(name)
 	return nil
 }

@@ -18,15 +18,22 @@ type catalog struct {
 	version   uint64
 	members   []member.Member
 	manifests map[string]function.Manifest // of each function's current version
+	// attendedBy has the reads by which functions keep attendance.
+	attendedBy map[string]string
 }
 
 // learn runs at the start of each of the Server's turns.
 func (s *Server) learn(n service.Node) {
 	now := s.learnTime(n)
 	if old := s.known.Load(); old == nil || old.version != n.CatalogVersion() {
-		c := &catalog{version: n.CatalogVersion(), members: n.Members(), manifests: map[string]function.Manifest{}}
+		c := &catalog{version: n.CatalogVersion(), members: n.Members(), manifests: map[string]function.Manifest{}, attendedBy: map[string]string{}}
 		for _, d := range n.Functions() {
 			c.manifests[d.Name] = d.Manifest
+		}
+		for name, m := range c.manifests {
+			if m.Attendance.Declared() {
+				c.attendedBy[name] = m.Attendance.Watch
+			}
 		}
 		s.learnRules(n)
 		s.known.Store(c)

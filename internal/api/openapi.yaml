@@ -1187,6 +1187,13 @@ components:
           required: [consistency, methods]
           properties:
             consistency: {$ref: "#/components/schemas/Level"}
+            attendance:
+              type: object
+              description: "Players who watch this read join and leave. The methods `$attendance.joined` and `$attendance.left` are told."
+              required: [watch]
+              properties:
+                watch: {type: string}
+                grace_ns: {$ref: "#/components/schemas/Count"}
             bound_ns: {$ref: "#/components/schemas/Count"}
             feed: {type: boolean}
             feed_readers: {$ref: "#/components/schemas/Names"}

@@ -123,6 +123,7 @@ type Server struct {
 	sockets    socketSet
 	watches    restingWatches
 	watchCount atomic.Int64
+	rolls      rolls
 	outbox     outbox
 	silent     sync.Map             // the *outage of each node that is held to be down, by name
 	activity   map[string]*activity // by node; turns own it

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -31,6 +32,9 @@ type socket struct {
 	incoming assembly
 	progress progress
 	origin   string // of the page that opened it, if one did
+
+	heardAt  atomic.Int64  // since the server started
+	pingedAt time.Duration // likewise. The rolls' lock guards it
 
 	mu         sync.Mutex
 	token      string    // while none has been accepted

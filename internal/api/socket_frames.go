@@ -156,6 +156,7 @@ func (k *socket) receive(message []byte, patience time.Duration) {
 
 // heard puts off the socket's end, unless a token or the rest of a large message is due.
 func (k *socket) heard(now time.Time) {
+	k.heardAt.Store(int64(now.Sub(k.server.started)))
 	if k.review() && k.incoming.reserved.bytes == 0 {
 		k.allow(now, silenceAllowed)
 	}

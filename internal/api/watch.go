@@ -26,6 +26,8 @@ type watch struct {
 	socket *socket
 	tag    uint64
 	share  atomic.Int64
+	ended  atomic.Bool
+	onRoll bool // of its group. The rolls' lock guards this
 
 	base       base
 	needs      int // the bytes of a result that found no room
@@ -63,7 +65,10 @@ func (w *watch) takeShare() *call.Error {
 }
 
 // giveShare needn't wait for the watch's last read, which may be held for seconds. Its ticket pays for that.
-func (w *watch) giveShare() { w.account.giveShare(int(w.share.Swap(0))) }
+func (w *watch) giveShare() {
+	w.ended.Store(true)
+	w.account.giveShare(int(w.share.Swap(0)))
+}
 
 func (w *watch) release(reply *call.Reply) {
 	w.socket.server.watchCount.Add(-1)
@@ -107,6 +112,7 @@ func (w *watch) read(n service.Node) {
 		case reply.Err != nil:
 			w.end(reply)
 		default:
+			w.attend()
 			w.rest(w.push(reply))
 		}
 	})

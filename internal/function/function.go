@@ -53,6 +53,8 @@ type Manifest struct {
 	Lifespan time.Duration `json:"lifespan_ns,omitempty"`
 	// Migrations names the steps that convert a group's state, in order. Each is the method that MigrationMethod gives.
 	Migrations []string `json:"migrations,omitempty"`
+	// Attendance, if it is Declared, has the function told when players join and leave.
+	Attendance Attendance `json:"attendance,omitzero"`
 }
 
 // Code locates a function's code. One module may hold several functions.

@@ -14,7 +14,7 @@ import (
 // MigrationMethod gives the method that runs a step. It is a write, whose argument is {"from": VERSION, "to": VERSION}.
 func MigrationMethod(step string) string { return "$" + step }
 
-// IsMigration reports whether a method is a step's or a hook's, which no client, message or timer may call.
+// IsMigration reports whether a method is a step's or a hook's, or one of Attendance, which no client, message or timer may call.
 func IsMigration(method string) bool { return strings.HasPrefix(method, "$") }
 
 // Follows reports whether a list of migrations begins with another.

@@ -113,7 +113,7 @@ func obstacleToStaging(stable, next Deployment) string {
 		return text
 	}
 	if !bytes.Equal(declared(was), declared(is)) {
-		return "changes the level, bound, deadline, local keys, feed or life span"
+		return "changes the level, bound, deadline, local keys, feed, attendance or life span"
 	}
 	return ""
 }

@@ -154,6 +154,20 @@ func checkFeedReaders(m function.Manifest) error {
 	return nil
 }
 
+func checkAttendance(m function.Manifest) error {
+	a := m.Attendance
+	switch watched, has := m.Methods[a.Watch]; {
+	case a == function.Attendance{}:
+	case !has || watched.Write || watched.Access == function.NoPlayers:
+		return fmt.Errorf("it keeps attendance by %.100q, which must be one of its reads that players may call", a.Watch)
+	case a.Grace != 0 && (a.Grace < function.MinGrace || a.Grace > function.MaxGrace):
+		return fmt.Errorf("the grace of its attendance must be from %v to an hour", function.MinGrace)
+	case !m.Methods[function.JoinedMethod].Write || !m.Methods[function.LeftMethod].Write:
+		return fmt.Errorf("it keeps attendance, and lacks the write %q or %q", function.JoinedMethod, function.LeftMethod)
+	}
+	return nil
+}
+
 func checkManifest(m function.Manifest) error {
 	const maxLifespan = 3650 * 24 * time.Hour
 	switch {
@@ -170,10 +184,11 @@ func checkManifest(m function.Manifest) error {
 	case len(m.Methods) == 0:
 		return errors.New("it has no methods")
 	}
-	if err := checkFeedReaders(m); err != nil {
+	if err := cmp.Or(checkFeedReaders(m), checkAttendance(m)); err != nil {
 		return err
 	}
-	steps := map[string]bool{function.MigrateMethod: len(m.Migrations) == 0}
+	attended := m.Attendance.Declared()
+	steps := map[string]bool{function.MigrateMethod: len(m.Migrations) == 0, function.JoinedMethod: attended, function.LeftMethod: attended}
 	for _, name := range m.Migrations {
 		method := function.MigrationMethod(name)
 		switch _, declared := m.Methods[method]; {

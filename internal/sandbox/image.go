@@ -14,7 +14,7 @@ import (
 
 // An image is a folder that holds a module ready to run: metered, compiled and initialized.
 const (
-	imageFormat  = "v13" // changes with all that instrument does, and with the files in an image, the fields of meta included
+	imageFormat  = "v14" // changes with all that instrument does, and with the files in an image, the fields of meta included
 	snapshotFile = "memory"
 	metaFile     = "meta.json"
 	nativeDir    = "native"

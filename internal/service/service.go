@@ -23,6 +23,9 @@ type Node interface {
 	// Approach says that a caller who uses this group is now attached here, so that its first call finds it near.
 	// It creates nothing. Its effect on copies and sites lasts for ApproachLasts.
 	Approach(group call.Group, session string, caller call.Caller)
+	// Attend says that these players are here, and watch the read by which a group's function keeps attendance.
+	// It is said again every function.RollPeriod for as long as that holds. The node keeps the list.
+	Attend(group call.Group, players []string)
 
 	// Mint gives names that begin with the prefix, for groups of the function's own level that will be born near this node
 	// with no word from the directory. Each exists from now on, and takes no room until it is used.

@@ -59,6 +59,8 @@ export class Game {
   readonly scores = new Map(teams.map((team) => [team, 0]));
   readonly trades = new Map<string, Trade>();
   chat: Line[] = [];
+  /** Those of the team who are playing now. */
+  online: string[] = [];
   satchel: Record<string, number> = {};
   /** This season's best, and the players next to this one. */
   city: { best?: Score | undefined; around: Standing[] } = { around: [] };
@@ -125,6 +127,10 @@ export class Game {
       this.chat = [...this.chat, ...lines].slice(-50);
     };
     this.#watch(this.client.group("chat", this.team), "since", hear, { cursor: "n" });
+    // This watch is also what has the player counted among them.
+    this.#watch<{ player: string }[]>(this.client.group("chat", this.team), "online", (mates) => {
+      this.online = mates.map(({ player }) => player);
+    });
     const season = seasonAt(new Date());
     this.#watch<Score[]>(this.client.group("podium", season), "top", ([best]) => {
       this.city.best = best;

@@ -51,6 +51,7 @@ export function drawPanels(game: Game): void {
       : element("li", `${trade.from} offers ${terms}`, button("Accept", "accept"), button("Decline", "cancel"));
   });
 
+  byId("online").textContent = `Online: ${game.online.join(", ")}`;
   const lastLine = byId("chat").lastChild;
   list("chat", game.chat, ({ from, text }) => element("li", `${from}: ${text}`));
   if (byId("chat").lastChild !== lastLine) byId("chat").scrollTop = byId("chat").scrollHeight;

@@ -103,6 +103,14 @@ test("a team chats, and its lines stay text", async () => {
   expect(await kim.locator("#ride").getAttribute("aria-pressed")).toBe("false");
 });
 
+test("a team sees who is online, until a page has been closed for the grace", async () => {
+  const [max, ned] = await Promise.all([join("max", "fireflies"), join("ned", "fireflies")]);
+  const online = () => max.locator("#online").innerText();
+  await expect.poll(online).toContain("max, ned");
+  await ned.close();
+  await expect.poll(online, { timeout: 60_000 }).not.toContain("ned");
+});
+
 test("many offers can be scrolled to, and the keys steer after a click on a neighbour", async () => {
   await cluster.admin("POST", "call/inventory/ida/grant", { item: "jade", n: 100 });
   const [, jo] = await Promise.all([join("ida", "moths"), join("jo", "moths")]);

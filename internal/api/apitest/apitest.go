@@ -76,6 +76,7 @@ type Node struct {
 	Mute       bool                                 // answers no Query
 	Calls      []call.Request
 	Approaches []call.Request
+	Attended   []call.Request // each player of each roll
 
 	OnContinueExport func(done func([]byte, *call.Error)) // by default, an archive has one part
 	Exported         []byte                               // if set, every group's archive
@@ -264,6 +265,12 @@ func (n inner) Call(req call.Request, done func(call.Reply)) {
 
 func (n inner) Approach(group call.Group, session string, caller call.Caller) {
 	n.Approaches = append(n.Approaches, call.Request{Group: group, Session: session, Caller: caller})
+}
+
+func (n inner) Attend(group call.Group, players []string) {
+	for _, player := range players {
+		n.Attended = append(n.Attended, call.Request{Group: group, Caller: call.Caller{Kind: call.Player, ID: player}})
+	}
 }
 
 func (n inner) Create(group call.Group, level call.Level, done func(*call.Error)) {

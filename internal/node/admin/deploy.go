@@ -53,6 +53,8 @@ func (s *Service) checkDeploy(release []function.Deployment, i int) *call.Error 
 		return call.Errorf(call.BadRequest, "the release has %q twice", next.Name)
 	case len(next.Manifest.Migrations) > 0:
 		return s.needs(version.Fourth, "a list of migrations")
+	case next.Manifest.Attendance.Declared():
+		return s.needs(version.Fourth, "attendance")
 	case next.Stage != nil:
 		return s.needs(version.Fourth, "a staged release")
 	case i > 0:

@@ -32,7 +32,7 @@ func (s *Server) answerIfClosed(g *group, c *route.Call) bool {
 // fromCaller is true of what reads, changes or vouches for a group's contents, and is neither a restore's own nor the group's.
 func fromCaller(c *route.Call) bool {
 	switch c.Op {
-	case route.Invoke, route.Flush, route.Deliver, route.Patch, route.HandIn:
+	case route.Invoke, route.Flush, route.Deliver, route.Patch, route.HandIn, route.Seat:
 		return true
 	case route.Review:
 		return c.MayWrite

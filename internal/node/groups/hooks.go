@@ -10,7 +10,7 @@ import (
 
 // These are what the packages below this one ask of it, and what it passes on to them.
 
-// Change implements outbox.Owner.
+// Change implements outbox.Owner and attendance.Owner.
 func (s *Server) Change(r *core.Replica, change func(*state.Draft)) {
 	s.change(s.group(r), changeKeys, change, nil)
 }
@@ -55,15 +55,18 @@ func (s *Server) Moving(r *core.Replica, anew bool) *moves.Group {
 func (s *Server) Welcome(name state.Group) (willing, ready bool) { return s.Moves.Welcome(name) }
 
 // Parting implements core.Listener.
-func (s *Server) Parting(r *core.Replica, to member.ID) []byte { return s.Moves.Parting(r, to) }
+func (s *Server) Parting(r *core.Replica, to member.ID) []byte {
+	return s.Attendance.Parting(r, s.Moves.Parting(r, to))
+}
 
 // Arrived implements core.Listener.
 func (s *Server) Arrived(r *core.Replica, move state.Move, note []byte) {
-	s.Moves.Arrived(r, move, note)
+	s.Moves.Arrived(r, move, s.Attendance.Arrived(r, note))
 }
 
 // Stored implements core.Listener.
 func (s *Server) Stored(r *core.Replica) {
 	s.noteTime(r)
 	s.Failures.Stored(r)
+	s.Attendance.Stored(r)
 }

@@ -17,6 +17,8 @@ func init() {
 		route.Deliver:   (*Server).invoke,
 		route.Fire:      (*Server).invoke,
 		route.Migrate:   (*Server).invoke,
+		route.Seat:      (*Server).invoke,
+		route.Attend:    withBody((*Server).hearRoll),
 		route.Approach:  (*Server).approach,
 		route.Touch:     (*Server).touch,
 		route.Renumber:  withBody((*Server).renumber),

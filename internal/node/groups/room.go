@@ -56,7 +56,7 @@ func (g *group) sizesFor(c *route.Call, d *state.Draft) (before, after int64) {
 	if before, after = before-was.Doubts, after-is.Doubts; c.Op == route.Invoke {
 		return before, after
 	}
-	if c.Op == route.Fire && is.Mail > was.Mail { // no other group waits for a timer
+	if (c.Op == route.Fire || c.Op == route.Seat) && is.Mail > was.Mail { // no other group waits for those
 		return before - was.Causes, after - is.Causes
 	}
 	return before - was.Causes - was.Mail, after - is.Causes - is.Mail

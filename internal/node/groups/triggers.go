@@ -39,6 +39,8 @@ func (s *Server) triggerOf(g *group, c *route.Call) trigger {
 		return timerTrigger{s}
 	case c.Op == route.Migrate:
 		return migrationTrigger{s}
+	case c.Op == route.Seat:
+		return seatTrigger{s}
 	case g.Header.Level == call.Causal:
 		return causalTrigger{requestTrigger{s}}
 	default:

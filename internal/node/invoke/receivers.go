@@ -10,7 +10,7 @@ import (
 
 // NewReceivers gives, in order, the groups that the messages of a player's call might create. A minted name has been paid for already.
 func (iv *Invoker) NewReceivers(c *route.Call, keys state.Keys, effects []function.Effect) (found []state.Group) {
-	if c.Player() == "" {
+	if c.Player() == "" || c.Method == function.LeftMethod { // which a player could put off by spending its allowance
 		return nil
 	}
 	for i := range effects {

@@ -14,6 +14,7 @@ type Space byte
 
 // The spaces, and what follows the first byte.
 const (
+	Attended          Space = 'a' // group: its owner, if it has seats
 	Birth             Space = env.BirthKey
 	Copy              Space = 'c'           // group
 	Data              Space = env.SlotSpace // slot, key
@@ -64,7 +65,7 @@ func Split(key []byte) (n uint64, name []byte) { return binary.BigEndian.Uint64(
 // GroupOf gives the group that a key is named for, if it is for one. Only that group's lane may use it.
 func GroupOf(key []byte) (group []byte, named bool) {
 	switch Space(key[0]) {
-	case Copy, Floors, Voter, ShortcutWrites, Tombstone, Failing:
+	case Attended, Copy, Floors, Voter, ShortcutWrites, Tombstone, Failing:
 		return key[1:], true
 	case Release, Wake, Sheet:
 		_, group = Split(key)

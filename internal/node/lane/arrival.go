@@ -78,7 +78,7 @@ func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 // Serve implements route.Groups. What finishes work already begun doesn't wait: pushes, the directory, and this node's own admitted calls.
 func (d *door) Serve(c *route.Call) {
 	source := intake.Peer
-	if c.Op == route.Deliver || c.Lazy && (c.Op == route.Import || c.Op == route.Export || c.Op == route.Hold) { // those are in bulk
+	if c.Op == route.Deliver || c.Op == route.Seat || c.Lazy && (c.Op == route.Import || c.Op == route.Export || c.Op == route.Hold) { // those are in bulk
 		source = intake.OutboxMessage
 	} else if c.Op != route.Invoke || c.Entry == d.lane.Self || c.Group.System() {
 		d.Groups.Serve(c)

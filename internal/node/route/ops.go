@@ -35,6 +35,8 @@ const (
 	End          Op = 21 // nothing: delete the group if its life is over
 	HandIn       Op = 22 // a state.Sheet
 	Flush        Op = 23 // nothing: answer once all of the call's past is saved
+	Attend       Op = 24 // an attendance.Roll
+	Seat         Op = 25 // nothing: the caller is a player who may be due to join or leave. The owner sends it to itself
 )
 
 // ForOperators reports whether only an operator may ask for the op.

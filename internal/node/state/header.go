@@ -35,6 +35,7 @@ type Header struct {
 	Revocable  bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
 	TimeEra    uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
 
+	Attended   bool    // some player has a seat. False before version.Fourth
 	HasBarrier bool    // a restore has reached it, so the keys hold a Barrier. False before version.Fourth
 	History    History // the cluster's, when the group was last elected an owner. Zero before version.Fourth
 
@@ -72,7 +73,7 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
 	fed, skipped, dated := h.Backlog != Backlog{}, h.SkippedTo != 0, h.TimeEra != 0
 	unmigrated, stamped := h.Unmigrated != 0, h.History != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier, &unmigrated, &stamped)
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier, &unmigrated, &stamped, &h.Attended)
 	if stamped {
 		wire.Uint(c, &h.History)
 	} else {

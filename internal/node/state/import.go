@@ -146,6 +146,8 @@ func (d *Draft) clear(from string, exact bool) (next string) {
 			d.unrecord(RequestID(key))
 		case k.outlastsImport && !exact:
 		case k.prefix == dueKeys && strings.HasPrefix(key[len(dueKeys)+8:], tombstoneKeys): // stamps stay
+		case k.prefix == seatKeys:
+			d.SetSeated(key[len(seatKeys):], false)
 		case k.sized:
 			d.remove(key)
 		default:

@@ -15,6 +15,7 @@ const (
 	valueKeys       = "a" // a function's key
 	EndOfValues     = "b"
 	dueKeys         = "d"              // a time, then the key that falls due
+	seatKeys        = "e"              // player: a Seat's MissedSince
 	failedKeys      = "f"              // receiver, number
 	unsureKeys      = failedKeys + "u" // the same. A queue's key has a zero byte there
 	inboxKeys       = "i"              // sender
@@ -36,6 +37,7 @@ const (
 	importKey   = holdKey + "i" // its progress
 	lifeKey     = holdKey + "l"
 	stagedKeys  = holdKey + "p" // the part's From
+	seatedKey   = holdKey + "s" // how many seats there are
 	importedKey = holdKey + "v"
 
 	// Only causal groups have these. Earlier releases stored what only their merge read under "sk", "sm", and from retainedKeys on.
@@ -92,6 +94,7 @@ func init() {
 			install: func(d *Draft, _ *Archive, ch Change, _ int64) { d.importValue(ch.Key, ch.Value) }},
 		{prefix: timerKeys, sized: true, scheduled: true, install: installTimer,
 			check: holds(func(key string, t *Timer) bool { return key == timerKeys+t.Name })},
+		{prefix: seatKeys, sized: true, install: installSeat, check: func(key string, value []byte) bool { return key != seatKeys && len(value) == 8 }},
 		{prefix: dueKeys, check: func(key string, _ []byte) bool { return kindOf(key[min(len(dueKeys)+8, len(key)):]).scheduled }},
 		{prefix: namedKeys, check: wellFormedRecord, install: installRecord},
 		{prefix: timedKeys, check: wellFormedRecord, install: installRecord},

@@ -85,7 +85,7 @@ func isValueOrTimer(ch Change) bool { return ch.Key[:1] == valueKeys || ch.Key[:
 
 // Needs is the least version of a cluster that can take the archive, or zero if any can.
 func (a *Archive) Needs() version.Cluster {
-	if len(a.Migrations) > 0 || len(a.Owed) > 0 || a.Postponed || a.Ahead || a.migrate {
+	if len(a.Migrations) > 0 || len(a.Owed) > 0 || a.Postponed || a.Ahead || a.migrate || slices.ContainsFunc(a.Keys, isSeat) {
 		return version.Fourth
 	}
 	return 0

@@ -135,6 +135,8 @@ export interface Definition<Methods extends Record<string, Method> = Record<stri
   /** Has each group deleted for good, so long after its first write. Unsent messages, kept failures and timers that ring once put that off. */
   lifespanMs?: number;
   methods: Methods;
+  /** Has the function told when a player joins a group and when she leaves it: by turns, and once each. A change of cell or of entry is no leave. */
+  attendance?: Attendance;
   /** Before a group's next call, the steps that it hasn't had run in order, each once. The list may only grow, but a step's body may change. */
   migrations?: Migration[];
   /**
@@ -143,6 +145,16 @@ export interface Definition<Methods extends Record<string, Method> = Record<stri
    * @deprecated Use migrations. A function that has been deployed with this hook keeps it.
    */
   migrate?(call: Call, versions: { from: number; to: number }): void;
+}
+
+/** Joined and left are writes, whose caller is the player. One that throws has no effect, and is tried again for as long as it is due. */
+export interface Attendance {
+  /** A player is present while a client of hers watches this read on the group. */
+  watch: string;
+  /** How long she may be away, as in a tunnel, and not leave: from 3,000 to 3,600,000. The default is 10,000. */
+  graceMs?: number;
+  joined(call: Call): void;
+  left(call: Call): void;
 }
 
 /** A step that converts the state which earlier code has left. */
@@ -203,6 +215,7 @@ export function define<Name extends string, Methods extends Record<string, Metho
     "feed",
     "lifespanMs",
     "methods",
+    "attendance",
     "migrations",
     "migrate",
   ];
@@ -219,6 +232,13 @@ export function define<Name extends string, Methods extends Record<string, Metho
   if ("migrate" in definition && typeof definition.migrate !== "function") throw new Error(`${name}'s migrate must be a function`);
   const methods = new Map<string, Method>(Object.entries(definition.methods));
   if (definition.migrate) methods.set("$migrate", write("none", definition.migrate));
+  if (definition.attendance !== undefined) {
+    const { watch, graceMs = 1, joined, left, ...others } = definition.attendance ?? {};
+    if (!watch || typeof watch !== "string" || typeof joined !== "function" || typeof left !== "function" || Object.keys(others).length > 0)
+      throw new Error(`${name}'s attendance must be { watch: READ, joined(call), left(call) }, and may have graceMs`);
+    if (!Number.isFinite(graceMs) || graceMs < 1) throw new Error(`${name}'s graceMs must be a number above 0: leave it out for the default`);
+    methods.set("$attendance.joined", write("none", joined)).set("$attendance.left", write("none", left));
+  }
   if ("migrations" in definition && !Array.isArray(definition.migrations)) throw new Error(`${name}'s migrations must be an array`);
   const migrations = [...(definition.migrations ?? [])].map((each) => {
     if (typeof each?.name !== "string" || typeof each.step !== "function") throw new Error(`each of ${name}'s migrations must be made by migration(name, step)`);
@@ -673,6 +693,7 @@ function declareAll(): void {
       feed: definition.feed ? true : undefined,
       feed_readers: typeof definition.feed === "object" ? definition.feed?.complete : undefined,
       lifespan_ns: BigInt(Math.round((definition.lifespanMs ?? 0) * 1e6)), // a number past 2^53 would get an exponent
+      attendance: definition.attendance && { watch: definition.attendance.watch, grace_ns: BigInt(Math.round((definition.attendance.graceMs ?? 0) * 1e6)) },
       migrations,
       methods: Object.fromEntries([...methods].map(declare)),
     },

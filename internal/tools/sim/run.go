@@ -160,7 +160,9 @@ func Run(seed uint64, trace io.Writer) Result {
 			w.playLadder()
 		default:
 			w.PlayConfig()
-			w.PlayStages()
+			if w.PlayStages(); seed%attendanceEvery == 3 {
+				w.playAttendance()
+			}
 		}
 	})
 	return Result{Seed: played, Failure: failure, Simulated: w.Now - w.skipped, Stats: w.Stats, Digest: w.digest}

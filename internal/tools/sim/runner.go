@@ -79,7 +79,8 @@ func (r *runner) run(inv *function.Invocation) function.Outcome {
 	}
 	keys := &readState{State: inv.State}
 	c := &Invocation{Invocation: inv, World: r.World, State: keys}
-	if err := json.Unmarshal(inv.Argument, &c.Arg); err != nil {
+	bare := inv.Method == function.JoinedMethod || inv.Method == function.LeftMethod
+	if err := json.Unmarshal(inv.Argument, &c.Arg); err != nil && !bare {
 		r.Failf("%s ran %s with argument %q: %v", r.Name, inv.Method, inv.Argument, err)
 	}
 	result := m.Run(c)

@@ -1,4 +1,4 @@
-// A team's chat. Its lines are numbered, so a watch with a cursor gets each once.
+// A team's chat. Its lines are numbered, so a watch with a cursor gets each once. Whoever watches who is online counts as that.
 package main
 
 import (
@@ -12,11 +12,14 @@ import (
 
 var chat = guest.Define("chat", guest.Strict).
 	Write("say", guest.AnyPlayer, typed.Handler(say)).
-	Read("since", guest.AnyPlayer, typed.Handler(since))
+	Read("since", guest.AnyPlayer, typed.Handler(since)).
+	Read("online", guest.AnyPlayer, typed.Handler(online)).
+	Attendance(guest.Attendance{Watch: "online", Joined: joined, Left: left})
 
 const (
 	kept, page  = 2000, 100 // lines
 	forNewcomer = 5
+	listed      = 100 // players
 	lineBytes   = 500
 )
 
@@ -56,6 +59,26 @@ func since(c *guest.Call, seen News) (News, error) {
 		n, news.Lines = line.N, append(news.Lines, line)
 	}
 	return news, nil
+}
+
+// A Mate is online, since a time in Unix milliseconds.
+type Mate struct {
+	Player string `json:"player"`
+	Since  int64  `json:"since"`
+}
+
+func joined(c *guest.Call) error {
+	c.Put("online/"+c.Caller().ID, typed.JSON(Mate{c.Caller().ID, c.Now().UnixMilli()}))
+	return nil
+}
+
+func left(c *guest.Call) error {
+	c.Delete("online/" + c.Caller().ID)
+	return nil
+}
+
+func online(c *guest.Call, _ typed.None) ([]Mate, error) {
+	return typed.List[Mate](c.ScanFrom("online/", "", listed)), nil
 }
 
 func main() {}

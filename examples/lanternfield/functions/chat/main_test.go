@@ -2,6 +2,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"tagalong/guest/guesttest"
 )
@@ -16,4 +17,17 @@ func TestAReaderGetsWhatItHasNotSeen(t *testing.T) {
 	}
 	w.Want("chat/moths", "since", `{"n":1}`, `{"n":2,"lines":[{"n":2,"from":"ann","text":"again"}]}`)
 	w.Want("chat/moths", "since", `{"n":9}`, `{"n":2,"lines":[]}`)
+}
+
+func TestAPlayerIsOnlineUntilTheGraceIsOver(t *testing.T) {
+	w := guesttest.New(t, chat)
+	stop, err := w.Attend("ann", "chat/moths", `{}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stop()
+	w.Advance(9 * time.Second)
+	w.Want("chat/moths", "online", `{}`, `[{"player":"ann","since":1893456000000}]`)
+	w.Advance(time.Second)
+	w.Want("chat/moths", "online", `{}`, `[]`)
 }

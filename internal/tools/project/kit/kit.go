@@ -30,7 +30,7 @@ type request struct {
 	Ms                      int64
 	Keys                    map[string]string
 	Before                  string
-	Status                  int
+	Status, Watch           int
 	Body                    []byte
 }
 

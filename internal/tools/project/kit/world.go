@@ -28,6 +28,7 @@ type world struct {
 	serving int // the request's ID
 	log     []string
 	drains  map[string]func() // by function
+	watches []func()          // which stop them
 	config  function.Config
 	fuel    uint64 // that its functions have burnt
 }
@@ -64,6 +65,12 @@ func (w *world) do(r request) (any, error) {
 			return nil, &failure{call.TooLarge, fmt.Sprintf("the argument is larger than %d bytes", call.MaxArgumentBytes)}
 		}
 		return w.CallBy(r.Caller, r.Group, r.Method, r.Argument)
+	case "attend":
+		stop, err := w.Attend(r.Name, r.Group, r.Argument)
+		w.watches = append(w.watches, stop)
+		return len(w.watches), err
+	case "stopWatch":
+		w.watches[r.Watch-1]()
 	case "fuel":
 		return w.fuel, nil
 	case "seed":

@@ -1,6 +1,6 @@
 // The test kit for Tagalong functions. It runs them in the real sandbox, with no cluster.
 //
-// A World keeps the platform's rules for access, atomic calls, limits, expiry, messages, requests, timers and migrations.
+// A World keeps the platform's rules for access, atomic calls, limits, expiry, messages, requests, timers, attendance and migrations.
 // It has one replica of each group, and its clock moves only when told to. Its randomness is the same in every run.
 // It needs the command `tagalong` on the PATH, or in $TAGALONG.
 
@@ -47,6 +47,11 @@ type Arguments<Argument> = {} extends Argument ? [argument?: Argument] : [argume
 export interface Group<F extends Defined = Defined> {
   /** Runs a method, and gives its result. A Uint8Array is sent as the text that it holds, and any other argument as JSON. Rejects with a CallError. */
   call<M extends keyof Methods<F> & string>(method: M, ...argument: Arguments<Methods<F>[M]["argument"]>): Promise<Methods<F>[M]["result"]>;
+  /**
+   * Has a player watch the read by which the function keeps attendance, and rejects if that read does. She joins at once, unless she has already.
+   * The result stops the watch. Once she has none, she leaves when `advance` has passed the grace.
+   */
+  attend(player: string, argument?: unknown): Promise<() => Promise<void>>;
   /** Gives the view of a player with this ID, or of any other caller. */
   as(caller: string | Caller): Group<F>;
   /**
@@ -101,6 +106,10 @@ export class World {
         const caller = { kind: callerKinds.indexOf(kind), id };
         return decode(await this.#ask({ op: "call", group, method, argument: encode(argument), caller })) as never;
       },
+      attend: async (player, argument = {}) => {
+        const watch = await this.#ask<number>({ op: "attend", group, name: player, argument: encode(argument) });
+        return () => this.#ask({ op: "stopWatch", watch });
+      },
       as: (caller) => view(typeof caller === "string" ? { kind: "player", id: caller } : caller),
       seed: (keys, options) => this.#ask({ op: "seed", group, keys: mapValues(keys, encode), before: options?.before }),
       dump: async () => mapValues(await this.#ask<Record<string, string>>({ op: "dump", group }), decode),
@@ -132,7 +141,7 @@ export class World {
     return this.#ask({ op: "endpoint", name });
   }
 
-  /** Counts the messages, requests and timers that have failed, and wait to be tried again. */
+  /** Counts the messages, requests, timers, joins and leaves that have failed, and wait to be tried again. */
   failed(): Promise<number> {
     return this.#ask({ op: "failed" });
   }

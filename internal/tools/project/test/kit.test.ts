@@ -5,7 +5,7 @@ import { join, resolve } from "node:path";
 import { promisify } from "node:util";
 import { World } from "tagalong/test";
 import { beforeEach, expect, onTestFinished, test } from "vitest";
-import type { probe, wallet } from "./shop/main.js";
+import type { lobby, probe, wallet } from "./shop/main.js";
 import type walletV2 from "./shop-v2/main.js";
 
 const [shop, shopV2] = [`${import.meta.dirname}/shop`, `${import.meta.dirname}/shop-v2`];
@@ -212,4 +212,17 @@ test("a new project passes its own checks and tests", async () => {
   expect((await run("npm", ["test"], { ...process.env, NO_COLOR: "1" })).stdout).toContain("3 passed");
   const lacking = run("npm", ["test"], { ...process.env, TAGALONG: join(dir, "absent") });
   await expect(lacking).rejects.toThrow("needs the command tagalong");
+});
+
+test("a player joins by a watch, and leaves once it has been stopped for the grace", async () => {
+  const room = world.group<typeof lobby>("lobby", "ann");
+  await expect(room.attend("bob")).rejects.toMatchObject({ code: "forbidden" });
+  await expect(walletOf("ann").attend("ann")).rejects.toThrow("declares no attendance");
+  const stop = await room.attend("ann");
+  await world.advance(60_000);
+  await stop();
+  await world.advance(4999);
+  expect(await room.call("present")).toEqual(["ann"]);
+  await world.advance(1);
+  expect(await room.call("present")).toEqual([]);
 });

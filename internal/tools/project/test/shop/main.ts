@@ -66,3 +66,14 @@ export const probe = define("probe", {
     }),
   },
 });
+
+export const lobby = define("lobby", {
+  consistency: "strict",
+  attendance: {
+    watch: "present",
+    graceMs: 5000,
+    joined: (call) => call.put(`in/${call.caller.id}`, true),
+    left: (call) => call.delete(`in/${call.caller.id}`),
+  },
+  methods: { present: read("own", (call) => [...call.scan("in/")].map(([key]) => key.slice(3))) },
+});
