@@ -45,7 +45,7 @@ func (r *Replica) replicate(all bool) {
 			r.sendPiece(k)
 			continue
 		}
-		if asks.able >= needed && r.sparesFromWork(k) {
+		if (asks.able >= needed || r.doesWithout(k)) && r.sparesFromWork(k) {
 			if k.sentSeq < header.Position.Seq {
 				t.arrears.note(r, k)
 			}

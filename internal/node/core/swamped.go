@@ -3,7 +3,10 @@ package core
 import (
 	"time"
 
+	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
 
@@ -32,7 +35,25 @@ func (r *Replica) sparesFromWork(k *link) bool {
 	}
 	overdue := len(l.waiters) > 0 && t.Now()-l.waiters[0].since > askSwampedAfter
 	unborn := k.base.Seq == 0
-	return !overdue && !unborn && !l.handed && !r.reconfiguring() && !r.Group.System() && k.voter.Node != t.Successor(&r.Header.Config, t.Self)
+	exempt := unborn || r.Group.System() || k.voter.Node == t.Successor(&r.Header.Config, t.Self)
+	return !overdue && !l.handed && !r.reconfiguring() && (!exempt || t.withholds(r.Group, k.voter.Node))
+}
+
+// FarBehind reports whether a regional has given up its share of the work, and still has a queue longer than its frames can say.
+func (t *Table) FarBehind(node member.ID) bool {
+	const highestStrain = 250 * time.Millisecond
+	return t.Health.Full(node) && t.Links.Strain(node) >= highestStrain
+}
+
+// withholds is true of the directory's shards at such a one. A load writes them faster than it could follow, and each false verdict on it would begin their snapshots anew.
+func (t *Table) withholds(group state.Group, node member.ID) bool {
+	return group.System() && t.FarBehind(node) && t.Health.Up(node) && group.Public().Function == directory.ShardFunction
+}
+
+// doesWithout reports whether a link's voter is one of those, however near it is, and the others make a quorum.
+func (r *Replica) doesWithout(k *link) bool {
+	t := r.table
+	return t.withholds(r.Group, k.voter.Node) && r.Header.Config.Quorum(func(voter state.VoterID) bool { return t.Live(voter) && !t.FarBehind(voter.Node) })
 }
 
 func (a *arrears) note(r *Replica, k *link) {
@@ -45,6 +66,10 @@ func (t *Table) tickArrears() {
 	if a := &t.arrears; len(a.voters) > 0 {
 		a.ration.give(t.Agenda, trickle, func() (cost int, more bool) {
 			next := turn.Shift(&a.voters)
+			if t.withholds(next.group, next.voter.Node) {
+				a.voters = append(a.voters, next)
+				return t.Lanes, true
+			}
 			if cost = t.Lanes * t.catchUpSkipped(next); t.Links.Strain(next.voter.Node) >= swampedFrom {
 				cost *= slowerWhileSwamped
 			}

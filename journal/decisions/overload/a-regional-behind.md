@@ -37,3 +37,20 @@ In the simulator, with the root's owner slowed among nine regionals, and 1,000 b
 | failed, before → after | 0 | 45 → 0 | 0 | 0 | 0 → **3** |
 
 What is still lost goes in the first three or four seconds. The load then runs at its full rate.
+
+Real processes, on a crowded machine with under 1% stolen: one regional of nine was held to a fortieth of a core. It was under pressure once, for 89 s, had no shard after some ten seconds, and took no more seats. The rate of births did not fall.
+
+## Still a voter
+
+That was not enough. It remains a voter of an eighth of the directory, and the platform's groups were exempt from [the sparing of swamped voters](swamped-regionals.md). With a slowness of 150, its queue was 20 s long after 40 s, and growing.
+It had written what never committed, so it needed snapshots, and each false verdict on it began them anew. A shard of the full size has 2 MB. This may be why four regionals there handled several times the usual packets: a shard has four other voters.
+
+So a regional that is under pressure and reports the highest strain is sent nothing of the shards, unless their quorum needs it. It is caught up once its queue is short, and left alone again if that fills it.
+
+| | its queue from the tenth second on | snapshots begun by one partner in 45 s |
+| --- | --- | --- |
+| before | 7 to 20 s | 882 |
+| spared where it is not among the nearest voters, as for other groups | up to 2.6 s; 12 s in a city of five regionals | 367 |
+| spared however near | up to 2.3 s; 3.4 s | 216 |
+
+The price is that such a shard has four current replicas of five, or two of three, for as long as that lasts.

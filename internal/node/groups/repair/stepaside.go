@@ -18,8 +18,6 @@ import (
 const (
 	stepAsideEvery = time.Second
 	stepAsideAfter = 2500 * time.Millisecond // a bulk load makes syncs as slow, for a second or two
-	// A handoff takes the owner several turns in its own queue, and is given up after a few seconds. From this strain on the others don't wait for it.
-	tooSlowToHandOff = 250 * time.Millisecond
 )
 
 func (rp *Repairer) stepAside() {
@@ -63,10 +61,11 @@ func (rp *Repairer) heir(name state.Group, config *state.Config, owner member.ID
 }
 
 // relieve takes the root and the shards in use from regionals that were far behind at this look and the last.
+// A handoff would pass their queue three times, and is given up after a few seconds.
 func (rp *Repairer) relieve() {
 	before := rp.farBehind
 	rp.relieveAt, rp.farBehind = rp.Now()+stepAsideEvery/2, slices.DeleteFunc(rp.Planner.Regionals(), func(node member.ID) bool {
-		return node == rp.Self || !rp.Health.Full(node) || rp.Links.Strain(node) < tooSlowToHandOff
+		return node == rp.Self || !rp.Table.FarBehind(node)
 	})
 	if len(before) == 0 {
 		return

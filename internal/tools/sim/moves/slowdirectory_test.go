@@ -84,3 +84,23 @@ func TestRegionalsThatAreAllSlowKeepTheirShards(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionalThatCannotFollowItsShardsIsSparedUntilItIsNeeded(t *testing.T) {
+	t.Parallel()
+	w := threeMetros(5, 6)
+	loadBeside(t, w, 300, 20*time.Second, 1, 1, 1, 1, 150)
+	regionals := w.AllOf(member.Regional)
+	if queue := regionals[4].Process.Node.Links().OwnStrain; queue > 8*time.Second {
+		t.Errorf("its work waits for %v", queue)
+	}
+	if failure := w.Try(func() {
+		regionals[4].Cpu.Slowness = 1
+		regionals[0].Crash()
+		regionals[1].Crash()
+		for range 10 {
+			w.Stranger().Must(w.Stranger().Invent(w.AddGroup("kv", call.Strict), true), w.AllOf(member.Edge)[2], sim.ProgressWithin)
+		}
+	}); failure != "" {
+		t.Fatal(failure)
+	}
+}
