@@ -51,16 +51,19 @@ CPU is in percent of a core at rest, without and with attendance. Most of the ed
 
 | players, groups | the edge | the six others | syncs a second, all nodes | the last leave, past the grace |
 | --- | --- | --- | --- | --- |
+| 10 in 1 | 1.8; 2.0 | 5.9; 5.7 | 0.6; 0.6 | 4.0 s |
 | 5,000 in 1 | 39.8; 44.2 | 9.7; 10.3 | 0.6; 0.65 | 5.5 s |
 | 3,000 in 3,000 | 37.8; 41.9 | 8.5; 11.1 | 0.6; 0.6 | 4.9 s |
 
-Every player joined and left once. About 2% of the machine's time was stolen around the last row; that wasn't recorded for the row before.
+Every player joined and left once. About 5% of the machine's time was stolen around the first row, and 2% around the last. That wasn't recorded for the second.
 
 A call's allocations and syscalls are as before (`internal/tools/callcost`). For all, a socket's message stores its time, and a watch's result and a voter's write each cost a lookup in a map that is empty unless attendance is used.
 
 ## Checks
 Stories in `internal/tools/sim/watches/attendance.go` catch eight mutants. One seed in twelve ends at a club (`internal/tools/sim/attendance.go`). Any run out of turn fails it, amid cuts, restarts, moves, deploys and imports.
-With one node out at a time, each leave must also have its cause and be in time. `TestAttendance` in `e2e` and in the conformance suite have the real sockets.
+With one node out at a time, each leave must also have its cause and be in time. `TestAttendance` in `e2e` and in the conformance suite have the real sockets. The second fails without the entry's pings.
+
+Once, for each level, 120 players watched 20 groups with cursors and a grace of 5 s, while twelve nodes in turn were killed, paused or cut off for 10 s. Nobody left until the watches were stopped, and then each did once.
 
 ## Left as it is
 - A held read over HTTP is no attendance: nothing shows that its caller is still there.
