@@ -21,6 +21,7 @@ var (
 	rushSpeedup = flag.Float64("rush.speedup", 3, "of all travel")
 	rushOutages = flag.Float64("rush.outages", 0.02, "the share of edges that are out")
 	rushThin    = flag.Int("rush.thin", 1, "play one in so many players")
+	rushSeed    = flag.Uint64("rush.seed", 1, "of the players, the outages and the hosts")
 	rushNoisy   = flag.Bool("rush.noisy", false, "hosts steal time")
 )
 
@@ -37,6 +38,7 @@ type phone struct {
 	at, shown  game.Fix
 	own        []*stage.Player // its inventory first. A traveller has three more
 	team, tile stage.Player
+	away       bool // from its cell's edge
 }
 
 type reminder struct {
@@ -92,7 +94,7 @@ func (r *rush) announce(p *phone, arriving bool) {
 func (r *rush) approach(p *phone, group *stage.Player, arriving bool) {
 	c, said := r.cellOf(p), reminder{p.at.Cell, group.Group}
 	if (arriving || !r.reminded[said]) && (arriving || !c.Out()) {
-		at := r.Entry(c, 0).Process
+		at := r.Entry(c, stage.LotsOf(p.own[0])).Process
 		at.Post(func() { at.Node.Approach(group.Group, group.Session, call.Caller{}) })
 		r.reminded[said] = true
 	}
@@ -111,7 +113,9 @@ func (r *rush) travel(shift int) {
 			p.tile = *tile(p.at.Tile)
 			r.approach(p, &p.tile, true)
 		}
-		if arriving := p.at.Cell != was.Cell; arriving || (shift/shifts+number/shifts)%60 == 0 {
+		c, wasAway := r.cellOf(p), p.away
+		p.away = r.Entry(c, stage.LotsOf(p.own[0])) != c.Edge
+		if arriving := p.at.Cell != was.Cell || wasAway && !p.away; arriving || !p.away && (shift/shifts+number/shifts)%60 == 0 {
 			r.announce(p, arriving)
 		}
 	}
@@ -180,7 +184,7 @@ func (r *rush) begin() (stop func()) {
 
 // BenchmarkRush says what a metro's frames are for, in each tenth of its commute. All its times are simulated.
 func BenchmarkRush(b *testing.B) {
-	d := stage.NewDistrict(*rushCity, 1, firstMetro)
+	d := stage.NewDistrict(*rushCity, *rushSeed, firstMetro)
 	d.Lanes = 1
 	d.Must(b, func() {
 		r := newRush(d)

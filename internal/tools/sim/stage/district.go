@@ -26,6 +26,8 @@ type District struct {
 	Hosts    *rand.Rand
 	Score    map[string]*Share
 	Diverted map[*sim.Machine]call.Diversion
+	// PhonesOnHosts has a cell's calls begin on its edge's machine, as a replay's do.
+	PhonesOnHosts bool
 }
 
 type Cell struct {
@@ -40,11 +42,18 @@ type Cell struct {
 	Third         *sim.Machine
 	thirdMisses   [2]bool        // the edge and the standby
 	Waiting       map[int]func() // sends a call again, if its entry is out
+	Share                        // of its players' calls
 }
 
 type Share struct {
 	Calls, Late int
 	Time        time.Duration // of all together
+}
+
+func (s *Share) note(reply call.Reply, took time.Duration) {
+	if s.Calls, s.Time = s.Calls+1, s.Time+took; reply.Err != nil || took > 30*ms {
+		s.Late++
+	}
 }
 
 func (s Share) Percent() float64 { return 100 - 100*float64(s.Late)/float64(max(s.Calls, 1)) }
@@ -121,6 +130,8 @@ func (c *Cell) Alarmed() bool {
 	return c.thirdMisses == [2]bool{true, true}
 }
 
+func LotsOf(p *Player) int { return int(crc32.ChecksumIEEE([]byte(p.Group.Name))) }
+
 // Entry chooses as a client does that has drawn the given lots.
 func (d *District) Entry(c *Cell, lots int) *sim.Machine {
 	switch first, second := uint8(lots%100), uint8(lots/7%100); {
@@ -190,7 +201,7 @@ func (d *District) CallFrom(c *Cell, kind string, p *Player, method string) {
 	req := call.Request{Group: p.Group, Method: method, Argument: []byte(`{"key":"n","n":1,"player":"p"}`), Session: p.Session, ID: d.TimedID(0), FreshID: true}
 	score, lots := d.Score, d.Callers.IntN(700)
 	if p.Group.Function == "kv" {
-		lots = int(crc32.ChecksumIEEE([]byte(p.Group.Name)))
+		lots = LotsOf(p)
 	}
 	var entry *sim.Machine
 	c.Waiting[serial] = func() {
@@ -199,7 +210,6 @@ func (d *District) CallFrom(c *Cell, kind string, p *Player, method string) {
 		}
 		entry = d.Entry(c, lots)
 		tried := entry
-		way := (RestOfRadio + d.City.RoundTrip(c.Edge.Profile, entry.Profile)) / 2
 		answered := func(reply call.Reply) {
 			if c.Waiting[serial] == nil || reply.Err != nil && tried != entry {
 				return
@@ -220,15 +230,25 @@ func (d *District) CallFrom(c *Cell, kind string, p *Player, method string) {
 				}
 			}
 			for _, kind := range kinds {
-				s := cmp.Or(score[kind], &Share{})
-				if score[kind], s.Calls, s.Time = s, s.Calls+1, s.Time+d.Now-began; reply.Err != nil || d.Now-began > 30*ms {
-					s.Late++
-				}
+				score[kind] = cmp.Or(score[kind], &Share{})
+				score[kind].note(reply, d.Now-began)
 			}
+			c.note(reply, d.Now-began)
 		}
-		d.After(way, func() { d.Send(tried, req, func(reply call.Reply) { d.After(way, func() { answered(reply) }) }) })
+		d.After(d.way(c, tried), func() {
+			d.Send(tried, req, func(reply call.Reply) { d.After(d.way(c, tried), func() { answered(reply) }) })
+		})
 	}
 	c.Waiting[serial]()
+}
+
+// way is the time between a cell's phones and an entry.
+func (d *District) way(c *Cell, entry *sim.Machine) time.Duration {
+	way := (RestOfRadio + d.City.RoundTrip(c.Edge.Profile, entry.Profile)) / 2
+	if d.PhonesOnHosts {
+		way += d.Net.Lag(c.Edge, entry, 0)
+	}
+	return way
 }
 
 // PlayGame gives the shares on time, and the work done, after some seconds of the same calls.
