@@ -42,21 +42,23 @@ func (a appraisal) slowness() float64 { return float64(max(a.mine, a.stalled)) /
 
 const unappraised = 1001
 
+type lateness struct{ answers, late float32 }
+
+func (l *lateness) noteAnswer(late bool) {
+	if l.answers++; late {
+		l.late++
+	}
+}
+
 // appraised is what this node and a peer think of each other.
 type appraised struct {
-	answers, late    float32 // each counts half as much a second later
-	judged           uint32  // its tardiness, as last worked out
+	lateness                // each counts half as much a second later
+	judged           uint32 // its tardiness, as last worked out
 	isJudged, toTell bool
 
 	said                       appraisal
 	saidAt                     time.Duration
 	divertingSince, divertedAt time.Duration
-}
-
-func (a *appraised) noteAnswer(late bool) {
-	if a.answers++; late {
-		a.late++
-	}
 }
 
 // tardiness is the peer's, if it has lately answered often enough to tell.

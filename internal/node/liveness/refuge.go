@@ -8,6 +8,10 @@ type refuge struct {
 	abroad             bool    // the way is longer, and first calls there still need a voter here, so each bar is twice as high
 }
 
+func refugeAt(p *peer) refuge {
+	return refuge{p.said.slowness(), float64(p.said.stalled) / 1000, p.abroad}
+}
+
 // nextEntries are the clients' second and third, as far as those are up and near.
 func (d *Detector) nextEntries() (near []*peer) {
 	if watchers := d.Geography.Watchers(d.self); len(watchers) > 0 { // the first is the nearest in another domain
@@ -24,7 +28,7 @@ func (d *Detector) refuge() refuge {
 		if !p.hasSaid(d.turns.Now()) || d.links.Strain(p.id) >= queueFrom || d.Shunned(p.id) {
 			continue
 		}
-		next := refuge{p.said.slowness(), float64(p.said.stalled) / 1000, p.abroad}
+		next := refugeAt(p)
 		if at == none || next.drawsFromTardy(at.tardiness) || next.excessStalls(at.stalled) >= 1 {
 			at = next
 		}

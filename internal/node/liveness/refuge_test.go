@@ -15,9 +15,9 @@ import (
 // street makes b the standby, and c the third entry.
 type street struct{ liveness.Geography }
 
-func (street) Neighbours() []member.ID                { return []member.ID{b, c} }
+func (street) Neighbours() []member.ID                { return []member.ID{b, c, member.IDOf("e")} }
 func (street) Watchers(member.ID) []member.ID         { return []member.ID{c} }
-func (street) Abroad(id member.ID) bool               { return id == c }
+func (street) Abroad(id member.ID) bool               { return id != b }
 func (street) RoundTrip(_, _ member.ID) time.Duration { return 2 * time.Millisecond }
 
 // An appraisal's first two shares are in thousandths.
@@ -41,6 +41,8 @@ type slowEdge struct {
 	stallEvery     uint64 // ticks
 	queue          time.Duration
 	refuses        bool
+	punctual       bool      // its own calls are
+	fourth         appraisal // of a third domain's voter
 
 	node  *lanetest.Node
 	ticks uint64
@@ -55,16 +57,21 @@ func (e *slowEdge) start(t *testing.T) {
 	m := e.node.Mesh
 	e.Host, m.Host, m.Health.Geography = m.Host, e, street{m.Health.Geography}
 	m.Links.Learn("d", "")
+	m.Links.Learn("e", "")
 }
 
 func (e *slowEdge) pass(d time.Duration) {
 	const unappraised = 1001
 	n, health := e.node, e.node.Mesh.Health
-	e.standby.yours, e.third.yours = unappraised, unappraised
+	e.standby.yours, e.third.yours, e.fourth.yours = unappraised, unappraised, unappraised
+	lane := health.NewView()
 	for range d / turn.Tick {
 		n.Deliver("b", &e.standby, liveness.Pong())
 		n.Deliver("c", &e.third, liveness.Pong())
 		n.Deliver("d", &appraisal{yours: e.tardiness}, liveness.Pong())
+		n.Deliver("e", &e.fourth, liveness.Pong())
+		lane.NoteCall(!e.punctual && e.ticks%2 == 0)
+		health.Merge(lane)
 		e.ticks++
 		health.NextTick(10 * e.ticks)
 		if health.ConsiderDiverting(e.queue, e.refuses); e.stalls() {
@@ -85,6 +92,11 @@ func TestClientsAreSentAwayOnlyIfTheyWouldEndUpBetterOff(t *testing.T) {
 		"tardy, beside a standby that must leave too":     {slowEdge{tardiness: 300, standby: starved}, true},
 		"tardy, beside a standby that has left":           {slowEdge{tardiness: 300, standby: appraisal{mine: 80, diverted: 100}}, true},
 		"too little tardy for the way to the third entry": {slowEdge{tardiness: 150, standby: starved}, false},
+		"tardy, though its own calls are on time":         {slowEdge{tardiness: 300, punctual: true}, false},
+		"tardy, like two more of its groups' voters":      {slowEdge{tardiness: 300, third: starved, fourth: starved}, false},
+		"stalled a little, among sound edges":             {slowEdge{stallEvery: 16}, true},
+		"stalled a little, like two more voters":          {slowEdge{stallEvery: 16, third: starved, fourth: starved}, false},
+		"stalled much, like two more voters":              {slowEdge{stallEvery: 5, third: starved, fourth: starved}, true},
 		"stalled, among sound edges":                      {slowEdge{stallEvery: 10}, true},
 		"stalled, among busy ones that answer late":       {slowEdge{stallEvery: 10, standby: starved, third: starved}, false},
 		"a queue, among sound edges":                      {slowEdge{queue: turn.Tick}, true},

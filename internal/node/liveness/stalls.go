@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/node/turn"
@@ -9,10 +10,12 @@ import (
 // A node whose host stalls it wakes late. It can measure that with no calls and no peers, and its own long turns don't count,
 // which its clients would only take along. Each tick is a sample (journal/decisions/slow-nodes/a-slow-box.md).
 const (
-	stallsOver   = 8 * time.Second // the share is a moving average
-	mostForStall = 3               // samples, so that one outage is no slowness
-	stalledFrom  = 0.03            // beyond timesWorse that of a refuge
-	comparedFrom = 0.01
+	stallsOver     = 8 * time.Second // the share is a moving average
+	mostForStall   = 3               // samples, so that one outage is no slowness
+	stalledFrom    = 0.03            // beyond timesWorse that of a refuge
+	comparedFrom   = 0.01
+	stalledInPatch = 0.08 // from which the entry's own stalls outweigh a detour, though the voters stay slow
+	nearlyLeaving  = 0.5  // of excessStalls
 )
 
 // Sleeper is a Host that knows when it has been kept from running.
@@ -40,12 +43,18 @@ func (d *Detector) compareStalls() {
 	if d.stalled < comparedFrom && d.tardiness < stallsFrom && d.forStalls == 0 {
 		return
 	}
-	for _, p := range d.nextEntries() {
+	refuge, asked := d.refuge(), d.nextEntries()
+	excess := refuge.excessStalls(d.stalled)
+	if d.forStalls < 100 && (excess >= nearlyLeaving || refuge.drawsFromTardy(d.tardiness)) {
+		asked = append(slices.DeleteFunc(d.fellowVoters(), func(p *peer) bool { return slices.Contains(asked, p) }), asked...)
+	}
+	for _, p := range asked {
 		a := d.appraisalOf(p)
 		a.asks = true
 		d.links.Send(p.id, &a)
 	}
-	if excess := d.refuge().excessStalls(d.stalled); (excess >= 1 || excess >= 0.5 && d.expectedToPassOn()) && d.hasPlayers() && !d.loadedWithin(time.Second) {
+	worthIt := excess >= 1 && (d.stalled >= stalledInPatch || !d.inSlowPatch())
+	if (worthIt || excess >= nearlyLeaving && d.expectedToPassOn()) && d.hasPlayers() && !d.loadedWithin(time.Second) {
 		d.divertAll()
 	}
 }

@@ -50,6 +50,7 @@ type View struct {
 
 	probed, followed []member.ID
 	answers          []answerTime
+	ownCalls         lateness
 }
 
 type answerTime struct {
@@ -88,7 +89,8 @@ func (d *Detector) Merge(v *View) {
 	for _, a := range v.answers {
 		d.noteAnswer(a.from, a.took)
 	}
-	v.probed, v.followed, v.answers = v.probed[:0], v.followed[:0], v.answers[:0]
+	d.ownCalls = lateness{d.ownCalls.answers + v.ownCalls.answers, d.ownCalls.late + v.ownCalls.late}
+	v.probed, v.followed, v.answers, v.ownCalls = v.probed[:0], v.followed[:0], v.answers[:0], lateness{}
 }
 
 // Probe has the node find out whether a peer is up.
@@ -101,6 +103,9 @@ func (v *View) Follow(id member.ID) { v.followed = append(v.followed, id) }
 func (v *View) NoteAnswer(id member.ID, took time.Duration) {
 	v.answers = append(v.answers, answerTime{id, took})
 }
+
+// NoteCall hears that a player's call has ended at this, its entry.
+func (v *View) NoteCall(late bool) { v.ownCalls.noteAnswer(late) }
 
 // Regional reports whether this node is one.
 func (v *View) Regional() bool { return v.detector.Regional }

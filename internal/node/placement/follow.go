@@ -85,7 +85,7 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	calls := max(float64(t.heat)-1, 0)
 	if delay > s.late() {
 		calls += idleCalls
-	} else if !s.diverted {
+	} else {
 		calls /= optionalMarkup
 	}
 	s.stake(calls, delay)

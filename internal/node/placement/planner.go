@@ -57,7 +57,6 @@ type Group struct {
 	Tally    *Tally // nil for a group whose callers are not known
 
 	Deadline time.Duration // its function's; zero is the default
-	Diverted bool          // one of its voters has lately sent clients away
 	Leisure  bool          // its owner has no other change of voters under way
 	Patient  bool          // its missing voter will be replaced in its turn, and is until then only down
 }

@@ -15,12 +15,8 @@ var downtown, farSouth = member.IDOf("n-e200"), member.IDOf("s-e200")
 
 func TestAGroupWithAFewCallsStaysNextDoor(t *testing.T) {
 	w := newWorld(t, city.Far, 1200, placement.Follow)
-	for _, c := range []struct {
-		calls, moves int
-		diverted     bool
-	}{{15, 0, false}, {60, 1, false}, {15, 1, true}} {
+	for _, c := range []struct{ calls, moves int }{{15, 0}, {60, 1}} {
 		g := w.born(downtown, call.Strict)
-		g.Diverted = c.diverted
 		for range c.calls {
 			g.call(downtown, time.Second)
 		}

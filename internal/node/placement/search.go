@@ -34,7 +34,6 @@ type search struct {
 	deadline      time.Duration // zero is the default
 	calls         float64       // that a move must pay for itself in; zero if it needn't
 	optional      bool          // calls are on time without the move
-	diverted      bool
 	regionalsOnly bool
 	spreadMetros  bool
 	leastVoters   int
@@ -45,7 +44,7 @@ type search struct {
 // begin fits the search to a group.
 func (s *search) begin(g Group) {
 	s.regionalsOnly, s.spreadMetros = g.System || s.policy == Regional, g.System
-	s.bytes, s.deadline, s.diverted = g.Bytes, g.Deadline, g.Diverted
+	s.bytes, s.deadline = g.Bytes, g.Deadline
 	a := s.atlas()
 	if a.self != nil && a.self.active {
 		s.held.add(a.self)

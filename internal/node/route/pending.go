@@ -312,6 +312,7 @@ func (e *pendingCall) finish(a *Answer) {
 		if r.CalledAt = r.Now(); r.CalledAt > e.options.Due {
 			r.LateAt = r.CalledAt
 		}
+		r.Health.NoteCall(r.CalledAt > e.options.Due)
 	}
 	if e.call.Timed {
 		a.Timing.Forwarding = max(e.router.Now()-e.began-a.Timing.Total(), 0)

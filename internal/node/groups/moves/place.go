@@ -122,7 +122,6 @@ func (mv *Mover) situation(g *Group) placement.Group {
 	return placement.Group{
 		Level: h.Level, System: g.Group.System(), Voters: state.Nodes(h.Config.Voters), Backstop: h.Config.Backstop.Node, Dead: DeadVoters(g.Replica),
 		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g), Leisure: mv.Table.Changes() == 0,
-		Diverted: slices.ContainsFunc(h.Config.Voters, func(voter state.VoterID) bool { return mv.Health.DivertedLately(voter.Node) }),
 	}
 }
 

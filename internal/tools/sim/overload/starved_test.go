@@ -2,10 +2,10 @@ package overload
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"tagalong/internal/knownbug"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 )
@@ -42,22 +42,40 @@ func takeoversByCause(d *stage.District) map[string]uint64 {
 	return sum
 }
 
-// Chance decides which edge stalls first, so one seed in ten shows it.
+// Chance decides which edge stalls first, and its standby may have had few stalls by then.
 func TestNoGroupIsDivertedWhenAllEdgesBeginToStall(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "stalls-everywhere-move-groups", func() error {
-		for seed := uint64(1); seed <= 100; seed++ {
-			var moved uint64
-			d := stage.NewDistrict("far-6-dense-2ms", seed)
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			d := stage.NewDistrict("far-6-dense-2ms", seed+1)
 			d.Must(t, func() {
 				d.PlayGame(60, 4*time.Second, func() { stalling(0, 6, 0.3, 5*ms, 100*ms)(d) })
-				moved = takeoversByCause(d)["diverted"]
+				if moved := takeoversByCause(d)["diverted"]; moved > 0 {
+					d.Failf("%d groups have gone to edges that stall as much", moved)
+				}
 			})
-			if moved > 0 {
-				return fmt.Errorf("with seed %d, %d groups have gone to edges that stall as much", seed, moved)
+		})
+	}
+}
+
+// The others find the patch's answers late, but its own calls need none of them.
+func TestEdgesThatShareASlowWayOutKeepTheirClients(t *testing.T) {
+	t.Parallel()
+	d := stage.NewDistrict("far-12-dense", 1)
+	d.Must(t, func() {
+		patch := d.Edges[:5]
+		d.PlayGame(100, 8*time.Second, func() {
+			d.Net.Lag = func(from, to *sim.Machine, _ int) time.Duration {
+				if slices.Contains(patch, from) == slices.Contains(patch, to) {
+					return 0
+				}
+				return d.UpTo(10 * ms)
 			}
+		})
+		if len(d.Diverted) > 0 {
+			d.Failf("%d edges have diverted", len(d.Diverted))
 		}
-		return nil
 	})
 }
 
