@@ -59,7 +59,7 @@ func (sd *seeder) insist(stage iter.Seq[*step]) error {
 		if calls.wait(); len(sd.aside) == 0 || ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		sd.Progress(fmt.Sprintf("seeding: trying %d calls again, such as %v", len(sd.aside), sd.failure))
+		sd.Progress(fmt.Sprintf("seeding again: %d calls, such as %v", len(sd.aside), sd.failure))
 		stage, sd.aside = slices.Values(sd.aside), nil
 		time.Sleep(pollEvery)
 	}
