@@ -30,3 +30,8 @@ The late calls follow the hosts from moment to moment. Each machine's run is her
 | share of late calls, % | 5 | 8 | 9 | 14 | 21 | 43 |
 
 A quiet machine's players still depend on owners and voters at slow ones. Frames a call rose from 3.85 to 4.50, the last minute having the backup's too. The 244 outages came with 37,800 verdicts and 1.15 million takeovers, two thirds of them for diverting.
+
+## Before the full size: 100 edges, two builds
+
+**The question.** Since that run, slow regionals rest, seeding has a wider window, and edges that are slow together keep their clients. All three were measured in the simulator, where two earlier cures gained and then lost on real machines.
+Do they gain here? Machines that are slow each in their own way can't be had on one host, and 100 edges are the fewest with three metros and several machines in each.
