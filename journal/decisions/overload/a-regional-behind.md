@@ -54,3 +54,14 @@ So a regional that is under pressure and reports the highest strain is sent noth
 | spared however near | up to 2.3 s; 3.4 s | 216 |
 
 The price is that such a shard has four current replicas of five, or two of three, for as long as that lasts.
+
+## At 1,240 nodes
+
+Two runs in the simulator, with 40 regionals that were charged the real processor time of their turns. They bore some 100,000 groups each, at a sixth of the full size's rate or less, and had no players.
+
+- With the root's owner ten times as slow and another regional twenty times, 13,000 groups a second were born from the second second on, which is what the window allowed. None failed, and a deploy took 2.4 s.
+- The root's owner and a slow regional crashed under that load, and started 2 s later. Both restarts were in the catalog within 2 s, births fell by a third meanwhile, and a deploy just then took 1.2 s.
+  The regional that took the deploy was behind for a second, as it called the roll of all nodes, and rested. That false alarm cost 31 handoffs.
+
+**Left as it is.** A borough of the full size has 400 edges, and a load sends each of them sightings three times as fast as they read those. By our estimate each then copies its table of owners, 32 MB, within a minute or so of the load's end. That costs only cold routes.
+Among 400 real edges a regional with 770,000 seats took 5.9 GB, so we did nothing about memory.
