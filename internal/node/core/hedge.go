@@ -7,8 +7,8 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// A call asks only the nearest quorum, since each further voter would cost it two frames and a sync. A spare is asked too while one
-// of those is slow (mesh/slow.go). The rest are asked if one is late, and the calls that follow go round that node from the start.
+// A call asks only the nearest quorum, since each further voter would cost it two frames and a sync. One spare is asked too while any
+// of those is slow (liveness/slow.go). The rest are asked if one is late, and the calls that follow go round that node from the start.
 // No timer is set for this: a node that has calls has turns.
 const (
 	overdueFor = 2 * turn.Tick
@@ -25,30 +25,72 @@ type hedges struct {
 // overdue reports whether a node has just kept a call waiting.
 func (t *Table) overdue(node member.ID) bool { return t.Now() < t.hedges.slow[node] }
 
-// quorumAsked counts the voters that a call asks at once, from the nearest on. Those that are able include the answering, and those the quick.
-type quorumAsked struct{ needed, able, answering, quick int }
+// quorumAsked counts the voters that a call asks at once, from the nearest on. Those that are able include the answering.
+type quorumAsked struct {
+	needed, able, answering int
+	slow                    bool // is any of the nearest quorum that answers
+	tardy                   int  // of those and their spare
+	spare                   *link
+}
 
-// wants reports whether the next voter is needed for the quorum, or as a spare for one that is overdue or slow.
-// A far voter is no spare: the call would be late with it too.
+// wants reports whether the next voter is needed for the quorum, in place of one that is overdue, or as a spare.
+// A far voter takes nobody's place: the call would be late with it too. A second spare is of use only when two are late together.
 func (q *quorumAsked) wants(t *Table, k *link) bool {
-	return q.able < q.needed || q.answering < q.needed && t.Health.Timely(k.voter.Node) || q.quick < q.needed && t.Health.Spare(k.voter.Node)
+	node := k.voter.Node
+	return q.able < q.needed || q.answering < q.needed && t.Health.Timely(node) || k == q.spare || q.tardy > 1 && t.Health.Spare(node)
 }
 
 // oneMore is the same count, for a quorum that is a voter larger.
-func (q *quorumAsked) oneMore() *quorumAsked {
-	return &quorumAsked{q.needed + 1, q.able, q.answering, q.quick}
+func (q quorumAsked) oneMore() *quorumAsked {
+	q.needed++
+	return &q
 }
 
-// count leaves out a voter that is catching up.
-func (q *quorumAsked) count(t *Table, k *link) {
-	if k.transfer != nil || k.resends != 0 {
+// count chooses the spare among the rest of the links, once the quorum is whole.
+func (q *quorumAsked) count(r *Replica, k *link, rest []*link) {
+	t, node := r.table, k.voter.Node
+	if k.catchingUp() {
 		return
 	}
-	if q.able++; !t.overdue(k.voter.Node) {
-		if q.answering++; !t.Health.Slow(k.voter.Node) {
-			q.quick++
+	if q.able++; t.overdue(node) {
+		return
+	}
+	if q.answering++; q.answering <= q.needed && t.Health.Slow(node) {
+		q.slow = true
+		q.countTardy(t, k)
+	}
+	if q.answering == q.needed && q.slow {
+		q.spare = r.spareBeside(node, rest)
+		q.countTardy(t, q.spare)
+	}
+}
+
+func (q *quorumAsked) countTardy(t *Table, k *link) {
+	if k != nil && t.Health.Tardy(k.voter.Node) {
+		q.tardy++
+	}
+}
+
+func (k *link) catchingUp() bool { return k.transfer != nil || k.resends != 0 }
+
+// spareBeside chooses the voter that is least likely to be late together with the quorum's farthest:
+// one that isn't slow itself, and doesn't share that one's way (journal/decisions/slow-nodes/one-spare.md).
+func (r *Replica) spareBeside(farthest member.ID, candidates []*link) (spare *link) {
+	t, least := r.table, time.Duration(0)
+	for _, k := range candidates {
+		node := k.voter.Node
+		if k.gone || !r.Header.Config.Has(k.voter) || !t.Live(k.voter) || k.catchingUp() || t.overdue(node) || !t.Health.Spare(node) {
+			continue
+		}
+		risk := t.Health.RoundTrip(node) - t.Health.Between(node, farthest)
+		if t.Health.Slow(node) {
+			risk += lateAfter
+		}
+		if spare == nil || risk < least {
+			spare, least = k, risk
 		}
 	}
+	return spare
 }
 
 // timeAnswer notes how long a voter took, unless it was asked lazily or had a snapshot to take.

@@ -31,7 +31,7 @@ func (r *Replica) replicate(all bool) {
 	// A read that saw a write which can't be sent yet rides on that write's update.
 	asking := l.wantAsk > l.confirmed && header.Position == r.Header.Position
 	asks, successor := quorumAsked{needed: needed}, t.Successor(config, t.Self)
-	for _, k := range l.links {
+	for i, k := range l.links {
 		if k.isCopy() || k.gone || !r.mayReplicateTo(k.voter) {
 			continue
 		}
@@ -62,7 +62,7 @@ func (r *Replica) replicate(all bool) {
 		if asked || dawdling || k.sentSeq < header.Position.Seq {
 			r.send(k, header, !prompt)
 		}
-		asks.count(t, k)
+		asks.count(r, k, l.links[i+1:])
 	}
 	if urgent && !all {
 		r.mayHedge()

@@ -15,6 +15,7 @@ const (
 	entryWork  = 3 * time.Millisecond
 	leastSpare = 5 * time.Millisecond // that even a far peer may be late by
 	worstTail  = 30 * time.Millisecond
+	tardyFrom  = 0.05 // of its answers
 	// The worst is forgotten by a factor of e in so many answers, or in so long.
 	tailAnswers, tailLasts = 1024, 30 * time.Second
 )
@@ -36,6 +37,12 @@ func (d *Detector) noteAnswer(id member.ID, took time.Duration) {
 // Slow reports whether a peer has lately been so late that a call shouldn't rest on it alone.
 func (d *Detector) Slow(id member.ID) bool {
 	return d.peers.Peek(id).tail.now(d.turns.Now()) > d.bearable(id)
+}
+
+// Tardy reports whether it is that late so often that two such peers will be late for the same calls.
+func (d *Detector) Tardy(id member.ID) bool {
+	p := d.peers.Peek(id)
+	return p.late > tardyFrom*max(p.answers, fewestAnswers)
 }
 
 // commitTime is what a call can give to its peers.

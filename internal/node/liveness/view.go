@@ -34,6 +34,7 @@ type opinions interface {
 	Slack() time.Duration
 	HedgeGrace() time.Duration
 	Slow(member.ID) bool
+	Tardy(member.ID) bool
 	Timely(member.ID) bool
 	Spare(member.ID) bool
 

@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
 )
 
 // A cell's own machine is calm, but each of its neighbours in turn is not.
@@ -29,6 +30,56 @@ func TestANeighbourThatStallsMakesNoCallLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// askedAtOnce has a cell's peers stall, and gives the share of its personal calls that each of them is sent at once.
+func askedAtOnce(d *stage.District, c *stage.Cell, stalls float64) (shares map[*sim.Machine]float64, sum float64) {
+	for _, m := range d.Edges {
+		if m != c.Edge {
+			d.Steal(m, stalls)
+		}
+	}
+	const calls = 1500
+	shares = map[*sim.Machine]float64{}
+	for i := range 2 * calls {
+		if i == calls {
+			d.Net.Posted = func(from, to *sim.Machine, m wire.Message, lazy bool) {
+				if from == c.Edge && m.Kind() == wire.Update && !lazy {
+					shares[to], sum = shares[to]+1.0/calls, sum+1.0/calls
+				}
+			}
+		}
+		d.Call(c.Personal[i%len(c.Personal)], c.Edge, "add", func(time.Duration) {})
+		d.Pass(3 * ms)
+	}
+	return shares, sum
+}
+
+func TestPeersThatAllStallALittleCostACallOneSpareInAnotherDomain(t *testing.T) {
+	t.Parallel()
+	d := stage.NewDistrict("far-18-dense-2ms", 1)
+	d.Must(t, func() {
+		shares, sum := askedAtOnce(d, d.Cells[0], 0.08)
+		domains := map[string]bool{}
+		for m, share := range shares {
+			if share > 0.5 {
+				domains[m.Domain] = true
+			}
+		}
+		if sum < 2.8 || sum > 3.2 || len(domains) != 3 {
+			d.Failf("a write was sent to %.2f voters at once, mostly in %d domains", sum, len(domains))
+		}
+	})
+}
+
+func TestPeersThatAllStallMuchAreAllAsked(t *testing.T) {
+	t.Parallel()
+	d := stage.NewDistrict("far-18-dense-2ms", 1)
+	d.Must(t, func() {
+		if _, sum := askedAtOnce(d, d.Cells[0], 0.4); sum < 3.8 {
+			d.Failf("a write was sent to %.2f voters at once", sum)
+		}
+	})
 }
 
 func TestAStallBringsVerdictsOnlyFromThoseWhoWaitOnTheNode(t *testing.T) {
