@@ -94,6 +94,7 @@ type Planner struct {
 	pressure pressure
 	waits    waits
 	pings    int
+	refitAt  int // of those
 }
 
 // NewPlanner returns the planner of node self.

@@ -16,9 +16,11 @@ const (
 	gaugeWindow  = 8
 	gaugeAgree   = 6   // samples of a window that must agree before the estimate rises
 	gaugeMemory  = 512 // samples after which a floor that none came near is given up
-	refitEvery   = 64  // samples of any peer
 	strayDoubts  = 3   // doubts by which a gauge may exceed the model by chance
 	trustedAfter = 3   // samples; the first ones pay for a handshake
+
+	// Each fit voids the layouts that are remembered. A gauge that moves brings one at once, so the others get rarer as the gauges settle.
+	firstRefits, laterRefits = 64, 1024 // samples of any peer
 )
 
 // gauge estimates the length of the path to one peer, without its queues: moving a group cures only the first,
@@ -67,7 +69,7 @@ func (p *Planner) Observe(peer member.ID, roundTrip time.Duration) {
 	}
 	g := n.gauge
 	g.add(milliseconds(roundTrip))
-	if p.pings++; g.count <= trustedAfter || p.pings%refitEvery == 0 || math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 {
+	if p.pings++; g.count <= trustedAfter || p.pings >= p.refitAt || math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 {
 		p.refit()
 	}
 }
@@ -200,7 +202,7 @@ func (p *Planner) refit() {
 			m.base[c] = max(0, m.base[c]+medianOf(nodes, func(n *node) float64 { return n.gauge.least - m.doubt - m.predict(self, n) }))
 		}
 	}
-	p.model = m
+	p.model, p.refitAt = m, p.pings+min(max(p.pings/2, firstRefits), laterRefits)
 	p.fits++
 }
 
