@@ -164,9 +164,18 @@ func (s *inflow) read(budget int) (slowly func()) {
 
 func (s *inflow) checkDeadline() {
 	s.state.And(^uint32(timerRang))
-	left := s.deadline - time.Since(s.server.started)
-	s.stopped, s.timerAt = s.stopped || left <= 0, s.deadline
-	s.timer.Reset(left)
+	now := time.Since(s.server.started)
+	s.stopped, s.timerAt = s.stopped || s.deadline <= now, nextLook(now, s.deadline)
+	s.timer.Reset(s.timerAt - now)
+}
+
+// nextLook is the last whole second before a deadline, if that is still ahead. Nearly every deadline has moved on when its timer rings,
+// and timers that ring together wake the runtime's threads once.
+func nextLook(now, deadline time.Duration) time.Duration {
+	if whole := deadline.Truncate(time.Second); whole > now {
+		return whole
+	}
+	return deadline
 }
 
 // feed offers the protocol what was unread and then data, and keeps what it leaves. With no room for that, the inflow ends.
