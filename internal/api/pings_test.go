@@ -21,3 +21,20 @@ func TestTheMoreSocketsWatchTheLongerTheyAreAskedToRest(t *testing.T) {
 		k.settle()
 	}
 }
+
+func TestABusyEntryAsksForFourTimesTheRest(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	n.Script(func(call.Request, func(call.Reply)) {})
+	idle := login(t, n, apitest.AdminToken)
+	for range 4 {
+		k := login(t, n, apitest.AdminToken)
+		k.send(onGroup(record.Watch, 1, "g", "get"))
+		k.settle()
+	}
+	for _, want := range []int64{8, 2} {
+		n.Crew.SetBusy(want == 8)
+		if idle.send(record.Record{Type: record.Ping}); idle.next(record.Pong).RestMs != want {
+			t.Errorf("the rest is not %d ms", want)
+		}
+	}
+}
