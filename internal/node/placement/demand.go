@@ -38,6 +38,13 @@ func (d *demand) add(entry *node, share float64) {
 	d.size++
 }
 
+func (d *demand) shareAt(entry member.ID) float64 {
+	if i := slices.IndexFunc(d.callers(), func(c caller) bool { return c.entry.id == entry }); i >= 0 {
+		return d.list[i].share
+	}
+	return 0
+}
+
 // reading is what the samples of a tally say.
 type reading struct {
 	samples, calls      int
@@ -52,7 +59,7 @@ const (
 	restlessAsMany = 3  // a group this restless has several clients, whatever its samples look like
 )
 
-// read tells a crowd from a lone client, without knowing who calls. A crowd's calls jump from entry to entry.
+// read tells a crowd from a lone client. A crowd's calls jump from entry to entry.
 // A lone client's change entry when it says that it has moved or, if it never says, between runs of calls.
 func (t *Tally) read(level call.Level) reading {
 	var r reading
@@ -72,9 +79,10 @@ func (t *Tally) read(level call.Level) reading {
 	r.calls = bits.OnesCount32(t.calls & (1<<r.samples - 1))
 	r.streakCalls = bits.OnesCount32(t.calls & (1<<r.streak - 1))
 	switch {
+	case t.isShared() && t.wavers > 0:
 	case r.streak >= loneStreak:
 		r.lone = true
-	case level != call.Strict || t.restless >= restlessAsMany:
+	case level != call.Strict || t.isShared() || t.restless >= restlessAsMany:
 		r.lone = r.streakCalls >= loneSharedRun && jumps <= 1
 	case r.calls < r.samples:
 		r.lone = jumps <= max(loneJumps, r.streak)

@@ -44,6 +44,10 @@ func (s *search) follow(t *Tally, level call.Level, now time.Duration) (layout, 
 		s.expect(t, r)
 		to = s.followCrowd(r, float64(t.heat)*crowdShare)
 	}
+	// Calls that enter here would have to cross the same links. Only a gauge that a queue has misled can make that seem shorter.
+	if to.size > 0 && to.owner().id != s.selfID && s.demand.shareAt(s.selfID) > 0.5 {
+		return layout{}, ""
+	}
 	if to.size > 0 && to.owner().id == s.selfID {
 		if s.copies(&to) == 0 {
 			return layout{}, ""

@@ -55,6 +55,7 @@ type marks uint8
 const (
 	pinned   marks = 1 << iota // held by a forced move
 	attended                   // its own player, or a client that announces itself, has been heard
+	shared                     // several players call it
 )
 
 func (t *Tally) isPinned(now time.Duration) bool { return t.marks&pinned != 0 && now < t.held }

@@ -44,6 +44,7 @@ type Owner interface {
 type Group struct {
 	*core.Replica
 	tally          placement.Tally
+	company        placement.Company
 	putOff         [2]bool
 	itsTurn        bool // see Repair
 	lastEntry      member.ID

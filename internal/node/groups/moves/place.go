@@ -44,6 +44,9 @@ func (mv *Mover) NoteCall(g *Group, c *route.Call) {
 	if byOwnPlayer(c) {
 		g.tally.Attend()
 	}
+	if player := c.Caller.Player(); player != "" && !mv.personal(g.Group) {
+		g.tally.NotePlayer(&g.company, player)
+	}
 	if mv.tally(g, c.Entry); c.Entry != mv.Self && c.Op == route.Invoke && now >= g.planAt {
 		mv.Planner.NoteFar(&g.tally, g.Header.Level, mv.deadline(g), now)
 	}
