@@ -32,6 +32,9 @@ func (l *longPages) putsOff(k *Catalog, peer member.ID, since uint64) bool {
 
 // PutsOff reports whether a call asks the root for a long page, and must do so again later.
 func (v *View) PutsOff(c *route.Call) bool {
+	if c.Group != directory.Root || c.Method != sinceMethod {
+		return false
+	}
 	var since uint64
-	return c.Group == directory.Root && c.Method == sinceMethod && fromJSON(c.Argument, &since) && v.longPages.putsOff(v.catalog, c.Entry, since)
+	return fromJSON(c.Argument, &since) && v.longPages.putsOff(v.catalog, c.Entry, since)
 }
