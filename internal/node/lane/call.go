@@ -34,12 +34,12 @@ func (l *Lane) start(req *call.Request, began time.Duration, done func(call.Repl
 		done(call.Reply{Err: full})
 		return
 	}
-	held := *req // so that only this rare path puts a request on the heap
+	held, heldToken := *req, token // so that only this rare path puts them on the heap
 	l.resolve(&held, func(err *call.Error) {
 		if l.places.Give(place); err == nil {
-			l.dispatch(&held, token, began, done)
-		} else if !l.flush(&held, token, began, done) {
-			l.refuse(&held, token, began, err, done)
+			l.dispatch(&held, heldToken, began, done)
+		} else if !l.flush(&held, heldToken, began, done) {
+			l.refuse(&held, heldToken, began, err, done)
 		}
 	})
 }

@@ -163,11 +163,11 @@ func BenchmarkCall(b *testing.B) {
 	}
 }
 
-// The limits are up to a fifth above what a call costs. A change that needs more should say why in journal/decisions/call-cost/call-budget.md.
+// The limits are a little above what a call costs. A change that needs more should say why in journal/decisions/call-cost/call-budget.md.
 func TestACallKeepsToItsBudget(t *testing.T) {
 	g := newGame(t, 100*edges)
 	costs := g.cost(t, actions, callsPerSecond)
-	for unit, limit := range map[string]float64{"allocs": 30.6, "messages": 6, "frames": 3.3, "syncs": 0.76, "wire-B": 880, "reads": 5.5, "seeks": 0.1, "writes": 16.5} {
+	for unit, limit := range map[string]float64{"allocs": 30, "messages": 5.8, "frames": 3.2, "syncs": 0.73, "wire-B": 880, "reads": 5.5, "seeks": 0.1, "writes": 16.5} {
 		if costs[unit] > limit {
 			t.Errorf("a call takes %.1f %s, and its budget is %v", costs[unit], unit, limit)
 		}
