@@ -5,7 +5,7 @@ On noisy hosts the same commute took 4.6, and a personal call was sent to **3.7 
 
 A call asked [spares](slow-peers.md) until it had two followers that weren't slow. One late answer in some hundreds makes a peer slow, and to an owner that stalls all peers seem so. So the rule for one bad neighbour became "ask everybody".
 
-**Result.** A call now asks one spare, and the second only if two of the three are late with one answer in twenty. That saves 9 to 15% of the frames on noisy hosts, and up to 4% of the CPU.
+**Result.** A call now asks one spare, and the second only if two of the three are late with one answer in twenty. That saves 9 to 15% of the frames on noisy hosts, and 2 to 4% of the CPU.
 
 ## Options
 
@@ -37,4 +37,6 @@ The first and third rows took turns of a second in `steady`, on 32 edges at 16,0
 | 40% | 8.40 ± 0.28 | **9.01** ± 0.28 | 782 | 754 |
 | | 6.35 ± 0.23 | **6.59** ± 0.13 | 724 | 696 |
 
-We had hoped that the saved CPU would make up for the lost spare on the worst hosts too. It didn't, which is why the second spare stays for those. The rule as chosen was not played in this way, and where it asks a second it saves less.
+We had hoped that the saved CPU would make up for the lost spare on the worst hosts too. It didn't, which is why the second spare stays for those.
+
+The rule as chosen was played once in that way, at the worst level: 15 edges at 5,000 calls/s for 150 s, on 14 cores with 4% stolen. It took 841 µs a call for 862. It had 3.83 ± 0.47% late for 3.67 ± 0.39, and in the median turn 2.8 for 3.1, which is too rough to tell them apart.
