@@ -41,3 +41,10 @@ The noisy figures are of minutes 3 to 4.5. A quarter of the price for any handof
 
 [Ten calls](fewer-moves.md) had been chosen by counting moves. But a lazy handoff costs about one call's messages, and saves five to seven forwarded calls, each of which two hosts can make late. A group with under ten calls in five minutes never went back at all.
 The third call takes away about a third of the rise. The rest is players who stand near a border, and following those costs more than it saves.
+
+## Among slow hosts
+
+400 real edges still went from 3.85 frames a call to 4.50 in four minutes. [Diverting](../slow-nodes/slow-patches.md) made a part of that. It took 549,000 groups from their cells in three minutes, of which 229,000 were handed back as diverted.
+In 200 s of the model of such hosts, frames rose from 4.84 to 5.69, and with the new rules from 4.73 to 5.33. Its hosts' spells add spares too, so only the difference is diverting's.
+
+So the rise is smaller, and has not ended. It is no leak: in [an hour](../measuring/an-hour.md#without-trades), frames and copies are level from the tenth minute at the latest. A run's first minute is the cheap one, since every group begins at its player's cell.

@@ -51,7 +51,22 @@ A run is chaotic: whether one hot cell diverts is worth 0.7 points. Two builds t
    And clients stayed away for 15 to 40 s, long after the host's spell. One hot cell had 4,300 late calls, for 1,600 if it stayed.
    At a third of the calls that need a peer, a lone slow disk was left 2 s later (99.01% for 99.32). So the bar is a quarter.
 
-A replay's calls begin on their edge's machine, so a diverted one passes its slow way out twice. With `-rush.onhosts` the model does the same. Seed 1 was then 96.11% on time before, and 97.86% with no diverting.
+## What it gains
+
+A replay's calls begin on their edge's machine, so a diverted one passes its slow way out twice. With `-rush.onhosts` the model does the same. Each cell is before, and now. We played seed 4 only after the rules were fixed.
+
+| seed | on time, % | takeovers | of those, diverted | moves | frames a call | CPU a call, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 96.11, 97.60 | 9,770, 3,030 | 7,860, 1,050 | 6,560, 2,450 | 5.11, 4.90 | 759, 729 |
+| 2 | 91.02, 92.37 | 10,790, 3,310 | 8,880, 1,610 | 4,180, 2,290 | 5.18, 5.07 | 860, 843 |
+| 4, for 200 s | 94.88, 96.23 | 22,830, 8,470 | 16,510, 1,810 | 19,090, 8,510 | 5.28, 5.08 | 815, 783 |
+
+With calm hosts, the outages of seed 1 need 1,700 takeovers, and it makes 1,450 moves. With no diverting at all on the slow ones, it is 97.86% on time.
+
+One real run of 100 edges on such machines (seed 79402, 80 s, 16% stolen) had these rules, among other changes. For each 1,000 calls it made 3.8 takeovers for diverting, where the 400 edges had made 14.4, and 5.4 moves for 14.0.
+It was only 77.2% on time, for the reason given last. So it shows less work, and says nothing of the gain in calls.
+
+## What it costs
 
 `BenchmarkSlowBoxes`, which has what diverting is for. On time, in percent:
 
@@ -61,8 +76,27 @@ A replay's calls begin on their edge's machine, so a diverted one passes its slo
 | five, 30% in stalls of 5 to 100 ms | 89.09 | 97.80 | 97.79 |
 | five, 50% in stalls under 8 ms | 99.72 | 99.61 | 99.66 |
 
-The detector of outages is unchanged.
+Real processes were stalled one by one, with no shared way out, in 40 s of `commute` on `far-12-dense-2ms` at 3,000 calls/s. The builds ran side by side on seven cores each, and all passed the check.
+
+| stalled | seed | stolen, % | on time, %: before, now | takeovers |
+| --- | --- | --- | --- | --- |
+| one edge, 30% in stalls of 1 to 30 ms. Both builds left it | 79502 | 3 | 99.36, 99.26 | 2,549, 2,528 |
+| five, 40% in stalls of 0.3 to 5 ms | 79501 | 10 | 86.4, 85.6 | 5,081, 5,073 |
+| five, 55% in those | 79503 | 3 | 95.4, 93.6 | 3,831, 3,416 |
+| | 79504 | 0.5 | 90.6, 90.4 | 3,289, 2,181 |
+| | 79505 | 1.3 | 93.3, 91.8 | 4,438, 3,921 |
+| | 79506 | 1.7 | 91.9, 92.8 | 3,745, 3,205 |
+
+So five neighbours that stall apart, and briefly, **lose about 0.7 points**. Their gauges read 3 to 5%, under the 8% at which they would leave. We chose for the shared host, which is the case that real machines have shown.
+
+## Left as it is
+
+- **Verdicts.** Slow hosts triple them in the model, but takeovers for calls don't rise. Outages are noticed as before.
+- **Elections for a caller's arrival,** while the owner is out. To skip them when the caller is next door took background takeovers from 730 to 480, and from 455 to 180. But up to 110 more then fell to calls, which wait for them.
 
 ## What stands in the way
 
-The slow hosts themselves. All of this work was 3 to 7% of the model's messages, and ending it gains from nothing to two points. With no diverting at all, its edges are still 76 to 83% on time while over 45% is stolen.
+The slow hosts themselves. All of this work was about 7% of the model's messages. With no diverting at all, its edges are still 76 to 83% on time while over 45% is stolen.
+
+And a hot cell on such a host. In the run of 100 edges, the five cells with over 2,000 calls a second made 62% of the late calls. One, with 3,800, was on a machine that lost 57% of its time. That machine made 40% of the late calls, and nearly all of the 2% that were refused.
+Its two edges had diverted all their clients before the game began, for about a minute. Their generator starved with them, and 2.7% of its calls were on time.
