@@ -35,3 +35,19 @@ A quiet machine's players still depend on owners and voters at slow ones. Frames
 
 **The question.** Since that run, slow regionals rest, seeding has a wider window, and edges that are slow together keep their clients. All three were measured in the simulator, where two earlier cures gained and then lost on real machines.
 Do they gain here? Machines that are slow each in their own way can't be had on one host, and 100 edges are the fewest with three metros and several machines in each.
+
+`commute` for 80 s, seed 79402, with 333,000 players and 50,000 calls/s on 21 machines of 8 cores, and nine regionals of 3. The three runs shared those machines, in this order.
+No check found a wrong answer, but **all three failed for their starved generators**, which sent 2 to 3% of the calls over 30 ms late.
+
+| build | stolen, % | on time, % | in stretches with 5 to 10% stolen; 10 to 20; 20 to 35; more | refused, % | moves | takeovers | frames a call | seeding: half; the last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `6c35e14d` | 18.7 | 77.2 | 95.0; 93.6; 73.1; 25.2 | 2.0 | 19,300 | 51,000 | 3.42 | 56; 118 |
+| `5a30b9e1` | 23.4 | 68.1 | 93.5; 84.8; 68.1; 28.9 | 0.6 | 35,900 | 99,000 | 3.58 | 47; 94 |
+| `6c35e14d` | 21.7 | 68.9 | 96.4; 91.3; 75.9; 21.7 | 3.2 | 15,800 | 73,000 | 3.39 | 46; 102 |
+
+At like stolen time the new build is 2 to 9 points better up to 35%, with half the moves. Beyond that it is worse, and **it refused three to five times as many calls**: probably hot cells on starved machines, which now keep their players.
+Seeding is no faster, since here it waits for the slowest edges' machine and not for the directory.
+
+## The full size
+
+**The question.** Where does the time go at 1,240 nodes, 4 million players and 20 million groups, and do the promises hold for ten minutes? The faults that stopped the last three tries are mended, and a metro has run cleanly. No smaller city has had those faults.
