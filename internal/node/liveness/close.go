@@ -21,5 +21,9 @@ func (d *Detector) Upset() bool {
 	return slices.ContainsFunc(d.troubled, func(p *peer) bool { return p.down && d.turns.Now()-p.changedAt < upsetFor && d.isClose(p) })
 }
 
+func (d *Detector) besideOutage() bool {
+	return slices.ContainsFunc(d.troubled, func(p *peer) bool { return p.down && d.isClose(p) })
+}
+
 // justBack reports whether this node's queue may be its own catching up. Clients that it diverted for that would take a minute to return.
 func (d *Detector) justBack() bool { return d.turns.Now()-d.backAt < upsetFor }

@@ -56,3 +56,29 @@ func TestTheRushAfterANeighboursOutageIsNoOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestADiversionBesideAnOutageEndsSoonUnlessItsQueueComesBack(t *testing.T) {
+	t.Parallel()
+	for _, passes := range []bool{true, false} {
+		d := stage.NewDistrict("far-6-dense", 1)
+		d.Must(t, func() {
+			c := only(d, d.Cells[1])
+			(&stage.Stage{World: d.World}).Isolate(d.Cells[0].Edge)
+			d.Pass(3 * time.Second)
+			usual := c.Edge.Cpu.Slowness
+			c.Edge.Cpu.Slowness = 40
+			var most uint8
+			d.After(2*time.Second, func() {
+				if most = d.Diverted[c.Edge].Own; passes {
+					c.Edge.Cpu.Slowness = usual
+				}
+			})
+			var share uint8
+			d.After(9*time.Second, func() { share = d.Diverted[c.Edge].Own })
+			d.PlayGame(800, 9*time.Second, func() {})
+			if most == 0 || (share == 0) != passes {
+				d.Failf("if the cause passes: %v, the edge diverts %d%%, and later %d%%", passes, most, share)
+			}
+		})
+	}
+}
