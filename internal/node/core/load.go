@@ -62,6 +62,20 @@ func (t *Table) Prefetch(group state.Group, deadline time.Duration, then func())
 	})
 }
 
+// skipPrefetch lets the work that waits for a group go first, since later work is about to read the group anyway.
+func (t *Table) skipPrefetch(group state.Group) {
+	p := &t.prefetches
+	if p.waiting == 0 || len(p.waiters[group]) == 0 {
+		return
+	}
+	waiters := p.waiters[group]
+	p.waiters[group] = nil
+	p.waiting -= len(waiters)
+	for _, w := range waiters {
+		w.then()
+	}
+}
+
 func (t *Table) tickPrefetches() {
 	p, now := &t.prefetches, t.Now()
 	if p.waiting == 0 || mutant.On("a prefetch is awaited for ever") {
@@ -95,6 +109,7 @@ func (t *Table) receiveUpdate(from frames.Sender, u *update) {
 // takeUpdate is onUpdate, after a prefetch if the voter is cold.
 func (t *Table) takeUpdate(from frames.Sender, u *update) {
 	if u.Voter.Serial == copySerial || !t.Cold(u.Group) {
+		t.skipPrefetch(u.Group)
 		t.onUpdate(from, u)
 	} else {
 		t.Prefetch(u.Group, t.Now()+longestPrefetch, t.keepUpdate(from, u, t.onUpdate))
