@@ -50,7 +50,7 @@ func sweep(first, count uint64, workers int, limit time.Duration) (passed bool) 
 	defer cancel()
 	summary := sim.Sweep(ctx, first, count, workers, func(r sim.Result) {
 		if headline, _, _ := strings.Cut(r.Failure, "\n"); headline != "" {
-			fmt.Printf("seed %d fails: %.300s\n", r.Seed, headline)
+			fmt.Printf("seed %d %q fails: %.300s\n", r.Seed, r.Features, headline)
 		}
 	})
 	fmt.Print(summary)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/tools/history"
 )
 
 // AcceptLossWithout demands that no epoch or version is used again after a loss, and that sessions learn of it.
@@ -55,6 +56,8 @@ func (w *World) LoseAndAccept(out *Machine, work func()) {
 		w.Pass(6 * time.Second)
 	}
 	clear(w.states) // their positions are used again
+	// New groups begin at high versions from now on, as after a restore.
+	w.Records = append(w.Records, history.Record{Restore: &history.Restore{}})
 	restartOthers(func(m *Machine) { m.ReplaceDisk(copies[m]) })
 	restartOthers(func(m *Machine) {
 		m.AcceptLoss()

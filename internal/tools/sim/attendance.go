@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	// attendanceEvery so many seeds end at a club.
-	attendanceEvery = 12
-	ClubGrace       = 10 * time.Second
+	ClubGrace = 10 * time.Second
 	// LeavesWithin allows for a period, a verdict and a takeover.
 	LeavesWithin = ClubGrace + 5*time.Second
 	joinsWithin  = 4 * time.Second
@@ -89,7 +87,7 @@ func (w *World) OpenClub(level call.Level) *Club {
 func (c *Club) Deploy(module string) { c.Demand("deploy", c.deployment(module)) }
 
 func (c *Club) deployment(module string) func(*node.Node, func(*call.Error)) {
-	manifest := Functions["club"].Manifest()
+	manifest := c.manifestOf("club")
 	manifest.Level, manifest.Methods["roster"] = c.Level, function.Method{Access: function.AnyPlayer}
 	if module != CarelessClub {
 		manifest.Attendance = function.Attendance{Watch: "roster", Grace: ClubGrace}
@@ -126,7 +124,7 @@ func (m *Member) watch(visit int, req call.Request) {
 	c.Send(m.Entry, req, func(reply call.Reply) {
 		switch {
 		case m.visit != visit:
-		case reply.Err != nil:
+		case reply.Err != nil || m.Entry.Process != p: // a restart breaks its connection
 			m.visit++
 			c.After(100*time.Millisecond, func() {
 				if m.visit == visit+1 {
@@ -280,11 +278,16 @@ func (w *World) playAttendance() {
 	if c == nil {
 		return
 	}
+	w.followEnding(c.Group)
 	for range 2 + w.Rand.IntN(4) {
 		c.Admit(c.Pick())
 	}
 	c.WantAfter(joinsWithin)
-	c.playAnything()
+	archive := c.Saved(c.Group)
+	c.playAnything(archive)
+	if w.Chance(0.5) {
+		c.playRestore(archive)
+	}
 	from := w.Now
 	c.playOutages()
 	c.Justify(from)
@@ -304,13 +307,13 @@ func (w *World) playAttendance() {
 }
 
 // playAnything promises only turns, and the right roster in the end.
-func (c *Club) playAnything() {
-	until, archive := c.Now+12*time.Second, c.Saved(c.Group)
+func (c *Club) playAnything(archive []byte) {
+	until := c.Now + 12*time.Second
 	c.wander(until)
 	c.KeepMoving(until, time.Second+c.UpTo(4*time.Second))
 	var undos []func()
 	for ; c.Now < until; c.Pass(c.UpTo(3 * time.Second)) {
-		switch fault := Pick(c.Rand, "restart", "pause", "stall disk", "mute", "deafen", "partition", "cut links", "hold messages", "import", "deploy"); fault {
+		switch fault := Pick(c.Rand, "restart", "pause", "stall disk", "mute", "deafen", "partition", "cut links", "hold messages", "step clock", "import", "deploy"); fault {
 		case "import":
 			c.Pick().Operate(func(at *node.Node, done func(*call.Error)) { at.Import(c.Group, archive, done) }, func(*call.Error) {})
 		case "deploy":
@@ -330,9 +333,26 @@ func (c *Club) playAnything() {
 		undo()
 	}
 	c.Pass(call.DefaultTimeout) // for the operator's last commands
+	c.putClocksRight()
 	c.Await(RepairWithin, c.Weakness)
 	c.Deploy("club")
 	c.wantAfterTakeovers(LeavesWithin + call.WatchWindow)
+}
+
+// playRestore takes the club back while members come and go. Nobody may join or leave while it is closed.
+func (c *Club) playRestore(archive []byte) {
+	until := c.Now + LeavesWithin
+	c.wander(c.Now + c.UpTo(LeavesWithin))
+	c.KeepMoving(until, time.Second+c.UpTo(4*time.Second))
+	closed, reopened := c.restoreOne(c.Group, archive, c.UpTo(LeavesWithin))
+	c.Stats["restores of clubs"]++
+
+	c.Pass(max(until-c.Now, 0))
+	c.Await(RepairWithin, c.Weakness)
+	c.wantAfterTakeovers(LeavesWithin + call.WatchWindow)
+	if _, log, _ := c.Read(); slices.ContainsFunc(log, func(e ClubEvent) bool { return e.At > closed && e.At < reopened }) {
+		c.Failf("the club was closed from %v to %v, and has the log %v", closed, reopened, log)
+	}
 }
 
 // playOutages takes out entries and owners. Their members go on at another entry, or vanish with it.

@@ -20,7 +20,7 @@ func (p Plan) withBackstops(rng *rand.Rand) Plan {
 	}
 	delays := city.Far
 	delays.PerKm /= 8
-	p.City, p.backstops = SmallCity(delays, 1, Pick(rng, 3, 3, 4), 6+rng.IntN(2), domainSize), true
+	p.City, p.backstops = SmallCity(delays, 1, max(Pick(rng, 3, 3, 4), p.leastRegionals), 6+rng.IntN(2), domainSize), true
 	return p
 }
 

@@ -70,6 +70,14 @@ func (w *World) returnToClocks(machines []*Machine) {
 	}
 }
 
+func (w *World) putClocksRight() {
+	if slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Skew != 0 }) {
+		SetClocks(w.Machines, 0)
+		w.answerDoubts()
+		w.returnToClocks(w.Machines)
+	}
+}
+
 func (w *World) AcceptClocks(machines []*Machine) {
 	w.Demand("accepting the clocks", (*node.Node).AcceptClocks)
 	w.AwaitClocks(machines, ProgressWithin)

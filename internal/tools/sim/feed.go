@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
@@ -29,14 +31,45 @@ const Warehouse = "warehouse"
 // A small feed's shard holds smallShard itself, and has room for several volumes.
 const SmallShard, SmallFeed = 8 << 10, service.FeedShards * 4 * SmallShard
 
-// withFeeds begins at the latest cluster version, since no earlier one has them.
-// In every other seed they are complete, and so small that they fill, and move their changes to volumes.
-func (p Plan) withFeeds(seed uint64) Plan {
-	if seed%2 == 1 {
-		p.FeedReaders, p.FeedShardBytes = []string{Warehouse}, SmallShard>>(seed%8/2)
+// withFeeds makes half of them complete, and so small that they fill, and move their changes to volumes.
+func (p Plan) withFeeds(rng *rand.Rand) Plan {
+	if rng.IntN(2) == 1 && !slices.Contains(p.Faults, "upgrade") { // the old release has no complete feeds
+		p.FeedReaders, p.FeedShardBytes = []string{Warehouse}, SmallShard>>rng.IntN(4)
 	}
-	p.Fed, p.Faults = true, append(slices.DeleteFunc(p.Faults, func(name string) bool { return name == "upgrade" }), "move")
+	if !p.recovers { // whose groups are placed by hand
+		p.Faults = append(p.Faults, "move")
+	}
+	p.Fed, p.meddles = true, true
 	return p
+}
+
+// manifestOf gives a function a feed, if the plan has those.
+func (p *Plan) manifestOf(export string) function.Manifest {
+	manifest := Functions[export].Manifest()
+	manifest.Feed, manifest.FeedReaders = p.Fed, p.FeedReaders
+	return manifest
+}
+
+// followEnding has the feed of an ending's groups read, if they have one.
+func (w *World) followEnding(groups ...call.Group) {
+	if !w.Fed {
+		return
+	}
+	if w.feeds == nil {
+		w.feeds = w.Follow()
+	}
+	for _, g := range groups {
+		w.feeds.KeepReading(g.Function)
+	}
+	w.feeds.ofEnding = append(w.feeds.ofEnding, groups...)
+}
+
+func (w *World) catchUpWithEnding() {
+	if f := w.feeds; f != nil && len(f.ofEnding) > 0 {
+		f.catchUpWith(f.ofEnding)
+		f.Stats["feeds of endings"]++
+		f.ofEnding = nil
+	}
 }
 
 // Follower reads the feeds into the history.
@@ -49,6 +82,7 @@ type Follower struct {
 	MayMiss      bool                      // a story has made a gap
 	Away         bool                      // it reads nothing
 	functions    []string
+	ofEnding     []call.Group // the one that is being played
 }
 
 func (w *World) Follow() *Follower {
@@ -242,6 +276,10 @@ func (f *Follower) CatchUp(others ...call.Group) {
 	for _, g := range f.Groups {
 		groups = append(groups, g.Group)
 	}
+	f.catchUpWith(groups)
+}
+
+func (f *Follower) catchUpWith(groups []call.Group) {
 	for _, g := range groups {
 		dump := f.dump(g)
 		f.Await(FedWithin, func() string {

@@ -20,8 +20,6 @@ import (
 const (
 	LadderFunction = "ladder"
 	ladderRungs    = 12
-	// ladderEvery so many of the seeds that have no other ending end on a ladder.
-	ladderEvery = 2
 	// BrokenLadder begins the name of a module whose last step fails.
 	BrokenLadder = "broken"
 )
@@ -83,12 +81,16 @@ type LadderRelease struct {
 	Module string
 }
 
-func (r LadderRelease) Deploy(at *node.Node, done func(*call.Error)) {
-	manifest := Functions[LadderExport(r.Rung)].Manifest()
+func (r LadderRelease) Deploy(at *node.Node, done func(*call.Error)) { r.under(new(Plan))(at, done) }
+
+func (r LadderRelease) under(p *Plan) func(*node.Node, func(*call.Error)) {
+	manifest := p.manifestOf(LadderExport(r.Rung))
 	for step := range r.Rung {
 		manifest.Migrations = append(manifest.Migrations, strconv.Itoa(step+1))
 	}
-	at.Deploy(LadderFunction, function.Code{Module: r.Module, Export: LadderExport(r.Rung)}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+	return func(at *node.Node, done func(*call.Error)) {
+		at.Deploy(LadderFunction, function.Code{Module: r.Module, Export: LadderExport(r.Rung)}, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
+	}
 }
 
 // ladder is an operator and some callers.
@@ -119,7 +121,7 @@ func (w *World) playLadder() {
 		World: w, saved: map[call.Group]int64{}, tried: map[call.Group]int64{}, versions: map[call.Group]uint64{},
 		archives: map[call.Group][]byte{}, releases: []LadderRelease{{0, "ladder"}},
 	}
-	w.Demand("deploy", l.releases[0].Deploy)
+	w.Demand("deploy", l.releases[0].under(&w.Plan))
 	for level := call.Strict; level <= call.Causal; level++ {
 		for _, name := range []string{"busy ", "idle "} {
 			g := call.Group{Function: LadderFunction, Name: name + level.String()}
@@ -128,6 +130,7 @@ func (w *World) playLadder() {
 		}
 	}
 	l.groups = append(l.groups, imported)
+	w.followEnding(l.groups...)
 	w.SlowCalls, w.SlowTime = Pick(w.Rand, 0, 0.3), Between(w.Rand, 50*time.Millisecond, 800*time.Millisecond)
 	for until := w.Now + 15*time.Second; w.Now < until; w.Pass(w.UpTo(30 * time.Millisecond)) {
 		if m := Pick(w.Rand, w.Machines...); w.Chance(0.07) {
@@ -138,6 +141,12 @@ func (w *World) playLadder() {
 	}
 	w.SlowCalls = 0
 	w.Pass(5 * time.Second)
+	if saved := l.archives[l.groups[0]]; saved != nil && w.Chance(0.4) {
+		old, _ := state.ParseArchive(saved) // it is a node's own
+		old.Exact = true
+		w.restoreOne(imported, old.Bytes(), w.UpTo(2*time.Second))
+		w.Stats["restores of ladders"]++
+	}
 	l.conclude()
 }
 
@@ -169,7 +178,7 @@ func (l *ladder) ship(at *Machine, r LadderRelease) {
 		l.releases = append(l.releases, r)
 	}
 	reached := l.reached
-	at.Operate(r.Deploy, func(err *call.Error) {
+	at.Operate(r.under(&l.Plan), func(err *call.Error) {
 		switch {
 		case err == nil && r.Rung < reached:
 			l.Failf("code with %d migrations is deployed after code with %d", r.Rung, reached)
@@ -239,7 +248,7 @@ func (w *World) upset(m *Machine) {
 
 // conclude mends any broken step, and demands that each group has kept its adds through all of them.
 func (l *ladder) conclude() {
-	l.Demand("deploy", LadderRelease{ladderRungs, "last"}.Deploy)
+	l.Demand("deploy", LadderRelease{ladderRungs, "last"}.under(&l.Plan))
 	for _, g := range l.groups {
 		var result struct{ Count int64 }
 		l.Await(ProgressWithin, func() string {

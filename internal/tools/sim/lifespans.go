@@ -28,9 +28,6 @@ func init() {
 
 var moults = strings.Split("abcdefghijkl", "")
 
-// lifespansEvery so many seeds end with life spans. No other checker expects a group to end.
-const lifespansEvery = 3
-
 // swarm is the mayflies, and the life spans that have been deployed for them.
 type swarm struct {
 	*World
@@ -131,13 +128,13 @@ func (s *swarm) deploy() {
 	s.spans = append(s.spans, span)
 	next := function.Deployment{Name: "mayfly", Version: uint64(len(s.spans))}
 	next.Code = function.Code{Module: "mayfly " + strconv.Itoa(len(s.spans)), Export: "mayfly"}
-	next.Manifest = Functions[next.Code.Export].Manifest()
+	next.Manifest = s.manifestOf(next.Code.Export)
 	s.moulted = min(s.moulted+s.Rand.IntN(2), len(moults))
 	if s.listsMigrations {
 		next.Manifest.Migrations = moults[:s.moulted]
 	} else if s.moulted > 0 {
 		next.Code.Export = "hooked mayfly"
-		next.Manifest = Functions[next.Code.Export].Manifest()
+		next.Manifest = s.manifestOf(next.Code.Export)
 	}
 	next.Manifest.Level, next.Manifest.Lifespan = s.level, span
 	s.Demand("deploy", func(at *node.Node, done func(*call.Error)) {
@@ -178,6 +175,7 @@ func (w *World) PlayLifespans() {
 	for i := range 10 {
 		f := &mayfly{Group: call.Group{Function: "mayfly", Name: strconv.Itoa(i)}}
 		flies = append(flies, f)
+		w.followEnding(f.Group)
 		w.After(w.UpTo(20*time.Second), func() { s.use(f, Pick(w.Rand, 0, 0.1, 0.5)) })
 	}
 	for s.disturb(flies); w.Now < s.until; w.Pass(w.UpTo(8 * time.Second)) {

@@ -38,18 +38,16 @@ func init() {
 	}}
 }
 
-// lotteryEvery so many seeds end with a lottery. The calls before it seldom meet a migration, and never watch a key end.
-const lotteryEvery = 7
-
 // progress is how far a lottery has come. Neither its time nor its phase may go back between calls that don't overlap.
 type progress struct{ now, phase int64 }
 
 // PlayLottery has half of all runs take long, among moves, takeovers, deploys, keys that end and clocks that differ a little.
-// The group is moved between two homes.
+// The group is moved between two homes. Other calls seldom meet a migration, and never watch a key end.
 func (w *World) PlayLottery(home, other *Machine) {
 	const ms = time.Millisecond
 	name, until := call.Group{Function: "lottery", Name: "daily"}, w.Now+15*time.Second
-	w.Demand("deploy", Deployment("lottery", 0))
+	w.Demand("deploy", w.Deployment("lottery", 0))
+	w.followEnding(name)
 	for _, m := range w.Machines {
 		m.Skew = w.UpTo(400 * ms)
 	}
@@ -100,11 +98,12 @@ func (w *World) PlayLottery(home, other *Machine) {
 			func(*node.Node, func(*call.Error)) { m.Campaign(&TrackedGroup{Group: name}) },
 			func(at *node.Node, done func(*call.Error)) {
 				code := function.Code{Module: "release" + strconv.Itoa(release), Export: "lottery"}
-				at.Deploy("lottery", code, Functions["lottery"].Manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
+				at.Deploy("lottery", code, w.manifestOf("lottery"), func(_ function.Deployment, err *call.Error) { done(err) })
 			},
 		)
 		m.Operate(act, func(*call.Error) {})
 	}
 	w.SlowCalls = 0
 	w.Pass(4 * time.Second)
+	w.putClocksRight()
 }

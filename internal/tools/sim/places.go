@@ -63,7 +63,7 @@ func init() {
 }
 
 func (p *Plan) PlacesDeployment(release int) func(*node.Node, func(*call.Error)) {
-	manifest := function.Manifest{Level: call.Causal, LocalKeys: placesPrefix, Feed: p.Fed, Methods: map[string]function.Method{}}
+	manifest := function.Manifest{Level: call.Causal, LocalKeys: placesPrefix, Feed: p.Fed, FeedReaders: p.FeedReaders, Methods: map[string]function.Method{}}
 	for name, m := range Functions[places].Methods {
 		manifest.Methods[name] = function.Method{Write: m.Write, Access: function.AnyPlayer}
 	}

@@ -14,30 +14,34 @@ import (
 // Plan is what a seed decides before its world begins. Most features are off in most plans:
 // a few faults at a high rate find what all of them at a low rate never would.
 type Plan struct {
-	City        *city.City
-	Policy      placement.Policy
-	MemoryBytes int64
-	Lanes       int           // that a node has at most
-	TurnLag     time.Duration // the longest that an event waits for its turn, while others join it
-	LaneLag     time.Duration // the longest that some detached turns take
-	SyncTime    time.Duration
-	LoadTime    time.Duration
-	ReadTime    time.Duration // the longest that a prefetch takes, or zero if the disk needs none
-	SlowCalls   float64       // the chance that Try gives up
-	SlowTime    time.Duration // the longest that such a call then runs
-	MaxSteps    uint64
-	pursued     bool // an operator keeps trying to finish the upgrade
-	KeepsMemory bool // a crash ends only the process, unless the power is cut
-	TrustsDisks bool // as the operator says of all nodes, from their next start
-	Fed         bool // every function has a feed
-	visited     bool // see SheetsFrom
-	trades      bool // there are traders
-	tickets     bool // see TicketsFrom
-	otherLevels bool // see LevelsFrom
-	recovers    bool // see RecoveriesFrom
-	backstops   bool
-	twoBadDisks bool // at a time, and not one
-	Blind       bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
+	City           *city.City
+	leastRegionals int // in a city that a feature draws anew
+	Policy         placement.Policy
+	MemoryBytes    int64
+	Lanes          int           // that a node has at most
+	TurnLag        time.Duration // the longest that an event waits for its turn, while others join it
+	LaneLag        time.Duration // the longest that some detached turns take
+	SyncTime       time.Duration
+	LoadTime       time.Duration
+	ReadTime       time.Duration // the longest that a prefetch takes, or zero if the disk needs none
+	SlowCalls      float64       // the chance that Try gives up
+	SlowTime       time.Duration // the longest that such a call then runs
+	MaxSteps       uint64
+	pursued        bool // an operator keeps trying to finish the upgrade
+	KeepsMemory    bool // a crash ends only the process, unless the power is cut
+	TrustsDisks    bool // as the operator says of all nodes, from their next start
+	Fed            bool // every function has a feed
+	meddles        bool // an operator imports, patches and deletes groups that have one
+	mints          bool // the groups' names, where their levels allow
+	freezes        bool // see ClocksFrom
+	visited        bool // see SheetsFrom
+	trades         bool // there are traders
+	tickets        bool // see TicketsFrom
+	otherLevels    bool // see LevelsFrom
+	recovers       bool // see RecoveriesFrom
+	backstops      bool
+	twoBadDisks    bool // at a time, and not one
+	Blind          bool // nodes ignore last seen counts, which would hide a fault in the rules for one old disk
 
 	FeedReaders    []string // which make every feed complete
 	FeedShardBytes uint64

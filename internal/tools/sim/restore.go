@@ -13,6 +13,7 @@ import (
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
+	"tagalong/internal/tools/history"
 	"tagalong/internal/wire"
 )
 
@@ -22,9 +23,6 @@ func init() {
 		"count": {false, func(c *Invocation) Object { return Object{"count": c.Count("n")} }},
 	}}
 }
-
-// restoreEvery so many seeds end with a restore. No other checker expects a group to go back.
-const restoreEvery = 3
 
 // A restoration takes the steps of a restore, while players go on calling and edges are out.
 type Restoration struct {
@@ -44,10 +42,13 @@ type locker struct {
 
 // playRestore demands that no call is served while the function is closed, and that every write which is saved from then on stays.
 func (w *World) playRestore() {
+	if !w.mayListMigrations() {
+		return
+	}
 	r := &Restoration{World: w}
 	code := function.Code{Module: "locker", Export: "locker"}
 	w.Demand("deploy", func(at *node.Node, done func(*call.Error)) {
-		at.Deploy("locker", code, Functions["locker"].Manifest(), func(_ function.Deployment, err *call.Error) { done(err) })
+		at.Deploy("locker", code, w.manifestOf("locker"), func(_ function.Deployment, err *call.Error) { done(err) })
 	})
 	backup := map[call.Level][]byte{}
 	for i, level := range []call.Level{call.Strict, call.Strict, call.Bounded, call.Causal} {
@@ -67,6 +68,9 @@ func (w *World) playRestore() {
 	w.After(w.UpTo(2*time.Second), catchUp)
 	barrier = r.Step(service.RestoreStep{})
 	for _, p := range r.lockers {
+		if w.Chance(0.5) {
+			w.moveAtRandom(Pick(w.Rand, w.Machines...), p.Group)
+		}
 		w.Pass(w.UpTo(300 * time.Millisecond))
 		r.Order("import", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(p.Group, backup[p.level], done) })
 	}
@@ -83,9 +87,26 @@ func (w *World) playRestore() {
 	w.Stats["restores"]++
 }
 
+// restoreOne takes one group back, with its function closed for some time. Its own play judges it.
+func (w *World) restoreOne(g call.Group, archive []byte, lingers time.Duration) (closed, reopened time.Duration) {
+	r := &Restoration{World: w, lockers: []*locker{{Group: g}}}
+	r.upset()
+	r.holdAll(r.Step(service.RestoreStep{Close: []string{g.Function}}), call.MaxHold)
+	closed = w.Now
+	barrier := r.Step(service.RestoreStep{})
+	r.Order("import", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).Import(g, archive, done) })
+	w.Pass(lingers)
+	r.holdAll(r.Step(service.RestoreStep{}), 0)
+	reopened = w.Now
+	r.Step(service.RestoreStep{Reopen: true})
+	w.Stats["restores"]++
+	return closed, reopened
+}
+
 func (r *Restoration) addLocker(name string, level call.Level) *locker {
 	p := &locker{Group: call.Group{Function: "locker", Name: name}, level: level}
 	r.lockers = append(r.lockers, p)
+	r.followEnding(p.Group)
 	return p
 }
 
@@ -156,7 +177,8 @@ func (r *Restoration) Order(what string, run func(*node.Node, func(*call.Error))
 }
 
 func (r *Restoration) Step(step service.RestoreStep) (barrier uint64) {
-	step.Restore, step.Step = "a restore", r.steps+1
+	step.Restore, step.Step = fmt.Sprint("restore ", r.Stats["restores"]), r.steps+1
+	r.Records = append(r.Records, history.Record{Restore: &history.Restore{}})
 	r.Order("raise a barrier", func(n *node.Node, done func(*call.Error)) {
 		step.After = n.Barrier()
 		n.RaiseBarrier(step, func(raised uint64, err *call.Error) {

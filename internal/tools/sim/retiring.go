@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ const SlipsFrom = 8 * TwoDisksFrom
 
 var slips = map[string]Fault{"unmount": (*Nemesis).unmount, "remove several": (*Nemesis).removeSeveral, "lose checksums": (*Nemesis).cutPowerAndChecksums}
 
-func (p Plan) withSlips() Plan {
+func (p Plan) withSlips(*rand.Rand) Plan {
 	p.Faults = append(slices.DeleteFunc(p.Faults, func(name string) bool { return name == "upgrade" || name == "drain" }), "unmount", "unmount", "remove several")
 	if p.Players%2 == 0 { // damage on top of that could leave two replicas that differ, and no third
 		p.Faults = append(slices.DeleteFunc(p.Faults, func(name string) bool { return name == "damage" }), "lose checksums")

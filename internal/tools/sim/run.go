@@ -21,7 +21,6 @@ import (
 	"tagalong/internal/tools/check"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/history"
-	"tagalong/internal/version"
 )
 
 // Stats counts what happened, to show that a run met what it was meant to.
@@ -30,6 +29,7 @@ type Stats map[string]int64
 // Result is the end of one seed.
 type Result struct {
 	Seed      uint64
+	Features  []string
 	Failure   string // empty if all was well
 	Simulated time.Duration
 	Stats     Stats
@@ -47,125 +47,112 @@ const (
 // FiveRegionalsFrom is the first of the seeds in which the root and the directory have five voters.
 const FiveRegionalsFrom = 1 << 31
 
+func (p Plan) withFiveRegionals(rng *rand.Rand) Plan {
+	p.leastRegionals = Pick(rng, 5, 5, 6)
+	if p.recovers || p.freezes {
+		p.City = SmallCity(p.City.RoundTrips, 1, p.leastRegionals, len(p.City.OfKind(member.Edge)), 1)
+	} else {
+		p.City = SmallCity(Pick(rng, city.Near, city.Far), Pick(rng, 1, 2, 3), p.leastRegionals, 1+rng.IntN(4), 1+rng.IntN(2))
+	}
+	return p
+}
+
 // Run plays one seed. If trace isn't nil, it gets a line for all that happens.
 func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	p, played := DrawPlan(rng), seed
-	seed %= BackstopsFrom
-	switch {
-	case seed >= ClocksFrom:
-		p = planWrongClocks(rng)
-	case seed >= SheetsFrom:
-		p = p.withSheets(seed)
-	case seed >= RecoveriesFrom:
-		p = p.withRecoveries(rng)
-	case seed >= SlipsFrom:
-		p = p.withSlips()
-	case seed >= LevelsFrom:
-		p = p.withOtherLevels(rng)
-	case seed >= TradeFrom:
-		p = p.withTraders(rng).withPursuedUpgrade(seed)
-		p.tickets = seed >= TicketsFrom
-	case seed >= FedFrom:
-		p = p.withFeeds(seed)
-	case seed >= TrustedDisksFrom:
-		p = p.withTrustedDisks()
-	case seed >= TwoDisksFrom:
-		p = p.withTwoBadDisks(rng)
-	case seed >= FiveRegionalsFrom:
-		p.City = SmallCity(Pick(rng, city.Near, city.Far), Pick(rng, 1, 2, 3), Pick(rng, 5, 5, 6), 1+rng.IntN(4), 1+rng.IntN(2))
-	}
-	if played >= BackstopsFrom {
-		p = p.withBackstops(rng)
+	p, features := DrawPlan(rng), FeaturesOf(seed)
+	var names []string
+	for _, f := range features {
+		names = append(names, f.Name)
+		if f.plan != nil {
+			p = f.plan(p, rng)
+		}
 	}
 	p.Lanes = LanesOf(seed)
 	w := NewWorld(p, rng, trace)
 	w.watchesLanes = seed%watchedEvery == 0 && !racing
-	w.Tracef("world", "plan: %+v", w.Plan)
+	w.Tracef("world", "features: %q, plan: %+v", names, w.Plan)
 	failure := w.Try(func() {
-		if w.Found(); seed >= ClocksFrom {
-			w.upsetClocks()
-			return
-		} else if w.recovers {
-			w.playRecoveries()
-			return
-		}
-		for _, kind := range w.Kinds {
-			release := 0
-			if seed%3 == 0 {
-				release = 3
-			}
-			w.addGroupAt(release, seed%4 == 1, kind.Function, kind.Level)
-		}
-		if seed%5 < 2 && slices.ContainsFunc(w.Kinds, func(k GroupKind) bool { return k.Level == call.Causal }) {
-			w.SlowRadio()
-		}
-		if w.twoBadDisks {
-			w.placeOnFive()
-		}
-		var feeds *Follower
-		var traders *trade
-		if w.trades {
-			traders = w.Follow().openTrade()
-		} else if w.Fed {
-			feeds = w.Follow()
-			feeds.meddle()
-		}
-		if w.otherLevels && seed%3 == 1 {
-			w.writeAcrossACut()
-		}
-		var visitors *outing
-		if w.visited {
-			visitors = w.openPlaces(feeds)
-		}
-		checkTime := w.watchTime()
-		w.Nemesis.Begin(w)
-		w.Nemesis.allowSlips()
-		if w.visited {
-			visitors.begin()
-		}
-		for range w.Players {
-			w.NewClient(Pick(rng, w.Machines...)).Play()
-		}
-		w.Within(time.Hour, func() bool { return w.Now >= w.Nemesis.Until })
-		checkTime()
-		w.Nemesis.Heal()
-		w.Nemesis.takeBack()
-		if w.answerDoubts(); w.trades {
-			traders.mend()
-		}
-		if w.otherLevels {
-			w.judgeFirstReads()
-		}
-		for _, name := range w.outages {
-			w.serveThrough(name, Pick(rng, w.Machines...))
-		}
-		var plazas []call.Group
-		if w.Conclude(); w.visited {
-			plazas = visitors.conclude()
-		}
+		w.Found()
 		switch {
-		case w.trades:
-			traders.settle()
-			traders.CatchUp(doomedTrader)
-		case w.Fed:
-			feeds.CatchUp(plazas...)
-		case seed%lotteryEvery == 0:
-			w.PlayLottery(Pick(rng, w.Machines...), Pick(rng, w.Machines...))
-		case seed%lifespansEvery == 1 && !w.WrongClocks:
-			w.PlayLifespans()
-		case seed%restoreEvery == 2 && w.Machines[0].Disk.Format() >= version.Fourth:
-			w.playRestore()
-		case seed%ladderEvery == 0:
-			w.playLadder()
+		case w.freezes:
+			w.upsetClocks()
+		case w.recovers:
+			w.playRecoveries()
 		default:
-			w.PlayConfig()
-			if w.PlayStages(); seed%attendanceEvery == 3 {
-				w.playAttendance()
-			}
+			w.playClients()
 		}
+		w.playEndings(features)
 	})
-	return Result{Seed: played, Failure: failure, Simulated: w.Now - w.skipped, Stats: w.Stats, Digest: w.digest}
+	return Result{Seed: seed, Features: names, Failure: failure, Simulated: w.Now - w.skipped, Stats: w.Stats, Digest: w.digest}
+}
+
+// playClients has all the plan's callers meet its faults, and judges what they saw.
+func (w *World) playClients() {
+	release := Pick(w.Rand, 0, 0, 3)
+	for _, kind := range w.Kinds {
+		w.addGroupAt(release, w.mints, kind.Function, kind.Level)
+	}
+	if w.Chance(0.4) && slices.ContainsFunc(w.Kinds, func(k GroupKind) bool { return k.Level == call.Causal }) {
+		w.SlowRadio()
+	}
+	if w.twoBadDisks {
+		w.placeOnFive()
+	}
+	if w.Fed {
+		w.feeds = w.Follow()
+	}
+	if w.otherLevels && w.Chance(0.33) {
+		w.writeAcrossACut()
+	}
+	var visitors *outing
+	if w.visited {
+		visitors = w.openPlaces(w.feeds)
+	}
+	if w.meddles {
+		w.feeds.meddle()
+	}
+	var traders *trade
+	var others []call.Group // whose feeds are judged, beside those in the history
+	if w.trades {
+		traders, others = w.feeds.openTrade(), []call.Group{doomedTrader}
+	}
+	checkTime := w.watchTime()
+	w.Nemesis.Begin(w)
+	w.Nemesis.allowSlips()
+	if w.pursued {
+		w.After(w.UpTo(w.Length/2), w.Nemesis.pursueUpgrade)
+	}
+	if w.visited {
+		visitors.begin()
+	}
+	for range w.Players {
+		w.NewClient(Pick(w.Rand, w.Machines...)).Play()
+	}
+	w.Within(time.Hour, func() bool { return w.Now >= w.Nemesis.Until })
+	checkTime()
+	w.Nemesis.Heal()
+	w.Nemesis.takeBack()
+	w.answerDoubts()
+	if w.trades {
+		traders.mend()
+	}
+	if w.otherLevels {
+		w.judgeFirstReads()
+	}
+	for _, name := range w.outages {
+		w.serveThrough(name, Pick(w.Rand, w.Machines...))
+	}
+	w.Conclude()
+	if w.visited {
+		others = append(others, visitors.conclude()...)
+	}
+	if w.trades {
+		traders.settle()
+	}
+	if w.Fed {
+		w.feeds.CatchUp(others...)
+	}
 }
 
 // Try gives the failure that ends a story, be it a node's panic.
@@ -204,11 +191,10 @@ func Deployment(name string, release int) func(*node.Node, func(*call.Error)) {
 func (p *Plan) Deployment(name string, release int) func(*node.Node, func(*call.Error)) {
 	return func(at *node.Node, done func(*call.Error)) {
 		code := function.Code{Module: "release" + strconv.Itoa(release), Export: exportOf(name, release)}
-		manifest := Functions[code.Export].Manifest()
+		manifest := p.manifestOf(code.Export)
 		if _, hooked := manifest.Methods[function.MigrateMethod]; hooked { // no such code can be rolled back to, so it is built anew
 			code.Module += fmt.Sprint(" of ", at.Time().UnixMicro())
 		}
-		manifest.Feed, manifest.FeedReaders = p.Fed, p.FeedReaders
 		at.Deploy(name, code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -18,14 +19,8 @@ import (
 const SheetsFrom = 11 * TwoDisksFrom
 
 // withSheets leaves time for a site to find that it is cut off.
-func (p Plan) withSheets(seed uint64) Plan {
+func (p Plan) withSheets(*rand.Rand) Plan {
 	p.visited, p.Length = true, p.Length+6*time.Second
-	switch seed % 4 {
-	case 0:
-		return p.withFeeds(0)
-	case 1:
-		return p.withTrustedDisks()
-	}
 	return p
 }
 
@@ -306,7 +301,7 @@ func (o *outing) meddle(saved []byte) {
 func (o *outing) conclude() (groups []call.Group) {
 	o.Pass(4 * time.Second) // for the late attempts
 	harmless := !o.replaced && !slices.ContainsFunc(o.Faults, func(name string) bool {
-		return slices.Contains([]string{"wipe", "old disk", "damage", "remove", "long night", "step clock"}, name)
+		return slices.Contains([]string{"wipe", "old disk", "damage", "remove", "unmount", "remove several", "long night", "step clock"}, name)
 	})
 	for _, v := range o.visitors {
 		if v.ComeHome(); v.Lost > 0 && harmless && !o.WrongClocks {

@@ -15,7 +15,7 @@ func TestSeeds(t *testing.T) {
 	t.Logf("\n%s", summary)
 	// A cluster to which nothing happens, or which answers nothing, breaks no promise.
 	for _, name := range []string{"faults", "moves", "takeovers", "repairs", "evictions", "disks lost", "disks condemned",
-		"shared IDs", "conflicts", "slow calls", "migrations", "steps of migrations", "rollbacks refused", "imports onto a ladder", "changes of config", "staged runs", "releases refused", "ended groups", "restores", "watches", "joins and leaves", "forged tokens", "upgrades finished", "lane runs watched"} {
+		"shared IDs", "conflicts", "slow calls", "migrations", "steps of migrations", "rollbacks refused", "imports onto a ladder", "changes of config", "staged runs", "releases refused", "ended groups", "restores", "feeds of endings", "watches", "joins and leaves", "forged tokens", "upgrades finished", "lane runs watched"} {
 		if summary.Stats[name] == 0 {
 			t.Errorf("no seed had %s", name)
 		}

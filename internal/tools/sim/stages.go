@@ -37,8 +37,8 @@ func init() {
 	}
 }
 
-func twin(name, module, export string, migrations ...string) function.Deployment {
-	d := function.Deployment{Name: name, Code: function.Code{Module: module, Export: export}, Manifest: Functions[export].Manifest()}
+func (p *Plan) twin(name, module, export string, migrations ...string) function.Deployment {
+	d := function.Deployment{Name: name, Code: function.Code{Module: module, Export: export}, Manifest: p.manifestOf(export)}
 	d.Manifest.Migrations = migrations
 	return d
 }
@@ -73,7 +73,7 @@ func (w *World) PlayStages() {
 	}
 	ship := func(module string, migrations ...string) {
 		w.Demand("release", releaseTwins(func(name string, _ []function.Deployment) (function.Deployment, *call.Error) {
-			return twin(name, module, "twin", migrations...), nil
+			return w.twin(name, module, "twin", migrations...), nil
 		}))
 	}
 	ship("twins")
@@ -84,6 +84,8 @@ func (w *World) PlayStages() {
 		w.CallAt(Pick(w.Rand, w.Machines...), call.Request{Group: g, Method: "add", Argument: []byte("{}"), ID: w.TimedID(0)})
 		groups = append(groups, g)
 	}
+	w.followEnding(groups...)
+	archive := w.Saved(groups[0])
 	ship("migrating twins", "step") // which the groups are still to get when the first stage comes
 	w.Demand("stage", w.stageTwins(0.5))
 
@@ -112,6 +114,10 @@ func (w *World) PlayStages() {
 		}
 	}
 	w.Pass(5 * time.Second)
+	if w.Chance(0.3) {
+		w.restoreOne(groups[0], archive, w.UpTo(2*time.Second))
+		w.Stats["restores amid a stage"]++
+	}
 	ship("last twins", "step")
 	for _, r := range runs {
 		var versions []function.Deployment
@@ -137,7 +143,7 @@ func (w *World) stageTwins(share float64) func(*node.Node, func(*call.Error)) {
 		if len(versions) == 0 {
 			return function.Deployment{}, errNoTwins
 		}
-		return versions[len(versions)-1].WithShare(twin(name, module, "newer twin", "step"), share)
+		return versions[len(versions)-1].WithShare(w.twin(name, module, "newer twin", "step"), share)
 	})
 }
 
@@ -162,7 +168,7 @@ var rollBackTwins = releaseTwins(func(_ string, versions []function.Deployment) 
 
 // spoilTwins tries a release whose second function drops its migration.
 func (w *World) spoilTwins(at *node.Node, done func(*call.Error)) {
-	at.Release([]function.Deployment{twin(twins[0], "spoilt", "twin", "step"), twin(twins[1], "spoilt", "twin")}, func(_ []function.Deployment, err *call.Error) {
+	at.Release([]function.Deployment{w.twin(twins[0], "spoilt", "twin", "step"), w.twin(twins[1], "spoilt", "twin")}, func(_ []function.Deployment, err *call.Error) {
 		if err == nil {
 			w.Failf("a release that drops a migration is deployed")
 		} else if err.Code == call.Conflict {

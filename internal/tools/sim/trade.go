@@ -32,32 +32,20 @@ const settledWithin = 2 * time.Minute
 // doomedTrader only receives, until it is deleted.
 var doomedTrader = call.Group{Function: trader, Name: "doomed"}
 
-// withTraders gives some plans the disks' faults that otherwise have seeds of their own.
 func (p Plan) withTraders(rng *rand.Rand) Plan {
-	switch rng.IntN(8) {
-	case 0:
-		p = p.withTwoBadDisks(rng)
-	case 1:
-		p = p.withTrustedDisks()
-	}
 	p.trades, p.Fed, p.Kinds, p.Pause = true, true, p.Kinds[:rng.IntN(2)], max(p.Pause, 50*time.Millisecond)
 	for range 1 + rng.IntN(3) {
-		level := Pick(rng, call.Strict, call.Strict, call.Bounded, call.Causal, call.Causal)
-		if p.twoBadDisks {
-			level = min(level, call.Bounded)
-		}
-		p.Kinds = append(p.Kinds, GroupKind{trader, level})
+		p.Kinds = append(p.Kinds, GroupKind{trader, Pick(rng, call.Strict, call.Strict, call.Bounded, call.Causal, call.Causal)})
 	}
 	return p
 }
 
-// withPursuedUpgrade gives some seeds an operator who finishes an upgrade. About as many others draw the fault by itself,
-// which seldom gets that far, so their releases stay mixed.
-func (p Plan) withPursuedUpgrade(seed uint64) Plan {
-	if p.pursued = seed%6 == 0; p.pursued && !slices.Contains(p.Faults, "upgrade") {
-		p.Faults = append(p.Faults, "upgrade")
+func (p Plan) withTickets(rng *rand.Rand) Plan {
+	p.tickets = true
+	if p.trades {
+		return p
 	}
-	return p
+	return p.withTraders(rng)
 }
 
 // trade plays the service that traders call, and the operator who meddles with them.
@@ -79,9 +67,6 @@ func (f *Follower) openTrade() *trade {
 		t.sometime("retry what has failed", func(at *node.Node, done func(*call.Error)) {
 			at.Review(g.Group, service.Review{Action: service.RetryFailed}, func(_ service.Reviewed, err *call.Error) { done(err) })
 		})
-	}
-	if t.pursued {
-		t.After(t.UpTo(t.Length/2), t.Nemesis.pursueUpgrade)
 	}
 	return t
 }

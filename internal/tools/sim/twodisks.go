@@ -21,9 +21,12 @@ const TwoDisksFrom = 1 << 32
 // withTwoBadDisks leaves out all that could give a group three voters, and causal groups, whose writes are saved on two disks.
 func (p Plan) withTwoBadDisks(rng *rand.Rand) Plan {
 	p.twoBadDisks, p.Policy, p.outageLingers = true, placement.Static, 0
-	p.City = SmallCity(Pick(rng, city.Near, city.Far), 1, 3, 4+rng.IntN(3), 1)
+	p.meddles = false // with groups that have three voters
+	p.City = SmallCity(Pick(rng, city.Near, city.Far), 1, max(3, p.leastRegionals), 4+rng.IntN(3), 1)
 	for i := range p.Kinds {
-		if p.Kinds[i].Level == call.Causal {
+		if p.Kinds[i] == (GroupKind{trader, call.Causal}) {
+			p.Kinds[i].Level = call.Bounded
+		} else if p.Kinds[i].Level == call.Causal {
 			p.Kinds[i] = GroupKind{"kv", call.Strict}
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,6 +23,15 @@ func (p *Plan) Releases() (old, next version.Range) {
 		next.Latest++
 	}
 	return old, next
+}
+
+// withPursuedUpgrade has an operator finish an upgrade. Other seeds draw the fault by itself, which seldom gets that far, so their releases stay mixed.
+func (p Plan) withPursuedUpgrade(*rand.Rand) Plan {
+	p.pursued = true
+	if !slices.Contains(p.Faults, "upgrade") {
+		p.Faults = append(p.Faults, "upgrade")
+	}
+	return p
 }
 
 // Format is zero for an empty disk.

@@ -3,7 +3,7 @@
 // Everything happens on one goroutine and all chance comes from one seed, so a seed replays exactly.
 // A world is machines (machine.go) with disks (disk.go) and function runners (runner.go), joined by a network (network.go).
 // Each run of a node draws its number of lanes (lanes.go).
-// A seed draws a plan (plan.go) for clients (client.go) and faults (faults.go), and Run plays it (run.go).
+// A seed draws a plan (plan.go) for clients (client.go) and faults (faults.go), and its features (features.go), and Run plays it (run.go).
 package sim
 
 import (
@@ -47,7 +47,8 @@ type World struct {
 	holders     map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
 	puts        map[int]string // for each put's tag, its value, if there is a feed
 	states      map[positionOf]summary
-	badDisks    uint64 // a bit for each machine that has lost one
+	badDisks    uint64    // a bit for each machine that has lost one
+	feeds       *Follower // of a seed that has them
 	Post        postOffice
 	Service     outside
 	Nemesis     Nemesis
@@ -65,6 +66,7 @@ type failure string
 
 func NewWorld(p Plan, rng *rand.Rand, trace io.Writer) *World {
 	w := &World{Plan: p, Rand: rng, trace: trace, ByName: map[string]*Machine{}, Stats: Stats{}, holders: map[int]uint64{}, puts: map[int]string{}, states: map[positionOf]summary{}}
+	w.Nemesis.World = w
 	for _, profile := range p.City.Nodes {
 		if m := w.AddMachine(profile); m.Kind == member.Regional && len(w.Seeds) < city.MinRegionals {
 			w.Seeds = append(w.Seeds, member.Profile{Name: m.Name, Address: m.Address})

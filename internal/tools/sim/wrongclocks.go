@@ -16,9 +16,10 @@ import (
 // Their operator accepts no jump until the end.
 const ClocksFrom = 16 * TwoDisksFrom
 
-func planWrongClocks(rng *rand.Rand) Plan {
+func planWrongClocks(_ Plan, rng *rand.Rand) Plan {
 	p := Calm(SmallCity(Pick(rng, city.Near, city.Far), Pick(rng, 1, 1, 2), Pick(rng, 3, 3, 4, 5), 4+rng.IntN(3), 1))
 	p.Policy, p.KeepsMemory = Pick(rng, placement.Static, placement.Follow), rng.IntN(2) == 0
+	p.freezes = true
 	p.SlowCalls, p.SlowTime, p.MaxSteps = Pick(rng, 0, 0, 0.2), 200*time.Millisecond, 2e7
 	return p
 }
