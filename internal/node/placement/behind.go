@@ -22,7 +22,8 @@ func (p *Planner) judgeRegional(wait, now time.Duration) {
 		return
 	}
 	usual := medianOf(a.regionals, func(n *node) float64 {
-		return unless(n == a.self || !p.health.Up(n.id), float64(p.health.Strain(n.id)))
+		// One that rests has no queue only because it has no work.
+		return unless(n == a.self || !p.health.Up(n.id) || p.health.Full(n.id), float64(p.health.Strain(n.id)))
 	})
 	switch {
 	case float64(wait) < pressedTimes*usual:

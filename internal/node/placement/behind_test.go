@@ -39,3 +39,19 @@ func TestARegionalIsBehindOnlyIfTheOthersAreNot(t *testing.T) {
 		}
 	}
 }
+
+// Each that rests has no queue, and leaves the others more to do.
+func TestUnderHalfOfTheRegionalsRestAtOnce(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	regionals := w.planner(home).Regionals()
+	for _, id := range regionals {
+		p := w.planner(id)
+		p.Feel(time.Second, 0, w.now)
+		if p.Behind(w.now) {
+			w.full[id] = true
+		}
+	}
+	if resting := len(w.full); resting == 0 || 2*resting > len(regionals) {
+		t.Errorf("%d of %d rest", resting, len(regionals))
+	}
+}

@@ -11,7 +11,7 @@ It gave those up only while its syncs were slow. A real regional that we stopped
 | --- | --- |
 | Take it for dead | Its 500,000 seats would be repaired, to spare a few dozen shards |
 | Judge it by a fixed wait | Under a load that is too heavy for all, each would hand its work to the others |
-| **It is behind if its work waits 100 ms for the processor, and three times as long as the median regional's** | Built. Strain is capped at 250 ms, so none is behind once the median has 85 |
+| **It is behind if its work waits 100 ms for the processor, and three times as long as the median regional's** | Built. Strain is capped at 250 ms, so none is behind once the median has 85. [Those that rest count as the slowest](../../bugs/serving/most-regionals-rest-at-once.md) |
 | End that when its queue is gone | Its queue goes because its work has. So it **rests for 10 s, and twice as long after each relapse**, up to 160 |
 | It hands off its shards, as for a slow disk | Kept, but a handoff passes its queue three times. At 1.5 s of backlog the shards came free after 6 s, and past 3 s a handoff is given up |
 | **The other voters take them, once it reports the highest strain twice in a row** | Built. It needs nothing of the slow node |
