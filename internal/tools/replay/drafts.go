@@ -54,15 +54,35 @@ func (r *run) saveDraft(drafter *report.Drafter) (err error) {
 func salvage(histories []string, t *report.Tally, dir string) (copies []string, _ error) {
 	earliest := slices.MinFunc(t.Drafts, func(a, b report.Draft) int { return a.At.Compare(b.At) })
 	cut := history.Time(earliest.At.Add(-longestAttempt).UnixNano())
+	travelled := calledBySeveral(histories)
+	shared := func(group string) bool { return isShared(group) || travelled[group] }
 	for i, path := range histories {
 		copies = append(copies, filepath.Join(dir, fmt.Sprint(i, history.CompressedSuffix)))
 		part := partOf(path, t.Run.Parts)
 		died := part == 0 || slices.ContainsFunc(t.Drafts, func(d report.Draft) bool { return d.Part == part })
-		if err := copyUntil(path, copies[i], cut, died); err != nil {
+		if err := copyUntil(path, copies[i], cut, died, shared); err != nil {
 			return nil, err
 		}
 	}
 	return copies, nil
+}
+
+// calledBySeveral finds the groups that several histories name, as those of a traveller who was handed from part to part.
+func calledBySeveral(histories []string) map[string]bool {
+	caller, several := map[string]string{}, map[string]bool{}
+	for _, path := range histories {
+		_ = history.Lines(path, func(_ int, line []byte) error { // a dead part's file breaks off
+			if record, err := history.Decode(line); err == nil && record.Op != nil {
+				group := record.Op.Group
+				if earlier, called := caller[group]; called && earlier != path {
+					several[group] = true
+				}
+				caller[group] = path
+			}
+			return nil
+		})
+	}
+	return several
 }
 
 // partOf finds who recorded a history, by how it numbers its sessions. It is zero if there is none.
@@ -78,7 +98,7 @@ func partOf(path string, parts int) (part int) {
 	return part
 }
 
-func copyUntil(from, to string, cut history.Time, died bool) error {
+func copyUntil(from, to string, cut history.Time, died bool, shared func(group string) bool) error {
 	var out *history.Writer
 	err := history.Lines(from, func(_ int, line []byte) error {
 		record, err := history.Decode(line)
@@ -93,7 +113,7 @@ func copyUntil(from, to string, cut history.Time, died bool) error {
 		case record.DiskLoss != nil:
 			out.DiskLoss(*record.DiskLoss)
 		case op == nil:
-		case op.End < cut || !died && !isShared(op.Group):
+		case op.End < cut || !died && !shared(op.Group):
 			out.Op(*op)
 		case op.Start < cut && !isRead(op.Method): // an earlier read may have seen it, but its answer may show a write that is left out
 			out.Op(history.Op{Group: op.Group, ID: op.ID, Method: op.Method, Argument: op.Argument, Start: op.Start, End: op.End, Entry: op.Entry, Code: history.NoAnswer, MaybeApplied: true})

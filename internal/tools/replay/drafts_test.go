@@ -27,6 +27,7 @@ func TestADeadGeneratorHidesNoViolationAndMakesNone(t *testing.T) {
 	}{
 		"nothing is wrong":         {nil, true},
 		"a team was wrong early":   {[]history.Op{op(1, 2*time.Minute, "score/team", "get", `{}`, `{"total":99}`)}, false},
+		"a traveller came from it": {[]history.Op{op(1, -time.Minute, "kv/traveller", "add", `{"key":"k","n":1}`, `{"count":5}`)}, true},
 		"a survivor is wrong late": {[]history.Op{op(1, -time.Minute, "kv/p1", "add", `{"key":"k","n":1}`, `{"count":5}`)}, false},
 	} {
 		dir := t.TempDir()
@@ -48,7 +49,8 @@ func TestADeadGeneratorHidesNoViolationAndMakesNone(t *testing.T) {
 		}
 		histories := []string{
 			write("one.zst", (*history.Writer).Close, append(c.wrong, op(1, -time.Second, "score/team", "add", `{"n":1}`, `{"total":8}`))...),
-			write("two.zst", (*history.Writer).Flush, op(2, 3*time.Minute, "score/team", "add", `{"n":2}`, `{"total":2}`)),
+			write("two.zst", (*history.Writer).Flush, op(2, 3*time.Minute, "score/team", "add", `{"n":2}`, `{"total":2}`),
+				op(2, 10*time.Second, "kv/traveller", "add", `{"key":"k","n":4}`, `{"count":4}`)),
 		}
 		tally := report.NewTally(report.Run{Parts: 2})
 		tally.Drafts = []report.Draft{{Part: 2, At: death}}

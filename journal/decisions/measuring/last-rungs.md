@@ -51,3 +51,25 @@ Seeding is no faster, since here it waits for the slowest edges' machine and not
 ## The full size
 
 **The question.** Where does the time go at 1,240 nodes, 4 million players and 20 million groups, and do the promises hold for ten minutes? The faults that stopped the last three tries are mended, and a metro has run cleanly. No smaller city has had those faults.
+
+**It was played, and it failed.** [The table](time-of-the-full-size.md) has where its time went. All 20 million groups were born, and the game ran for its ten minutes. Of 372 million calls **58.0% were on time** and 98.6% were answered, on hosts that stole 15.7% of the time.
+`replay` fails the run on four counts:
+
+- The generators sent 4.6% of the calls over 30 ms late.
+- One generator of 215, on a host that stole half of its time, was still making calls 110 s after the end, and did not stop when told to. Its record breaks off.
+- The final reads crawled. We interrupted the last parts after 197 s, with 5,407 groups unread. The other 8.6 million final totals held.
+- The check of histories reported 12 groups, of 209,000.
+
+Seeding showed a fault of the new rule for slow regionals: [most rested at once](../../bugs/serving/most-regionals-rest-at-once.md).
+
+### The check
+
+We took those groups' calls from every part's record, the dead part's whole file too, and checked them again.
+
+| groups | finding |
+| --- | --- |
+| ten inventories | They pass. [The merge had left out writes](../../bugs/tools/dead-part-makes-travellers-look-wrong.md) that the dead part had recorded |
+| one neighbourhood | A read saw a position 0.4 s before the only recorded attempt to write it. That attempt is the dead part's, and its request ID had been made 2.4 s before the read. It was answered with the very version that the read saw. So an earlier attempt took effect, and is in no record |
+| one inventory | Its final read shows one more write than any record has, which added 4. No recorded write added 4, so nothing took effect twice, and nothing is missing. Its player had travelled from one side of the dead part's cells to the other |
+
+So we found no wrong answer. **The last two are inferred, and the check was not clean.** The dead part's record also has `unauthenticated` for its last calls, probably since the first part had by then removed the run's token.

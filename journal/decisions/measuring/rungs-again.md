@@ -63,7 +63,7 @@ We could afford either another metro or the full size, and only the full size an
 | `b6a0c945` | 198 of 8 cores, and 40 regionals of 6 | [Founding](../../bugs/membership/founding-a-large-city-stalls.md) had not ended after two minutes | Mended |
 | the same, started in steps | the same | About 16 of 20 million groups were born in three minutes, and then [a few slow regionals held up the rest](../../bugs/serving/slow-regional-holds-up-births.md) | Mended |
 
-So the full size's table is still owed. The largest city that we did play follows.
+It was [played later](last-rungs.md#the-full-size). The largest city that these tries reached follows.
 
 ## The metro again
 

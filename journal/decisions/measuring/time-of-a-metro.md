@@ -1,6 +1,6 @@
 # Where a metro's time goes
 
-This is **a third of the full size**, which [could not be seeded](rungs-again.md#the-full-size) on these machines. One run of `commute` at `ed41e38a`, seed 79202, for four minutes: 400 edges, 13 regionals, 1,333,000 players on shared sockets and 200,000 calls/s.
+This is **a third of the full size**, which [has its own table](time-of-the-full-size.md). One run of `commute` at `ed41e38a`, seed 79202, for four minutes: 400 edges, 13 regionals, 1,333,000 players on shared sockets and 200,000 calls/s.
 84 virtual machines of 8 cores each held a patch of neighbouring edges and played their players. Each regional had 6 cores. Traffic between machines passed through user-space tunnels, whose round trip is about 2 ms. The report's [method](where-the-time-goes.md) is apart.
 
 It was **76.9% on time**, and 99.53% were answered, on hosts that stole 16% of the time. The check found no wrong answer. The run still counts as failed, since the generators sent 1.8% of the calls over 30 ms late.
