@@ -4,7 +4,7 @@ One run of `commute` at `5bbfe2df`, seed 79403, for ten minutes: 1,200 edges, 40
 215 virtual machines of 8 cores each held a patch of about six neighbouring edges, and played their players. Each regional had 6 cores. So an edge and its generator had 1.4 cores, where the brief gives an edge four.
 Traffic between machines passed through user-space tunnels on the same cores, whose round trip is about 2 ms. The report's [method](where-the-time-goes.md) is apart.
 
-It was **58.0% on time**, and 98.6% were answered, on hosts that stole 15.7% of the time. [The run failed](last-rungs.md#the-full-size), and its check was not clean.
+It was **58.0% on time**, and 98.6% were answered, on hosts that stole 15.7% of the time. [The run failed](last-rungs.md#the-full-size), and its check was not clean. [An earlier release](full-size.md) had 75.2% on about as many machines, with 6.3% stolen.
 
 | | took | the limit, and how it is counted | half of the machines; 90%; the last | where the time went, on the median machine | why the last were last |
 | --- | --- | --- | --- | --- | --- |
@@ -33,8 +33,8 @@ The machines' shares are each the median over machines for a whole phase, so the
 The typical call is within twice its limit. The tail is six hundred times it, and four calls in ten are late.
 
 1. **The machines were full.** The median one was 55% busy with 13% stolen, and its nodes' threads stood ready for 1.15 times as long as they ran. Nine late calls in ten are put down to queueing. [A metro](last-rungs.md#a-metro-amid-three-troubles) on machines that were 42% busy had 0.5 and 86.9%.
-   Under half busy, the full size needs some 2,400 such cores for its edges, or a call a third cheaper. [No function takes 2%](../call-cost/floor-of-a-call.md) of what is left of a call.
+   To be as idle as those, the full size needs some 2,250 cores for its edges in place of 1,720, or a call a quarter cheaper. [No function takes 2%](../call-cost/floor-of-a-call.md) of what is left of a call.
 2. **Lateness makes work, and that is ours.** Placement moved 2.1 million groups because their calls were late, and changed 1.3 million groups' voters for it. That is seven times the metro's rate for each call, and 71 GB were copied in all.
    Where every neighbour is as busy, such a move can gain nothing. This is the likeliest cause of the fall, though we have not shown it. Next: play the simulator's slow patches at this load with and without those moves.
-3. **The cluster did not calm when the game ended.** A minute and more later the median machine was still a third busy. In a profile of three machines' edges, two of them among the busiest, a quarter of the CPU went to chores, such as checking on lagging replicas. We have not traced this, and no test shows it.
+3. **The cluster did not calm when the game ended.** A minute and more later the median machine was still 30% busy. In a profile of three machines' edges, two of them among the busiest, a quarter of the CPU went to chores, such as checking on lagging replicas. We have not traced this, and no test shows it.
 4. **Starved hosts.** Stretches with over 20% stolen had 29% of the calls and 46% of the late ones. Nothing repeats a starved machine's work, and its generator starves too.
