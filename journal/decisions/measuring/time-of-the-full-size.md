@@ -34,7 +34,7 @@ The typical call is within twice its limit. The tail is six hundred times it, an
 
 1. **The machines were full.** The median one was 55% busy with 13% stolen, and its nodes' threads stood ready for 1.15 times as long as they ran. Nine late calls in ten are put down to queueing. [A metro](last-rungs.md#a-metro-amid-three-troubles) on machines that were 42% busy had 0.5 and 86.9%.
    To be as idle as those, the full size needs some 2,250 cores for its edges in place of 1,720, or a call a quarter cheaper. [No function takes 2%](../call-cost/floor-of-a-call.md) of what is left of a call.
-2. **Lateness makes work, and that is ours.** Placement moved 2.1 million groups because their calls were late, and changed 1.3 million groups' voters for it. That is seven times the metro's rate for each call, and 71 GB were copied in all.
-   Where every neighbour is as busy, such a move can gain nothing. This is the likeliest cause of the fall, though we have not shown it. Next: play the simulator's slow patches at this load with and without those moves.
+2. **A call's work grows, and that is ours.** Frames a call rose by 31%. Placement made 5.6 million moves and copied 71 GB. It gave 2.1 million of them the reason "late", seven times the metro's rate for each call, and those for "closer" halved.
+   That reason follows measured round trips, which grow when machines are full, and it makes even an idle group worth moving. So load may make moves, and moves load. We have not told that from the commuters, who are also farther from home by then.
 3. **The cluster did not calm when the game ended.** A minute and more later the median machine was still 30% busy. In a profile of three machines' edges, two of them among the busiest, a quarter of the CPU went to chores, such as checking on lagging replicas. We have not traced this, and no test shows it.
 4. **Starved hosts.** Stretches with over 20% stolen had 29% of the calls and 46% of the late ones. Nothing repeats a starved machine's work, and its generator starves too.
