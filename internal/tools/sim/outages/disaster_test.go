@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node"
 	"tagalong/internal/node/state"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/sim"
@@ -22,7 +24,8 @@ type disaster struct {
 	destroyed, restarted []*sim.Machine
 }
 
-// Such faults may stop a group, but only in the two ways that the guarantees state. Empty disks must then mend all that can be.
+// Such faults may stop a group, but only in the two ways that the guarantees state. Empty disks must then mend all that can be,
+// once the operator has given up a disk that lost groups need.
 func TestRegionalsRestartWhileOthersAreGone(t *testing.T) {
 	t.Parallel()
 	for seed := *stage.FirstTake; seed < *stage.FirstTake+*stage.Takes/6; seed++ {
@@ -81,9 +84,9 @@ func (d *disaster) cutPower() []*sim.Machine {
 }
 
 func (d *disaster) recover() (summary string) {
-	all, stopped := len(d.Groups), d.serveAllThatCan()
+	all, stopped := len(d.Groups), d.serveAllThatCan(d.destroyed)
 	d.Pass(time.Minute) // in which the destroyed voters are replaced
-	d.serveAllThatCan()
+	d.serveAllThatCan(d.destroyed)
 
 	d.Groups = slices.DeleteFunc(d.Groups, func(g *sim.TrackedGroup) bool {
 		return d.quorum(&d.header(g).Config, func(m *sim.Machine) bool { return m.Process != nil }) == nil
@@ -91,6 +94,10 @@ func (d *disaster) recover() (summary string) {
 	for _, m := range d.destroyed {
 		m.ReplaceDisk(sim.NewDisk())
 		m.Start()
+	}
+	lost := all - len(d.Groups)
+	if lost > 0 {
+		d.giveUpHeldDisk()
 	}
 	d.Await(sim.ProgressWithin, func() string {
 		if awaited := slices.Concat(stage.Status(d.restarted[0]).Awaiting, stage.Status(d.restarted[1]).Awaiting); len(awaited) > 0 {
@@ -106,19 +113,37 @@ func (d *disaster) recover() (summary string) {
 	if report := d.Judge(); !report.Passed() {
 		d.Failf("%s", report.Findings[0])
 	}
-	lost := all - len(d.Groups)
 	return fmt.Sprintf("of %d groups, %d lost most of their disks, and %d more awaited a destroyed node's word", all, lost, stopped-lost)
 }
 
+// giveUpHeldDisk is the operator's part. The gate can't know that a disk is destroyed, so it must hold the one whose end would lose groups.
+func (d *disaster) giveUpHeldDisk() {
+	var held []*sim.Machine
+	d.Await(sim.ProgressWithin, func() string {
+		held = slices.DeleteFunc(slices.Clone(d.destroyed), func(m *sim.Machine) bool { return !strings.Contains(stage.Status(m).Held, "--lose-groups") })
+		if len(held) == 0 {
+			return "the gate holds neither disk, though groups need one"
+		}
+		return ""
+	})
+	d.serveAllThatCan(held)
+	for _, m := range held {
+		d.WriteOff(m)
+		d.Demand("reinstating "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Active, done) })
+	}
+}
+
 // serveAllThatCan demands a write of each group that has a quorum which may vote, and counts the others.
-func (d *disaster) serveAllThatCan() (stopped int) {
+func (d *disaster) serveAllThatCan(silent []*sim.Machine) (stopped int) {
 	for _, g := range d.Groups {
 		header := d.header(g)
 		config := &header.Config
 		// A restarted voter needs the word of every voter.
 		witnesses := state.Nodes(config.AllVoters())
-		doubtful := slices.ContainsFunc(d.destroyed, func(m *sim.Machine) bool { return slices.Contains(witnesses, member.IDOf(m.Name)) })
-		voters := d.quorum(config, func(m *sim.Machine) bool { return m.Process != nil && (!doubtful || !slices.Contains(d.restarted, m)) })
+		doubtful := slices.ContainsFunc(silent, func(m *sim.Machine) bool { return slices.Contains(witnesses, member.IDOf(m.Name)) })
+		voters := d.quorum(config, func(m *sim.Machine) bool {
+			return m.Process != nil && !slices.Contains(d.destroyed, m) && (!doubtful || !slices.Contains(d.restarted, m))
+		})
 		if c := d.Stranger(); voters != nil {
 			c.Must(c.Invent(g, true), sim.Pick(d.Rand, voters...), sim.FailOverWithin) // at a voter, since the directory may be stopped
 		} else {
