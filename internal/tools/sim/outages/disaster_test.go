@@ -1,6 +1,7 @@
 package outages
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
@@ -22,6 +24,7 @@ import (
 type disaster struct {
 	*sim.World
 	destroyed, restarted []*sim.Machine
+	unattended           bool // no operator gives up a held disk
 }
 
 // Such faults may stop a group, but only in the two ways that the guarantees state. Empty disks must then mend all that can be,
@@ -31,15 +34,35 @@ func TestRegionalsRestartWhileOthersAreGone(t *testing.T) {
 	for seed := *stage.FirstTake; seed < *stage.FirstTake+*stage.Takes/6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			p := sim.Calm(sim.SmallCity(city.Far, 3, 12, 18, 1))
-			p.MaxSteps, p.Reads, p.Roam, p.Pause = 1e8, 0.5, 0.1, 200*ms
-			p.Length, p.Faults, p.FaultGap, p.FaultLength = 20*time.Second, []string{"move", "reseat", "reseat", "edge out"}, 100*ms, time.Second
-			d := disaster{World: sim.NewWorld(p, rand.New(rand.NewPCG(seed, 3)), stage.TraceOf(seed))}
+			d := newDisaster(seed)
 			if failure := d.Try(func() { d.strike(); t.Log(d.recover()) }); failure != "" {
 				t.Fatal(failure)
 			}
 		})
 	}
+}
+
+func TestSoundGroupsAnswerAfterADisasterThoughADiskIsHeld(t *testing.T) {
+	t.Parallel()
+	d := newDisaster(1)
+	d.unattended = true
+	failure := d.Try(func() { d.strike(); d.recover() })
+	if failure != "" && !strings.Contains(failure, "gets error timeout") {
+		t.Fatal(failure)
+	}
+	knownbug.Shows(t, "held-disk-stops-a-shard", func() error {
+		if failure == "" {
+			return nil
+		}
+		return errors.New(failure)
+	})
+}
+
+func newDisaster(seed uint64) *disaster {
+	p := sim.Calm(sim.SmallCity(city.Far, 3, 12, 18, 1))
+	p.MaxSteps, p.Reads, p.Roam, p.Pause = 1e8, 0.5, 0.1, 200*ms
+	p.Length, p.Faults, p.FaultGap, p.FaultLength = 20*time.Second, []string{"move", "reseat", "reseat", "edge out"}, 100*ms, time.Second
+	return &disaster{World: sim.NewWorld(p, rand.New(rand.NewPCG(seed, 3)), stage.TraceOf(seed))}
 }
 
 func edgeOut(n *sim.Nemesis, m *sim.Machine) func() {
@@ -96,7 +119,7 @@ func (d *disaster) recover() (summary string) {
 		m.Start()
 	}
 	lost := all - len(d.Groups)
-	if lost > 0 {
+	if lost > 0 && !d.unattended {
 		d.giveUpHeldDisk()
 	}
 	d.Await(sim.ProgressWithin, func() string {
