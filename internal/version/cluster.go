@@ -10,6 +10,7 @@ type Cluster uint64
 const (
 	Third  Cluster = 7
 	Fourth Cluster = 8
+	Fifth  Cluster = 9
 )
 
 // Range is the versions at which a release can work.
@@ -30,7 +31,7 @@ var rehearsal string
 
 // Supported is this release's range.
 func Supported() Range {
-	r := Range{Oldest: Third, Latest: Fourth}
+	r := Range{Oldest: Third, Latest: Fifth}
 	if rehearsal != "" {
 		r.Latest++
 	}
