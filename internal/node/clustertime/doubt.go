@@ -129,7 +129,17 @@ func (k *Keeper) ByClocks() (likely, latest time.Time) {
 }
 
 // MayHavePassed reports whether a time in Unix milliseconds, which is zero for never, has come by any clock that a node in doubt knows of.
-func (v *View) MayHavePassed(at int64) bool {
+func (v *View) MayHavePassed(at int64) bool { return at != 0 && at <= v.byAnyClock() }
+
+// NoLaterThan is Now in Unix milliseconds, or the latest that it may be if that is in doubt.
+func (v *View) NoLaterThan() int64 {
+	if v.Known() {
+		return v.Now().UnixMilli()
+	}
+	return v.byAnyClock()
+}
+
+func (v *View) byAnyClock() int64 {
 	k := v.keeper
-	return at != 0 && at <= max(v.Now().UnixMilli(), k.timeAt(max(k.wall(), k.carried, k.polls.clocks, k.polls.last.latest)).UnixMilli())
+	return max(v.Now().UnixMilli(), k.timeAt(max(k.wall(), k.carried, k.polls.clocks, k.polls.last.latest)).UnixMilli())
 }

@@ -232,7 +232,7 @@ func (r *Replica) inherited() state.Header {
 	t, header := r.table, r.Header
 	if last := header.Position.Ballot.Owner; last != t.Self && last != 0 {
 		header.Moves++
-		header.TakenFrom, header.TakenAt = last, t.Time.Now().UnixMilli()
+		header.TakenFrom, header.TakenAt = last, state.InstantOf(t.Time.Now().UnixMilli())
 	}
 	return header
 }

@@ -18,6 +18,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 )
 
 // timeOf is the time at which a group's next call runs.
@@ -78,8 +79,11 @@ func (s *Server) timeEra() uint16 { return uint16(min(s.Time.Generation(), lastE
 
 const lastEra = math.MaxUint16
 
-// stampTime keeps a time that is in doubt out of a header, where it could hold the group up for as long as it was ahead.
+// stampTime dates a write. It keeps a time that is in doubt out of the header's Time, where it could hold the group up for as long as it was ahead.
 func (s *Server) stampTime(g *group, d *state.Draft) {
+	if d.Header.Version != g.Header.Version && d.Cluster >= version.Fifth && !g.Group.System() {
+		d.Header.WrittenAt = state.SecondOf(s.Time.NoLaterThan())
+	}
 	switch {
 	case d.Header.Time == g.Header.Time:
 	case !d.Reached && (!s.Time.Known() || g.Header.TimeEra > s.timeEra()):

@@ -64,7 +64,7 @@ func (job *Job) bindStep(versions []function.Deployment, header *state.Header, h
 	if rest := d.Manifest.Migrations[min(len(header.Migrations(versions)), len(d.Manifest.Migrations)):]; hook != 0 {
 		d = &versions[hook-1]
 	} else if len(rest) > 0 {
-		job.Method, job.Unmigrated = function.MigrationMethod(rest[0]), mutant.Zero("one step counts as all", uint32(len(rest)-1))
+		job.Method, job.Unmigrated = function.MigrationMethod(rest[0]), mutant.Zero("one step counts as all", uint16(len(rest)-1))
 	}
 	job.Argument = fmt.Appendf(nil, `{"from":%d,"to":%d}`, function.NumberForHooks(versions, header.FunctionVersion), d.Version)
 	return d

@@ -30,7 +30,7 @@ type Header struct {
 	Unwritten  bool      // no call has written it since it was born or emptied, whatever its other fields say
 	Moves      uint32
 	SkippedTo  uint32 // a later version than FunctionVersion, which takes the keys though they have missed a hook, or had one that it lacks
-	Unmigrated uint32 // how many of FunctionVersion's migrations, from the last, the keys have yet to get
+	Unmigrated uint16 // how many of FunctionVersion's migrations, from the last, the keys have yet to get
 	Undone     bool   // a rollback has undone a postponed hook, which is among its OwedHooks if a deploy has brought it back
 	Revocable  bool   // the config is joint, and no earlier ballot can have ended it (package paxos). False before version.Third
 	TimeEra    uint16 // one more than the jumps that operators had accepted when Time was set. Zero if unknown, as before version.Third
@@ -38,12 +38,15 @@ type Header struct {
 	Attended   bool    // some player has a seat. False before version.Fourth
 	HasBarrier bool    // a restore has reached it, so the keys hold a Barrier. False before version.Fourth
 	History    History // the cluster's, when the group was last elected an owner. Zero before version.Fourth
+	TakenAt    Instant // when it was TakenFrom that owner
+	// WrittenAt dates the last write that raised Version, so that a restore or a deploy can tell what came after it.
+	// An owner whose time is in doubt gives the latest that it may be. Zero if that write came before version.Fifth.
+	WrittenAt Second
 
 	Epoch, Version  uint64
-	TakenAt         int64 // Unix milliseconds, like all wall times here
 	FunctionVersion uint64
 	Bytes           int64
-	Wake            int64 // when a timer, an expiry or a message is next due; zero if never
+	Wake            int64 // when a timer, an expiry or a message is next due; zero if never. In Unix milliseconds, like all plain times here
 	Time            int64 // the latest that a call has observed, or that work was planned from; see Now
 
 	Requests Requests
@@ -72,8 +75,13 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Uint(c, &h.Level)
 	minted, summed, timed, bulky := h.Requests.MintedHorizon != 0, h.Checksum != NoChecksum, h.Time != 0, h.Requests.Blocks != 0
 	fed, skipped, dated := h.Backlog != Backlog{}, h.SkippedTo != 0, h.TimeEra != 0
-	unmigrated, stamped := h.Unmigrated != 0, h.History != 0
-	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier, &unmigrated, &stamped, &h.Attended)
+	unmigrated, stamped, written := h.Unmigrated != 0, h.History != 0, h.WrittenAt != 0
+	wire.Flags(c, &h.Deleted, &h.Busy, &minted, &h.Importing, &summed, &h.Restored, &h.Failing, &h.Postponed, &timed, &bulky, &h.Unwritten, &fed, &skipped, &h.Revocable, &dated, &h.Undone, &h.HasBarrier, &unmigrated, &stamped, &h.Attended, &written)
+	if written {
+		wire.Fixed32(c, &h.WrittenAt)
+	} else {
+		h.WrittenAt = 0
+	}
 	if stamped {
 		wire.Uint(c, &h.History)
 	} else {
@@ -121,7 +129,7 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 	wire.Uint(c, &h.Version)
 	wire.Uint(c, &h.Moves)
 	wire.Uint(c, &h.TakenFrom)
-	wire.Int(c, &h.TakenAt)
+	h.TakenAt.Code(c)
 	wire.Uint(c, &h.FunctionVersion)
 	wire.Int(c, &h.Bytes)
 	wire.Int(c, &h.Wake)

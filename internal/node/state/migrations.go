@@ -70,7 +70,7 @@ func (a *Archive) VersionAmong(versions []function.Deployment) uint64 {
 func (d *Draft) TakeMigrations(a *Archive, versions []function.Deployment, restores bool) {
 	h := &d.Header
 	if h.Unmigrated, h.SkippedTo = 0, 0; h.FunctionVersion != 0 && !mutant.On("an import counts as migrated") {
-		h.Unmigrated = uint32(max(len(versions[h.FunctionVersion-1].Manifest.Migrations)-len(a.Migrations), 0))
+		h.Unmigrated = uint16(max(len(versions[h.FunctionVersion-1].Manifest.Migrations)-len(a.Migrations), 0))
 	}
 	// The backup's cluster ran this code on it, or an operator has said that the code takes it.
 	if latest := len(versions); latest > 0 && versions[latest-1].LackedHook(versions, h.FunctionVersion) != 0 && (!restores || !a.Ahead) {

@@ -24,7 +24,7 @@ func (m *Move) Code(c *wire.Coder) {
 
 // Takeover gives the last change of owner if it is not in the log. Takeovers come in thousands, so they change no key.
 func (h *Header) Takeover() (Move, bool) {
-	return Move{h.TakenAt, h.TakenFrom, h.Position.Ballot.Owner, "the owner was out of reach"}, h.TakenFrom != 0
+	return Move{h.TakenAt.UnixMilli(), h.TakenFrom, h.Position.Ballot.Owner, "the owner was out of reach"}, h.TakenFrom != 0
 }
 
 // LogMove counts and logs a handoff.
@@ -33,7 +33,7 @@ func (d *Draft) LogMove(m Move) {
 		d.logMove(taken)
 	}
 	d.Header.Moves++
-	d.Header.TakenFrom, d.Header.TakenAt = 0, 0
+	d.Header.TakenFrom, d.Header.TakenAt = 0, Instant{}
 	d.logMove(m)
 }
 

@@ -167,7 +167,7 @@ func BenchmarkCall(b *testing.B) {
 func TestACallKeepsToItsBudget(t *testing.T) {
 	g := newGame(t, 100*edges)
 	costs := g.cost(t, actions, callsPerSecond)
-	for unit, limit := range map[string]float64{"allocs": 30, "messages": 5.8, "frames": 3.2, "syncs": 0.73, "wire-B": 880, "reads": 5.5, "seeks": 0.1, "writes": 16.5} {
+	for unit, limit := range map[string]float64{"allocs": 30, "messages": 5.8, "frames": 3.2, "syncs": 0.73, "wire-B": 900, "reads": 5.5, "seeks": 0.1, "writes": 16.5} {
 		if costs[unit] > limit {
 			t.Errorf("a call takes %.1f %s, and its budget is %v", costs[unit], unit, limit)
 		}

@@ -26,7 +26,7 @@ func (mv *Mover) Relieves(g *Group, c *route.Call, owner member.ID) bool {
 	wanted := mv.Health.Diverting(owner) && (g.Header.Level == call.Strict || mv.Health.Shunned(owner))
 	firstTry := c.Entry == mv.Self && c.Path&call.Failover == 0
 	return wanted && firstTry && followsCallers(g, c) && !g.Unsettled() && !mv.Health.Regional() &&
-		mv.Time.Now().Sub(time.UnixMilli(g.Header.TakenAt)) > divertedStay // or callers at two entries could pull it to and fro
+		mv.Time.Now().Sub(time.UnixMilli(g.Header.TakenAt.UnixMilli())) > divertedStay // or callers at two entries could pull it to and fro
 }
 
 // followDiverted hands a group back to the voter that it left while that diverted, or a shared one away from this node if all its clients have left.
