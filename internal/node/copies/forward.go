@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
+	"tagalong/internal/node/state"
 )
 
 const (
@@ -20,14 +21,24 @@ type answered struct{ born, seq uint64 }
 // forward sends a call to the owner. If the site loses the owner meanwhile, it takes back a read, or a write that may be portable:
 // should that reach the owner too, both runs have one stamp.
 func (r *replica) forward(q *Request, why call.Code) {
-	if !mutant.On("an answer's update follows the last one sent") {
-		q.Call.Causal.Copied = r.Header.Base.Seq
-	}
+	q.Call.Causal.Copied = r.copied()
 	q.forwarded, q.Recallable = r.keeper.Now(), !r.ownerOutOfReach() && !mutant.On("a forwarded call never comes back")
 	if q.Writes && q.Recallable {
 		q.Recallable = r.mayBeLocal(q) && !mutant.On("a forwarded write never comes back")
 	}
 	q.Forward(why)
+}
+
+// Copied gives the Seq from which an answer must update this node's site of a group, or zero.
+func (k *Keeper) Copied(group state.Group) uint64 {
+	if r := k.copies[group]; r != nil && r.level == call.Causal {
+		return r.copied()
+	}
+	return 0
+}
+
+func (r *replica) copied() uint64 {
+	return mutant.Zero("an answer's update follows the last one sent", r.Header.Base.Seq)
 }
 
 // Recalls is asked each tick about a Recallable request that the owner has yet to answer. It reports whether the site would serve it now.

@@ -1,7 +1,10 @@
 package groups
 
 import (
+	"fmt"
+
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
@@ -36,7 +39,9 @@ func (s *Server) write(g *group, admitted draft, done func(ok bool)) {
 		}
 	}
 	g.carryOverhead(d)
-	g.Write(d.Header, changes, ended)
+	if g.Write(d.Header, changes, ended); g.Header.Position.Seq != d.Seq() && !mutant.Any() {
+		panic(fmt.Sprintf("write %d to %q has been drafted as %d, which its fences and eras name", g.Header.Position.Seq, g.Group, d.Seq()))
+	}
 	if d.Retrying != nil {
 		s.goOnRetrying(g, d.Retrying)
 	}

@@ -35,7 +35,13 @@ func (s *Server) causalFreshness(g *group, c *route.Call, job *invoke.Job) core.
 		return core.Committed
 	case job.Write || c.UsedID && s.Invoker.MayHaveWritten(job):
 		return core.Linearizable // the answer says that the request has no record
-	case !g.QuorumInReach() || mutant.On("a causal owner reads unconfirmed"):
+	}
+	return ownerFreshness(g)
+}
+
+// ownerFreshness is that of a causal read.
+func ownerFreshness(g *group) core.Freshness {
+	if !g.QuorumInReach() || mutant.On("a causal owner reads unconfirmed") {
 		return core.Committed // as at any site that is cut off
 	}
 	return ownerTrust

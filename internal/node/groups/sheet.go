@@ -41,14 +41,16 @@ func (s *Server) handIn(g *group, c *route.Call, sheet *state.Sheet) {
 
 // flushSession answers once all that a session names has been saved.
 func (s *Server) flushSession(g *group, c *route.Call) {
+	freshness := core.Committed
 	if g.Header.Level == call.Causal {
 		if v := s.awaitPast(g, c); v == stop {
 			return
 		}
+		freshness = ownerFreshness(g)
 	}
 	a := s.answer(g)
 	a.Result = []byte("{}")
-	s.replyAfterRead(g, c, core.Committed, a)
+	s.replyAfterRead(g, c, freshness, a)
 }
 
 // watchedSheet reports whether a watch has last been answered from a sheet. Its version is then the site's own, and says nothing here.

@@ -108,7 +108,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 		c.Began = l.Links.CatalogVersion() // it may be sent later
 	}
 	p := passage{
-		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby,
+		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, noCreate: req.NoCreate,
 		options: route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk, Eviction: req.Eviction},
 		latest:  c.Latest,
 	}

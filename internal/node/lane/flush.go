@@ -35,11 +35,15 @@ func (l *Lane) flush(req *call.Request, token session.Token, began time.Duration
 	}
 	c := &route.Call{Group: state.GroupOf(req.Group), Op: route.Flush, Caller: req.Caller, Causal: route.Causal{Past: token.Past}}
 	options := route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Eviction: req.Eviction}
-	l.Router.Send(c, options, func(a *route.Answer) {
-		if l.places.Give(place); a.Err != nil && a.Err.Code == call.Timeout && len(token.Past.Sheets) > 0 {
+	l.askOwner(req, c, options, func(a *route.Answer) {
+		switch l.places.Give(place); {
+		case a.Err == nil || len(token.Past.Sheets) == 0:
+		case a.Err.Code == call.Timeout:
 			a.Err = call.Errorf(call.SessionBehind, "writes that this session has seen at a cut-off site are yet to be saved")
+		case a.Deleted:
+			a.Err, a.Token = call.Errorf(call.SessionLost, "%q has been deleted, with the writes that this session has seen at a cut-off site", c.Group), token
+			a.Token.Past.Sheets = nil
 		}
-		done(l.reply(a))
-	})
+	}, done)
 	return true
 }

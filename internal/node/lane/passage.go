@@ -21,6 +21,7 @@ type passage struct {
 	options   route.Options
 	watch     bool
 	noStandby bool
+	noCreate  bool
 	inPassing bool
 	latest    bool
 	unsure    bool      // its client doesn't know that its method writes, or once did
@@ -30,7 +31,7 @@ type passage struct {
 // answered puts an owner's answer, or the lack of one, in the caller's terms.
 func (p *passage) answered(a *route.Answer) {
 	p.options.Writes = p.options.Writes || a.Saved != 0 // the owner's version of the function decides
-	needsSite := a.Level == call.Causal && (a.Err == nil || a.Err.Code == call.FunctionError) && !p.inPassing
+	needsSite := a.Level == call.Causal && (a.Err == nil || a.Err.Code == call.FunctionError || a.Err.Code == call.SessionLost) && !p.inPassing
 	if needsSite || a.Err == nil && !p.options.Writes && !p.latest && !p.watch {
 		p.lane.Copies.Consider(p.group, a, false)
 	}
@@ -41,7 +42,7 @@ func (p *passage) answered(a *route.Answer) {
 	case a.Err == nil:
 	case p.behind != "" && (a.Err.Code == call.NoQuorum || a.Err.Code == call.Timeout):
 		a.Err.Code, a.Err.Detail = p.behind, "the copy at this node is behind, and "+a.Err.Detail
-	case p.options.Create == 0 && a.Absent:
+	case p.noCreate && a.Absent:
 		a.Err.Code, a.Err.Detail = call.Overloaded, fmt.Sprintf("%q doesn't exist, and this caller may create no more groups just now", p.group)
 	}
 	if p.noStandby && needsSite {
@@ -50,6 +51,17 @@ func (p *passage) answered(a *route.Answer) {
 		return
 	}
 	p.finish(a)
+}
+
+// askOwner sends a call that no copy can answer, and begins no site for a caller that has a standby. The answer may be mended on its way.
+func (l *Lane) askOwner(req *call.Request, c *route.Call, options route.Options, mend func(*route.Answer), done func(call.Reply)) {
+	p := &passage{lane: l, group: c.Group, done: done, deadline: l.Now() + options.Timeout, options: options, noStandby: req.NoStandby}
+	c.Causal.Copied = l.Copies.Copied(c.Group)
+	l.Router.Send(c, options, func(a *route.Answer) {
+		mend(a)
+		p.inPassing = !p.noStandby && !l.Copies.Has(p.group)
+		p.answered(a)
+	})
 }
 
 func (p *passage) finish(a *route.Answer) { p.done(p.reply(a)) }

@@ -28,13 +28,11 @@ func (l *Lane) refuse(req *call.Request, token session.Token, began time.Duratio
 	}
 	givenUp := req.Order.GivenUp
 	options := route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: true, MustExist: true, Eviction: req.Eviction}
-	l.Router.Send(c, options, func(a *route.Answer) {
+	l.askOwner(req, c, options, func(a *route.Answer) {
 		if a.Err != nil && byTheCode(a.Err) && !a.Err.MaybeApplied || a.Err == nil && givenUp && a.Saved == 0 {
-			done(call.Reply{Err: refusal})
-		} else {
-			done(l.reply(a))
+			*a = route.Answer{Err: refusal}
 		}
-	})
+	}, done)
 }
 
 func byTheCode(err *call.Error) bool { return err.Code == call.NotFound || err.Code == call.Forbidden }

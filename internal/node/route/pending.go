@@ -159,9 +159,12 @@ func (e *pendingCall) fit(node member.ID) bool {
 
 func (e *pendingCall) backoff() time.Duration { return turn.Tick / 2 << min(e.failures, 5) }
 
+// finalFlags are those of a Path that report a fact, which holds only if their answer is the call's last.
+func finalFlags() call.Path { return mutant.Zero("a lost write's stops are reported", call.Stopped) }
+
 func (e *pendingCall) onAnswer(a *Answer) {
 	r := e.router
-	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path
+	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path&^finalFlags()
 	if a.Outcome == Pending && a.Wait == 0 {
 		if e.heldBy == a.Node { // or the next holder has spoken first
 			e.heldBy, e.retryAt = 0, min(e.retryAt, r.Now()+max(4*r.Health.Timeout(a.Node), leastRepeat))
@@ -307,7 +310,7 @@ func (e *pendingCall) finish(a *Answer) {
 	e.answer, e.answered, e.done = *a, e.done, nil
 	a = &e.answer
 	delete(e.router.pendingCalls, e.call.Number)
-	a.Path, a.Created = e.call.Path, e.created
+	a.Path, a.Created = e.call.Path|a.Path&finalFlags(), e.created
 	if r := e.router; e.options.Due != 0 {
 		if r.CalledAt = r.Now(); r.CalledAt > e.options.Due {
 			r.LateAt = r.CalledAt

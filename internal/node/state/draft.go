@@ -1,6 +1,7 @@
 package state
 
 import (
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
@@ -20,6 +21,8 @@ type Draft struct {
 	Reached bool
 	// Cluster is the version whose formats an owner's draft may use.
 	Cluster version.Cluster
+	// InBid says that the Header has the position of the draft's own write already.
+	InBid bool
 
 	base      Keys
 	began     uint64 // the base's Version
@@ -40,13 +43,21 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
-	d.Retrying, d.returnable = nil, nil
+	d.Retrying, d.returnable, d.InBid = nil, nil, false
 	d.Cause, d.Reached, d.KeepsSteps, d.Steps, d.Leapt, d.applied, d.revived = Cause{}, false, false, nil, 0, false, false
 }
 
 // Fork gives an independent draft with the same changes, over another reader of the same state.
 func (d *Draft) Fork(base Keys) *Draft {
 	return &Draft{Header: d.Header, base: base, began: d.began, changes: d.changes.clone()}
+}
+
+// Seq is the one that the draft's write will have.
+func (d *Draft) Seq() uint64 {
+	if d.InBid && !mutant.On("a bid's draft counts one write more") {
+		return d.Header.Position.Seq
+	}
+	return d.Header.NextSeq()
 }
 
 // Changes lists the draft's changes. The list is valid until the next is made.

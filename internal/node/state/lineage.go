@@ -82,7 +82,7 @@ func (d *Draft) Descend(from Lineage) {
 	if h.Level != call.Causal {
 		return
 	}
-	r := restored{h.Position.Seq + 1, Lineage{slices.Clone(from.cuts)}}
+	r := restored{d.Seq(), Lineage{slices.Clone(from.cuts)}}
 	i := slices.IndexFunc(r.cuts, func(k cut) bool { return k.Born == h.Born && k.Until == forever })
 	if i < 0 {
 		i, r.cuts = len(r.cuts), append(r.cuts, cut{Born: h.Born})

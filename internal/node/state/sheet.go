@@ -64,7 +64,7 @@ func (d *Draft) setBarriers(b *barriers) { d.set(barriersKey, wire.Encode(b)) }
 // BeginEra shuts out every sheet that began before this write. If it is an import, their sessions are lost too.
 func (d *Draft) BeginEra(latestID int64) {
 	b, r := barriersOf(d), &d.Header.Requests
-	if b.era = d.Header.Position.Seq + 1; d.Cause.Method == ImportMethod && !mutant.On("an import keeps the sessions of merged sheets") {
+	if b.era = d.Seq(); d.Cause.Method == ImportMethod && !mutant.On("an import keeps the sessions of merged sheets") {
 		b.replaced = b.era
 	}
 	if !mutant.On("an era leaves the IDs of sheets unexpired") {
