@@ -13,7 +13,7 @@ import (
 // oldestImports are those of the release before this one. Add to them only when the oldest supported version rises.
 var oldestImports = strings.Fields(`input take caller_kind now skipped_ticks random seed get_value scan_values put_value put_for count scan_counts
 	top_counts rank_count near_values add add_for delete get scan put send send_or request set_timer cancel_timer json_decode json_encode collate
-	log result fail crash`)
+	log result fail crash config top_after count_ahead request_alone`)
 
 func TestEveryImportIsSpecifiedAndANewOneWaitsForTheUpgrade(t *testing.T) {
 	page, err := os.ReadFile("../../docs/internals/abi.md")

@@ -31,7 +31,7 @@ var rehearsal string
 
 // Supported is this release's range.
 func Supported() Range {
-	r := Range{Oldest: Third, Latest: Fifth}
+	r := Range{Oldest: Fourth, Latest: Fifth}
 	if rehearsal != "" {
 		r.Latest++
 	}

@@ -22,7 +22,7 @@ const ms = time.Millisecond
 var record = flag.Bool("record", false, "write testdata for the current format; never replace that of a released one")
 
 // lastReleased is the cluster version of the last release. Record a version's disks when it is released, and raise this.
-const lastReleased = version.Third
+const lastReleased = version.Fourth
 
 func writeStored(s *stage.Stage) (stored stage.StoredCluster) {
 	s.Found()
