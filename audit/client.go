@@ -111,6 +111,10 @@ func (c *client) insist(request call, limit time.Duration) (last *call) {
 func (r *run) exchange(c call, entry, session string, timeout time.Duration) (*call, string) {
 	verb, path, body := c.request()
 	c.Entry, c.Timeout, c.Start = entry, timeout, r.now()
+	if c.Write != 0 { // most first tries say so, or no write would be told "no"
+		_, repeated := r.tried.LoadOrStore(c.ID, true)
+		c.Fresh = !repeated && c.Write%4 != 0
+	}
 	var got reply
 	if limit := timeout + 3*time.Second; c.Socket {
 		got = r.cluster.sendBySocket(limit, &c, session, body)

@@ -33,6 +33,7 @@ type run struct {
 	over            atomic.Bool
 	idle            []group  // written at the start, and then left alone but for trials
 	mintings        sync.Map // by the group whose name is the prefix
+	tried           sync.Map // the IDs of writes
 
 	lock   sync.Mutex
 	record record

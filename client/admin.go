@@ -69,8 +69,17 @@ func (a *Admin) Ready(ctx context.Context) error {
 
 // Call makes one attempt at a call, with the given session tokens. Use a [Client] for anything more.
 func (a *Admin) Call(ctx context.Context, req Request, session ...string) (Reply, error) {
+	return a.call(ctx, req, false, session)
+}
+
+// CallFresh is Call under an ID with which no earlier call can have written. Only then can an error show that the request was not applied.
+func (a *Admin) CallFresh(ctx context.Context, req Request, session ...string) (Reply, error) {
+	return a.call(ctx, req, true, session)
+}
+
+func (a *Admin) call(ctx context.Context, req Request, fresh bool, session []string) (Reply, error) {
 	reply := Reply{ID: req.ID, Entry: a.url, Attempts: 1, Reply: a.web.call(ctx, a.url, &call.Request{
-		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, Timeout: req.Timeout, Session: strings.Join(session, ","),
+		Group: req.group(), Method: req.Method, Argument: req.Argument, ID: req.ID, FreshID: fresh, Timeout: req.Timeout, Session: strings.Join(session, ","),
 	})}
 	if reply.Err != nil {
 		return reply, reply.Err

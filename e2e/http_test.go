@@ -159,7 +159,7 @@ func requestIDs(t *testing.T, c *localtest.Cluster) {
 	}
 	wantJSON(t, c.MustCall("e1", "kv/ids-strict2", "add", addOne, "Idempotency-Key", strings.Repeat("long ", 999)+"2"), `{"count":3}`)
 	id := localtest.NewID()
-	wantRefusal(t, c.Insist("e1", "inventory/refused", "spend", `{"item":"x","n":1}`, id...), 422, "function_error")
+	wantRefusal(t, c.Insist("e1", "inventory/refused", "spend", `{"item":"x","n":1}`, localtest.Fresh(id)...), 422, "function_error")
 	c.MustCall("e1", "inventory/refused", "grant", `{"item":"x","n":3}`)
 	wantJSON(t, c.MustCall("e2", "inventory/refused", "spend", `{"item":"x","n":1}`, id...), `{"count":2}`)
 	wantJSON(t, c.MustCall("e2", "inventory/another", "grant", `{"item":"x","n":9}`, id...), `{"count":9}`)

@@ -19,7 +19,7 @@ func TestAPlayersOwnClusterForetellsNoOrderOfMaps(t *testing.T) {
 	}
 	id, drawn := localtest.NewID(), map[string]bool{}
 	for _, c := range clusters {
-		r := c.Insist(c.Names()[0], "shuffle/a", "refuse", `{}`, id...)
+		r := c.Insist(c.Names()[0], "shuffle/a", "refuse", `{}`, localtest.Fresh(id)...)
 		wantRefusal(t, r, http.StatusUnprocessableEntity, "function_error")
 		hash, _, _ := strings.Cut(r.Detail, " ")
 		drawn[hash] = true

@@ -86,7 +86,7 @@ func onlyLocalKeysAreTaken(t *testing.T, c *localtest.Cluster) {
 		{"cas", `{"key":"local/k","new":"v"}`, localtest.NewID()},
 		{"add", `{"key":"local/k","n":1}`, localtest.NewID()},
 	} {
-		wantRefusal(t, c.Call("e1", group, write.method, write.argument, slices.Concat(write.id, within(500))...), http.StatusServiceUnavailable, "no_quorum")
+		wantRefusal(t, c.Call("e1", group, write.method, write.argument, slices.Concat(localtest.Fresh(write.id), within(500))...), http.StatusServiceUnavailable, "no_quorum")
 	}
 }
 
@@ -95,7 +95,7 @@ func lowerIDIsStale(t *testing.T, c *localtest.Cluster) {
 	c.Create("r1", group, "causal")
 	first, second := localtest.NewID(), localtest.NewID()
 	c.MustCall("e2", group, "delete", getLocal, localtest.NewID()...)
-	stale := c.Insist("e3", group, "put", putLocal, first...)
+	stale := c.Insist("e3", group, "put", putLocal, localtest.Fresh(first)...)
 	if wantRefusal(t, stale, http.StatusConflict, "stale_id"); stale.Applied != "no" || stale.Int("stamp_ms") == 0 {
 		t.Errorf("it gets %v", stale)
 	}

@@ -73,6 +73,7 @@ func (s *Server) finish(t *ticket, reply *call.Reply) {
 	took := time.Since(t.arrived)
 	now := t.arrived.Add(took)
 	t.account.give(t.bytes)
+	reply.Sole = t.Sole()
 	if err := reply.Err; err != nil && err.Code == call.Unauthenticated && t.Credential.Name == call.PlayerCredential {
 		// The owner knew only the signer, and its later settings may take the token under another. Screening gives the 401, if one is due.
 		reply.Err = &call.Error{Code: call.NoQuorum, Detail: "the players' settings have changed since the token was checked: call again", MaybeApplied: err.MaybeApplied}

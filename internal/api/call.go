@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -108,6 +109,16 @@ func (x *exchange) readCall(req *call.Request) (err *call.Error) {
 	}
 	req.Argument, err = x.body("argument", call.MaxArgumentBytes)
 	return err
+}
+
+// refusalTo is the reply to a request that has not been read as a call. Nothing is known of one whose head has been dropped.
+func refusalTo(r *http.Request, err *call.Error) call.Reply {
+	x := exchange{Request: r}
+	req := call.Request{ID: x.header(schema.RequestID), FreshID: x.header(schema.FreshID) == "1", Watch: x.header(schema.After) != ""}
+	if order, ok := record.ParseOrder(x.header(schema.Order)); ok {
+		req.Order = order
+	}
+	return call.Reply{Err: err, Sole: r.Header != nil && req.Sole()}
 }
 
 // deadline bounds what a request waits for before it starts.

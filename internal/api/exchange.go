@@ -225,14 +225,14 @@ func (x *exchange) respond(r response) {
 
 func (x *exchange) refuse(err *call.Error) {
 	unasked := x.Header.Get("Expect") == ""
+	reply := refusalTo(x.Request, err)
 	x.dismiss()
-	reply := call.Reply{Err: err}
 	x.server.screen(&x.who.grant, &reply)
 	if !x.consumed && x.ContentLength != 0 && unasked {
 		x.limitReading(0)
 		_, _ = io.CopyN(io.Discard, x.Body, maxDiscardBytes)
 	}
-	x.respond(problemResponse(schema.ProblemOf(reply.Err)))
+	x.respond(problemResponse(schema.ProblemOf(reply)))
 }
 
 // A stream is an answer that is written bit by bit, for as long as its token is good.

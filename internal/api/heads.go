@@ -111,8 +111,9 @@ func (c *clientConn) Write(data []byte) (int, error) {
 	return len(data), err
 }
 
+// lastResponse answers a request whose head is unread, and which may therefore be a repeat.
 func lastResponse(err *call.Error) []byte {
-	r := problemResponse(schema.ProblemOf(err))
+	r := problemResponse(schema.ProblemOf(call.Reply{Err: err}))
 	r.last = true
 	return r.appendTo(nil)
 }
@@ -128,7 +129,7 @@ func libraryRefusal(status int, detail string) *call.Error {
 	return call.Errorf(call.BadRequest, "%.200s", detail)
 }
 
-// A libraryWriter turns the plain-text errors of a library's handler into problems.
+// A libraryWriter turns the plain-text errors of a library's handler into problems. No such handler changes state.
 type libraryWriter struct {
 	http.ResponseWriter
 	refused int // the status, until its text comes
@@ -146,7 +147,8 @@ func (w *libraryWriter) Write(data []byte) (int, error) {
 	if w.refused == 0 {
 		return w.ResponseWriter.Write(data)
 	}
-	Refuse(w.ResponseWriter, libraryRefusal(w.refused, string(bytes.TrimSpace(data))))
+	refusal := call.Reply{Err: libraryRefusal(w.refused, string(bytes.TrimSpace(data))), Sole: true}
+	problemResponse(schema.ProblemOf(refusal)).writeTo(w.ResponseWriter)
 	return len(data), nil
 }
 

@@ -151,7 +151,7 @@ func TestBadRequestsNeverReachTheNode(t *testing.T) {
 		{"GET /v1/call/f/g/get", "", nil, 405},
 		{"POST /v1/call/f/g/get", "", []string{"Tagalong-Timeout-Ms", "-1"}, 400},
 		{"POST /v1/call/f/g/put", "", []string{"Tagalong-After", "1"}, 400},
-		{"POST /v1/call/f/g/get", "", []string{"Idempotency-Key", strings.Repeat("k", call.MaxRequestIDBytes+1)}, 413},
+		{"POST /v1/call/f/g/get", "", []string{"Idempotency-Key", strings.Repeat("k", call.MaxRequestIDBytes+1), schema.FreshID, "1"}, 413},
 		{"POST /v1/call/f/g/get", strings.Repeat("x", 8*call.MaxArgumentBytes), nil, 413},
 		{"PUT /v1/groups/f/g", `{"consistency":"eventual"}`, nil, 400},
 		{"PUT /v1/groups/f/g", `{"consistancy":"causal"}`, nil, 400},

@@ -193,8 +193,7 @@ func (s *Server) screen(g *grant, reply *call.Reply) (withheld bool) {
 		err = s.unconfirmed(g)
 	}
 	if err != nil {
-		err.MaybeApplied = maybeApplied(reply)
-		*reply = call.Reply{Err: err}
+		*reply = call.Instead(err, reply.MaybeApplied())
 		return true
 	}
 	if reply.Err != nil {

@@ -24,7 +24,7 @@ paths:
         - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 8192}, description: "The request ID: a repeat returns the first result. Players must use a UUIDv7."}
         - {name: Tagalong-Raise, in: header, schema: {type: integer, enum: [1]}, description: "Stamps a server's write above its keys' stamps, so that it never gets stale_id. Only the owner can run it then"}
         - {name: Tagalong-Bulk, in: header, schema: {type: integer, enum: [1]}, description: "No player waits for the call, so a birth shares its trip to the directory with others."}
-        - {name: Tagalong-Fresh-Key, in: header, schema: {type: integer, enum: [1]}, description: "The request ID was made for this call alone, so a bounded group's copy may answer a read."}
+        - {name: Tagalong-Fresh-Key, in: header, schema: {type: integer, enum: [1]}, description: "This is the first attempt under the request ID, so an error may say applied: no, and a bounded group's copy may answer a read."}
         - {name: Tagalong-Session, in: header, schema: {type: string}, description: "The last token received for this group, or several joined by commas."}
         - {name: Tagalong-Timeout-Ms, in: header, schema: {type: integer, minimum: 0}, description: "How long the entry may keep trying; 5000 by default, 60000 at most."}
         - {name: Tagalong-Sent-Ms, in: header, schema: {$ref: "#/components/schemas/Decimal"}, description: "When the request was sent, in Unix milliseconds. It can only make a bounded read fresher."}

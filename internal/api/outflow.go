@@ -113,13 +113,7 @@ func (o *outflow) fit(r response, payer account) (_ response, reserved int) {
 		return r, 0
 	}
 	if err := o.reserve(payer, len(r.body)); err != nil {
-		err.MaybeApplied = r.maybeApplied
-		return problemResponse(schema.ProblemOf(err)), 0
+		return problemResponse(schema.ProblemOf(call.Instead(err, r.maybeApplied))), 0
 	}
 	return r, len(r.body)
-}
-
-// maybeApplied is what an error must say if it takes a reply's place.
-func maybeApplied(reply *call.Reply) bool {
-	return reply.Saved != 0 || reply.Err != nil && reply.Err.MaybeApplied
 }

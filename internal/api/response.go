@@ -35,17 +35,17 @@ func (s *Server) responseTo(g *grant, reply *call.Reply) response {
 	s.screen(g, reply)
 	r := response{status: http.StatusOK, contentType: "application/octet-stream", body: reply.Result}
 	if reply.Err != nil {
-		r = problemResponse(schema.ProblemOf(reply.Err))
+		r = problemResponse(schema.ProblemOf(*reply))
 	} else if json.Valid(reply.Result) {
 		r.contentType = "application/json"
 	}
-	r.reply, r.at, r.maybeApplied = reply, s.now(), maybeApplied(reply)
+	r.reply, r.at, r.maybeApplied = reply, s.now(), reply.MaybeApplied()
 	return r
 }
 
 // Refuse answers a request with an error.
-func Refuse(w http.ResponseWriter, err *call.Error) {
-	problemResponse(schema.ProblemOf(err)).writeTo(w)
+func Refuse(w http.ResponseWriter, r *http.Request, err *call.Error) {
+	problemResponse(schema.ProblemOf(refusalTo(r, err))).writeTo(w)
 }
 
 // headers leaves out any whose value is empty or would break its line.

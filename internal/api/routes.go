@@ -173,7 +173,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Origin") == "" {
 		s.dispatch(w, r)
 	} else if err := s.awaitOrigins(r); err != nil {
-		Refuse(w, err)
+		Refuse(w, r, err)
 	} else {
 		s.rules().cors.ServeHTTP(w, r, s.dispatchForPage)
 	}
@@ -217,7 +217,7 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 		x.refuse(call.Errorf(call.NotFound, `there is no endpoint %.200q; a "/" inside a name is written %%2F`, r.URL.EscapedPath()))
 	} else {
 		w.Header().Set("Allow", strings.Join(allowed, ", "))
-		problem := schema.ProblemOf(call.Errorf(call.BadRequest, "this endpoint takes %s", strings.Join(allowed, " or ")))
+		problem := schema.ProblemOf(refusalTo(r, call.Errorf(call.BadRequest, "this endpoint takes %s", strings.Join(allowed, " or "))))
 		problem.Status, problem.Title = http.StatusMethodNotAllowed, http.StatusText(http.StatusMethodNotAllowed)
 		x.respond(problemResponse(problem))
 	}

@@ -36,7 +36,7 @@ func (k *socket) handle(message []byte, arrived time.Time, patience time.Duratio
 			k.setLookout(r.IsLookout)
 		case refusal != nil:
 			if r.Type == record.Call || r.Type == record.Watch {
-				k.refuse(r.Tag, refusal)
+				k.send(record.Answer(r.Tag, call.Reply{Err: refusal, Sole: r.Type == record.Watch || r.Request.Sole()}))
 			}
 		case r.Type == record.Call:
 			next = k.call(&who, r.Tag, &r.Request, arrived)
@@ -52,8 +52,9 @@ func (k *socket) handle(message []byte, arrived time.Time, patience time.Duratio
 	return err
 }
 
+// refuse is for what changes no state.
 func (k *socket) refuse(tag uint64, err *call.Error) {
-	k.send(record.Answer(tag, call.Reply{Err: err}))
+	k.send(record.Answer(tag, call.Reply{Err: err, Sole: true}))
 }
 
 func (k *socket) call(who *identity, tag uint64, req *call.Request, arrived time.Time) func(service.Node) {

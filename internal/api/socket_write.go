@@ -18,8 +18,7 @@ func (k *socket) send(r record.Record) {
 // sendLocked sends a refusal in the place of an answer that finds no room.
 func (k *socket) sendLocked(r *record.Record) {
 	if err := k.offer(r, tinyAnswerBytes); err != nil {
-		err.MaybeApplied = maybeApplied(&r.Reply)
-		k.sendLocked(new(record.Answer(r.Tag, call.Reply{Err: err})))
+		k.sendLocked(new(record.Answer(r.Tag, call.Instead(err, r.Reply.MaybeApplied()))))
 	}
 }
 
@@ -30,6 +29,7 @@ func (k *socket) offer(r *record.Record, tiny int) *call.Error {
 	}
 	large := len(r.Reply.Result)
 	if r.Reply.Err != nil {
+		r.Reply.Err = r.Reply.Told()
 		large += len(r.Reply.Err.Detail)
 	}
 	if large <= tiny {

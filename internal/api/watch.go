@@ -146,6 +146,7 @@ func (w *watch) offer(reply call.Reply) (noRoom *call.Error) {
 	if k.watches[w.tag] != w {
 		return nil
 	}
+	reply.Sole = true // a refusal may take its place
 	r, next := record.Answer(w.tag, reply), base{}
 	if k.inDeltas {
 		next = k.server.watches.baseOf(&reply)

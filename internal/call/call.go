@@ -113,7 +113,7 @@ type Request struct {
 	Method   string
 	Argument []byte
 	ID       string // the request ID; the entry mints one for a write that has none
-	FreshID  bool   // the client made ID up for this call alone, so a read needn't ask the owner whether a write has used it
+	FreshID  bool   // no earlier attempt can have written under ID, so a read needn't ask the owner, and an error can say "not applied"
 	Session  string // the last token that the client received for this group
 	Caller   Caller
 	Timeout  time.Duration // zero means DefaultTimeout
@@ -173,6 +173,7 @@ type Reply struct {
 	Created         bool // this call gave birth to the group
 	MayHaveCreated  bool // it asked for a birth, and ended before it heard what came of that
 	Absent          bool // its group doesn't exist, and it might not create one
+	Sole            bool // as its Request is. Whoever takes the reply to a caller sets it: see MaybeApplied
 	Path            Path
 	Allowance       time.Duration // for being on time, at the entry; zero stands for UsualAllowance
 	Timing          Timing        // zero unless the request was Timed

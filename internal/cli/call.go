@@ -48,7 +48,11 @@ ARGUMENT is {} if left out, and standard input if "-". A call that meets a fault
 		}
 		maybeApplied := false
 		reply, err := operate.Get(cmd.Context(), cluster, func(a *client.Admin) (client.Reply, error) {
-			reply, err := a.Call(cmd.Context(), req, *session)
+			send := a.Call
+			if *id == "" && !maybeApplied {
+				send = a.CallFresh
+			}
+			reply, err := send(cmd.Context(), req, *session)
 			if failure, ok := errors.AsType[*client.Error](err); ok && failure.MaybeApplied {
 				maybeApplied = true
 			}

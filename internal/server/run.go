@@ -198,11 +198,11 @@ func (p *process) announce(self member.Profile) {
 func (p *process) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch l := p.current.Load(); {
 	case l == nil:
-		api.Refuse(w, call.Errorf(call.NoQuorum, "the node is starting"))
+		api.Refuse(w, r, call.Errorf(call.NoQuorum, "the node is starting"))
 	case l.stuck.Load() && !strings.HasPrefix(r.URL.Path, "/debug/"): // a profile shows where
-		api.Refuse(w, call.Errorf(call.NoQuorum, "the node's work is stuck, as on a disk that hangs: use another node"))
+		api.Refuse(w, r, call.Errorf(call.NoQuorum, "the node's work is stuck, as on a disk that hangs: use another node"))
 	case l.lockedOut.Load():
-		api.Refuse(w, call.Errorf(call.NoQuorum, lockedOut))
+		api.Refuse(w, r, call.Errorf(call.NoQuorum, lockedOut))
 	default:
 		l.api.ServeHTTP(w, r)
 	}

@@ -138,8 +138,9 @@ var Statuses = map[call.Code]int{
 	call.Timeout:         http.StatusGatewayTimeout,
 }
 
-// ProblemOf describes an error.
-func ProblemOf(err *call.Error) Problem {
+// ProblemOf describes a reply's error.
+func ProblemOf(reply call.Reply) Problem {
+	err := reply.Told()
 	p := Problem{Status: http.StatusInternalServerError, Code: err.Code, Detail: err.Detail, Applied: "no", RetryAfterMs: err.RetryAfter.Milliseconds(), StampMs: err.StampMs}
 	if status, ok := Statuses[err.Code]; ok {
 		p.Status = status

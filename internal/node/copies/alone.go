@@ -78,16 +78,13 @@ func (r *replica) readAlone(q *Request, job *invoke.Job) {
 // refuse takes a write that only the owner may run. If that plainly can't commit, the write stays here, so its caller knows where it stands.
 func (r *replica) refuse(q *Request) {
 	k := r.keeper
-	q.Call.Tainted = q.Call.Tainted || q.Latest && r.Header.Requests.Taken(r, q.Call.ID) // but the group may have been restored since
 	switch {
 	case r.Header.Config.Quorum(func(voter state.VoterID) bool { return k.Health.Up(voter.Node) }):
 		r.forward(q, "")
 	case !k.outwaited(q):
 		r.enqueue(q)
 	case r.inherited:
-		a := route.Refusal(call.NoQuorum, "%s has restarted, and takes no writes to %q until it reaches that group's replicas", k.Links.Name(k.Self), r.group)
-		a.Err.MaybeApplied = q.Latest // an earlier attempt may have run
-		q.Done(a)
+		q.Done(route.Refusal(call.NoQuorum, "%s has restarted, and takes no writes to %q until it reaches that group's replicas", k.Links.Name(k.Self), r.group))
 	default:
 		q.Done(route.Refusal(call.NoQuorum, "%s is cut off from most replicas of %q", k.Links.Name(k.Self), r.group))
 	}

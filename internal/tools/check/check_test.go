@@ -236,7 +236,7 @@ var scripts = []struct {
 	{"second sender was refused", "kv/g", call.Causal, Durable, `
 		1 0 1 put {"key":"k","value":"a"} {}
 		1 4 9 put {"key":"k","value":"b"} {} id=x
-		2 5 6 put {"key":"k","value":"b"} timeout«?|» id=x
+		2 3 6 put {"key":"k","value":"b"} timeout«?|» id=x
 		0 10 11 get {"key":"k"} {"value":"a"} final`},
 	{"second sender comes too late to excuse", "kv/g", call.Causal, AtMostOnce, `
 		1 0 1 put {"key":"question","value":"q"} {}
@@ -282,9 +282,12 @@ var scripts = []struct {
 		2 8 9 get {"key":"k"} {"value":"a"}`},
 	{"valid request not found", "other/g", 0, ValidRequest, `
 		1 0 1 anything {} «timeout|not_found»`},
+	{"a repeat is denied, and the first attempt then runs", "kv/g", 0, AtMostOnce, `
+		1 0 9 add {"key":"k","n":1} {"count":1} id=x
+		1 2 3 add {"key":"k","n":1} no_quorum«?|» id=x`},
 	{"ID forgotten early", "kv/g", 0, ValidRequest, `
 		1 0 1 add {"key":"k","n":1} {"count":1} id=x
-		1 2 «61000|30000» add {"key":"k","n":1} request_expired id=x`},
+		1 2 «61000|30000» add {"key":"k","n":1} request_expired? id=x`},
 	{"ID forgotten early, as another call shows", "kv/g", 0, ValidRequest, `
 		1 0 1 add {"key":"k","n":1} {"count":1} id=x
 		2 «61000 61001|30000 30001» add {"key":"k","n":2} request_expired id=x`},

@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -104,6 +105,20 @@ func (r *request) attempt(op *history.Op) {
 	}
 }
 
+// belies gives a success that shows a repeat's "not applied" to be false, or nil. The first attempt may have spoken for itself alone.
+func (r *request) belies(denial *history.Op) *history.Op {
+	if mayHaveRun(denial) || denial == r.attempts[0] || denial.Code == call.Conflict {
+		return nil
+	}
+	for _, success := range r.attempts {
+		explains := func(op *history.Op) bool { return mayHaveRun(op) && op.Start >= denial.End && op.Start <= success.End }
+		if success.Code == "" && !success.GivenUp && !slices.ContainsFunc(r.attempts, explains) {
+			return success
+		}
+	}
+	return nil
+}
+
 func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 	for _, op := range r.attempts {
 		switch op.Code {
@@ -128,6 +143,9 @@ func (g *group) answersAgree(r *request, rivals []*request) *Finding {
 		}
 		if op.Local && !r.portable {
 			return violation(Durable, "a write was saved only locally, though it is no put or delete of a local key under a UUIDv7", op)
+		}
+		if success := r.belies(op); success != nil {
+			return violation(AtMostOnce, "a repeat was told that its request was not applied, and an attempt that had begun by then took effect", op, success)
 		}
 		if r.fate != done || r.portable && op.GivenUp || r.mayBeStale() {
 			continue

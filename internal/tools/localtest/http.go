@@ -66,6 +66,9 @@ func (r Response) Session() []string {
 // NewID gives the header of a fresh request ID.
 func NewID() []string { return []string{"Idempotency-Key", uuid.Must(uuid.NewV7()).String()} }
 
+// Fresh adds the header which says that no earlier attempt has written under the request ID.
+func Fresh(id []string) []string { return slices.Concat(id, []string{"Tagalong-Fresh-Key", "1"}) }
+
 // Do makes one request of a node, as the admin unless headers, which are names and values in turn, say otherwise.
 // It is safe on any goroutine.
 func (c *Cluster) Do(node, method, path, body string, headers ...string) Response {
@@ -126,7 +129,7 @@ func Settle(request func() Response) (r Response) {
 // Insist repeats a call under one request ID until its answer is final. It is safe on any goroutine.
 func (c *Cluster) Insist(node, group, method, argument string, headers ...string) Response {
 	if !slices.Contains(headers, "Idempotency-Key") {
-		headers = slices.Concat(NewID(), []string{"Tagalong-Fresh-Key", "1"}, headers)
+		headers = slices.Concat(Fresh(NewID()), headers)
 	}
 	return Settle(func() Response { return c.Call(node, group, method, argument, headers...) })
 }

@@ -113,7 +113,7 @@ func statusOf(status service.Status) client.ClusterStatus {
 }
 
 func refuse(out http.ResponseWriter, code call.Code) {
-	problem := schema.ProblemOf(call.Errorf(code, "not now"))
+	problem := schema.ProblemOf(call.Reply{Err: call.Errorf(code, "not now"), Sole: true})
 	out.WriteHeader(problem.Status)
 	_ = json.NewEncoder(out).Encode(problem)
 }

@@ -30,7 +30,7 @@ func TestOnlyAnOutageOfTheClusterEndsWorkOnItsGroups(t *testing.T) {
 				case number >= sound || out.Load():
 					out.Store(clusterOut)
 					answer.WriteHeader(http.StatusServiceUnavailable)
-					_ = json.NewEncoder(answer).Encode(schema.ProblemOf(call.Errorf(call.NoQuorum, "out of reach")))
+					_ = json.NewEncoder(answer).Encode(schema.ProblemOf(call.Reply{Err: call.Errorf(call.NoQuorum, "out of reach"), Sole: true}))
 				default:
 					w.ServeHTTP(answer, r)
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/tools/history"
 )
 
@@ -252,6 +253,11 @@ func (c *Client) Attempt(r *Request, entry *Machine, timeout time.Duration, then
 			c.openWrites--
 		}
 		op.End, op.Code = history.Time(c.Now), ""
+		if c.otherLevels { // of the attempt in hand
+			c.mustNotDeny(r, saved, reply)
+		}
+		reply.Sole = req.Sole() || mutant.On("a node speaks for a request's other attempts")
+		reply.Err = reply.Told()
 		op.SetReply(reply)
 		if reply.Err != nil {
 			c.Tracef(who, "gets from %s for %s id=%s: %v, maybe applied: %v", entry.Name, op.Method, op.ID, reply.Err, op.MaybeApplied)
@@ -260,9 +266,6 @@ func (c *Client) Attempt(r *Request, entry *Machine, timeout time.Duration, then
 		}
 		if r.Forged != "" && (op.Code == call.BadRequest || op.Code == call.SessionLost) {
 			op.Code = call.SessionBehind // the request was not a valid one
-		}
-		if c.otherLevels {
-			c.mustNotDeny(r, saved, reply)
 		}
 		if op.Code == call.SessionLost {
 			c.Failf("a session lost a write to %s, whose function has no local keys", r.Group)
