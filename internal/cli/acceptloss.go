@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,14 +26,16 @@ The folders must all be from one instant, as when they were copied while every n
 even a second apart won't do: the nodes set their stores aside, and the cluster may never start. So keep the folders that you replace.
 If that happens, put those back and give them a new stamp, or restore a backup into a new cluster.
 
-Afterwards versions jump ahead, and feeds stop their readers with a gap. Messages that were waiting are kept as "may have run": see "tagalong failed".`,
+Check this machine's date first: versions jump ahead to it.
+Feeds stop their readers with a gap. Messages that were waiting are kept as "may have run": see "tagalong failed".`,
 		Example: "  tagalong accept-loss 2030-01-31T09:00 /var/lib/tagalong",
 		Args:    operands(2, -1),
 		RunE: func(cmd *cobra.Command, args []string) (failures error) {
 			for _, dir := range args[1:] {
-				err := server.AcceptLoss(args[0], dir)
+				now := time.Now()
+				err := server.AcceptLoss(args[0], dir, now)
 				if failures = errors.Join(failures, err); err == nil {
-					printf(cmd, "%s is stamped.\n", printable(dir))
+					printf(cmd, "%s is stamped. The lost writes count as made before %s.\n", printable(dir), now.UTC().Format(time.RFC3339))
 				}
 			}
 			return failures

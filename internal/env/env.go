@@ -137,6 +137,8 @@ type OldDiskNote interface {
 	SetWentBack(bool)
 	// Stamp is that with which an operator has last accepted a loss, or empty.
 	Stamp() string
+	// StampedAt is when that was, in Unix milliseconds by the operator's machine. It is zero if an earlier release did it.
+	StampedAt() int64
 }
 
 // PromiseLog holds the promises that a run has made ahead of its disk, in a page for each sync that they await.

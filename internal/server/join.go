@@ -186,7 +186,7 @@ func (r joinRequest) grant(own *credentials, members []member.Member) (credentia
 		return credentials{}, err
 	}
 	certificate, err := own.Authority.Issue(holder, r.Key)
-	granted := credentials{Identity: pki.Identity{Root: own.Identity.Root, Certificate: certificate}, Trust: own.Trust, Stamp: own.Stamp}
+	granted := credentials{Identity: pki.Identity{Root: own.Identity.Root, Certificate: certificate}, Trust: own.Trust, Stamp: own.Stamp, StampedAt: own.StampedAt}
 	if r.Kind == member.Regional {
 		granted.Authority = own.Authority
 	}

@@ -29,6 +29,8 @@ type credentials struct {
 	// WentBack is set while the folder is known to have been put back, and Stamp once a loss has been accepted (wentback.go).
 	WentBack bool   `json:"went_back,omitempty"`
 	Stamp    string `json:"stamp,omitempty"`
+	// StampedAt is in Unix milliseconds.
+	StampedAt int64 `json:"stamped_at,omitempty"`
 	// SeedNames are the names of the seeds that were given by address alone.
 	SeedNames map[string]string `json:"seed_names,omitempty"`
 }

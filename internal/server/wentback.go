@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
-	"tagalong/internal/node/rollback"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tagalong/internal/node/rollback"
 )
 
 // To accept that folders went back is to begin another history. A node that still has the old one would expose them, and they would give up
@@ -21,7 +23,8 @@ const wentBackNote = "This folder was put back to an earlier state. The node del
 var stampForm = regexp.MustCompile(`^[A-Za-z0-9._:-]{1,64}$`)
 
 // AcceptLoss lets a stopped node's folder be served though it was put back, beside those with the same stamp.
-func AcceptLoss(stamp, dataDir string) error {
+// The lost writes must all have come before now.
+func AcceptLoss(stamp, dataDir string, now time.Time) error {
 	if !stampForm.MatchString(stamp) {
 		return fmt.Errorf("a stamp is up to 64 letters, digits, dots, colons, dashes and underscores, and %.80q is not", stamp)
 	}
@@ -46,7 +49,7 @@ func AcceptLoss(stamp, dataDir string) error {
 	if err := errors.Join(dropWatermark(f.dir, holder.Name), os.RemoveAll(f.wentBack())); err != nil {
 		return err
 	}
-	keys.change(func(c *credentials) { c.Stamp, c.WentBack = stamp, false })
+	keys.change(func(c *credentials) { c.Stamp, c.StampedAt, c.WentBack = stamp, now.UnixMilli(), false })
 	return errors.Join(keys.save(), ownAs(f.credentials(), f.dir), ownAs(f.lock.Name(), f.dir))
 }
 
@@ -88,3 +91,6 @@ func (l *life) SetWentBack(wentBack bool) {
 
 // Stamp is part of env.OldDiskNote.
 func (l *life) Stamp() string { return l.keys.get().Stamp }
+
+// StampedAt is part of env.OldDiskNote.
+func (l *life) StampedAt() int64 { return l.keys.get().StampedAt }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -43,7 +44,7 @@ func TestFoldersThatAllGoBackServeOnlyOnceTheLossIsAccepted(t *testing.T) {
 	whileStopped(func(dir, _ string) error { return os.RemoveAll(filepath.Join(dir, "WENT-BACK")) })
 	areStopped()
 
-	for _, refused := range []error{AcceptLoss("first", c.r1.cfg.DataDir), AcceptLoss("two words", copies), AcceptLoss("first", copies)} {
+	for _, refused := range []error{AcceptLoss("first", c.r1.cfg.DataDir, time.Now()), AcceptLoss("two words", copies, time.Now()), AcceptLoss("first", copies, time.Now())} {
 		if refused == nil {
 			t.Error("a running node's folder, a bad stamp or a folder of no node is taken")
 		}
@@ -53,8 +54,8 @@ func TestFoldersThatAllGoBackServeOnlyOnceTheLossIsAccepted(t *testing.T) {
 		twin++
 	}
 	whileStopped(func(dir, _ string) error {
-		err := AcceptLoss("first", dir)
-		if AcceptLoss(strconv.Itoa(twin), dir) == nil {
+		err := AcceptLoss("first", dir, time.Now())
+		if AcceptLoss(strconv.Itoa(twin), dir, time.Now()) == nil {
 			t.Error("a stamp is taken that groups can't tell from the last")
 		}
 		return err
@@ -78,7 +79,7 @@ func TestANodeThatMissedAnAcceptedLossIsRefusedUntilItIsEmpty(t *testing.T) {
 	c.e1.stop()
 	for _, b := range regionals {
 		b.stop()
-		must(0, errors.Join(os.RemoveAll(b.cfg.DataDir), os.Rename(filepath.Join(copies, b.cfg.Self.Name), b.cfg.DataDir), AcceptLoss("first", b.cfg.DataDir)))
+		must(0, errors.Join(os.RemoveAll(b.cfg.DataDir), os.Rename(filepath.Join(copies, b.cfg.Self.Name), b.cfg.DataDir), AcceptLoss("first", b.cfg.DataDir, time.Now())))
 	}
 	for _, b := range append(regionals, c.e1) {
 		b.start()

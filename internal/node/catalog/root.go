@@ -91,7 +91,7 @@ func (v *View) RootFunction(viable func(*directory.Request) bool) func(*function
 func (v *View) ShardFunction(viable func(*directory.Request) bool) func(*function.Invocation) function.Outcome {
 	admit := func(birth *directory.Request) bool { return viable(birth) && v.catalog.Admit(birth) }
 	return func(inv *function.Invocation) function.Outcome {
-		return directory.Rules{Admit: admit, Names: v.catalog}.Run(inv)
+		return directory.Rules{Admit: admit, Names: v.catalog, Cluster: v.catalog.Version()}.Run(inv)
 	}
 }
 

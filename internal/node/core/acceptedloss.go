@@ -20,6 +20,6 @@ func (r *Replica) takeLeadInHistory(ballot state.Ballot, header state.Header) {
 		return
 	}
 	t, d := r.table, state.NewDraft(header, r.Keys())
-	d.Enter(t.History(), r.Group, t.Listener.EverFed(r.Group), t.Time.Latest().UnixMilli())
+	d.Enter(t.History(), r.Group, t.Listener.EverFed(r.Group), t.LeapTime())
 	r.takeLead(ballot, d.Header, d.Changes())
 }

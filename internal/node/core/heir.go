@@ -80,7 +80,7 @@ func (r *Replica) inherit(config state.Config) {
 	}
 	t.Log.Warn("a lost group goes on from this node's replica", "group", string(r.Group), "version", r.Header.Version)
 	ballot := state.Ballot{Round: generation.Floor() + 1, Run: t.Run, Owner: t.Self}
-	d.Recover(r.Group, config, ballot, t.Listener.EverFed(r.Group), t.Time.Latest().UnixMilli())
+	d.Recover(r.Group, config, ballot, t.Listener.EverFed(r.Group), t.LeapTime())
 	t.Store.Apply(r.Slot, d.Changes())
 	t.bury(r.Group, generation-1)
 	delete(t.enlisted, r.Group)

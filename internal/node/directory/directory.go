@@ -106,7 +106,7 @@ const (
 	List    = "list"    // Group is the function's name and a slash; From is where to start; groups at Entry's level are left out
 
 	ListDeleted = "list deleted" // List, of the deleted groups that had mail
-	ListRevived = "list revived" // List, of the living groups that are past their first generation
+	ListRevived = "list revived" // List, of the living groups that a restore has revived
 	Remains     = "remains"      // gives a deleted group's archive, and a Conflict for one that lives
 )
 
@@ -150,6 +150,8 @@ type Rules struct {
 	// Admit reports whether a group may be born just now, and may correct its level.
 	Admit func(birth *Request) bool
 	Names Names // nil in the root
+	// Cluster is the version whose records may be written.
+	Cluster version.Cluster
 }
 
 // Run runs a method. All of them can be repeated.
@@ -181,7 +183,7 @@ func (r Rules) run(keys function.State, method string, req *Request, now time.Ti
 	case ListDeleted:
 		return list(keys, remainsKeys, req, func([]byte) bool { return true })
 	case ListRevived:
-		return list(keys, entryKeys, req, livesAgain)
+		return listRevived(keys, req)
 	}
 	var entry Entry
 	stored, exists := keys.Get(key)
@@ -255,6 +257,10 @@ func (r *Request) lists(stored []byte) bool {
 }
 
 func list(keys function.State, kind string, req *Request, wanted func(value []byte) bool) function.Outcome {
+	return function.Outcome{Result: wire.Encode(pageOf(keys, kind, req, wanted))}
+}
+
+func pageOf(keys function.State, kind string, req *Request, wanted func(value []byte) bool) *Page {
 	page, visited := new(Page), 0
 	keys.Scan(kind+string(req.Group), kind+string(req.From), func(key, value []byte) bool {
 		group := state.Group(key[len(kind):])
@@ -267,5 +273,5 @@ func list(keys function.State, kind string, req *Request, wanted func(value []by
 		}
 		return true
 	})
-	return function.Outcome{Result: wire.Encode(page)}
+	return page
 }

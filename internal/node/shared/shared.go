@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/liveness"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/rollback"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
@@ -23,3 +24,13 @@ type View struct {
 
 // History is the cluster's, since the last loss that was accepted.
 func (v *View) History() state.History { return v.Guard.HistoryAt(v.Links.Version()) }
+
+// LeapTime is what versions and epochs leap to, in Unix milliseconds: no history of the cluster has passed it.
+// Folders that were put back go on from the time of their copies, until the clocks or an operator have set that right.
+func (v *View) LeapTime() int64 {
+	latest := v.Time.Latest().UnixMilli()
+	if v.OldDiskNote == nil || mutant.On("a group leaps to the time of its copy") {
+		return latest
+	}
+	return max(latest, v.OldDiskNote.StampedAt())
+}

@@ -15,14 +15,16 @@ import (
 //
 // A receipt counts one sender's messages to one receiver, so another's would have messages that are yet to run taken for repeats.
 // Under the same name in another cluster, or no name, a group that has had no mail takes them, for the messages that its senders import.
-// The group's own earlier receipts add nothing, and later ones are from a history that a restore has undone.
+// The group's own earlier receipts add nothing, and later ones are from a history that its senders have lost too, unless it went back alone.
 func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	isReceipt := func(ch Change) bool { return strings.HasPrefix(ch.Key, inboxKeys) }
 	if a.Exact {
 		return
 	}
 	if a.Source == group && (a.Born == header.Born || a.mayPredateRevival(header)) {
-		a.Keys = slices.DeleteFunc(a.Keys, isReceipt)
+		if !a.mayPredateRecoveryAlone(header, keys) {
+			a.Keys = slices.DeleteFunc(a.Keys, isReceipt)
+		}
 		return
 	}
 	for i, ch := range a.Keys {
@@ -49,9 +51,23 @@ func (a *Archive) SortOutMail(group Group, header *Header, keys Keys) {
 	}
 }
 
-// mayPredateRevival is true of an archive under a revived group's name. Nothing tells an earlier generation's from another cluster's.
+// mayPredateRevival is true of an archive under the name of a group that may have been revived. Nothing tells an earlier generation's from another cluster's.
 func (a *Archive) mayPredateRevival(h *Header) bool {
-	return h.Config.Generation().Revived() && bornAs(a.Source, h.Born)
+	return h.Config.Generation().HasPast() && bornAs(a.Source, h.Born)
+}
+
+// mayPredateRecoveryAlone is true if nothing but a recovery can have come between an archive and its own group.
+func (a *Archive) mayPredateRecoveryAlone(h *Header, keys Keys) bool {
+	return a.Born == h.Born && h.Config.Generation().HasPast() && h.History == 0 && a.Version >= LastImport(keys)
+}
+
+// knowsFateOf reports whether a channel has been through all that its group's archive saw, so that a message which it lacks has left.
+func (ch *channel) knowsFateOf(a *Archive, h *Header) bool {
+	unbroken := ch.Era != 0 && ch.Era <= a.Epoch+1
+	if (h.Config.Generation().HasPast() || h.History != 0) && !mutant.On("a group that has gone back knows its archive's messages") {
+		return unbroken && ch.Era > counted // an earlier release began no era then
+	}
+	return unbroken || !h.Restored
 }
 
 // readdressed has a group's mail to itself, such as an endpoint's response, follow it to another name.
@@ -97,8 +113,7 @@ func (d *Draft) importMessage(from *Archive, ch Change, now int64) {
 		own.Own = own.Sent
 	}
 	sameGroup := from.Born == d.Header.Born
-	// A restore raises the epoch, and begins each channel anew.
-	sameHistory := sameGroup && (!d.Header.Restored || own.Era != 0 && own.Era <= from.Epoch+1)
+	sameHistory := sameGroup && own.knowsFateOf(from, &d.Header)
 	switch _, held := sameMessage(d, &message); {
 	case from.Exact, !sameGroup && !from.mayPredateRevival(&d.Header) && !message.Unsure && message.Number > own.Own:
 		d.store(ch.Key, ch.Value)

@@ -36,7 +36,7 @@ func (r *replica) importAll(t testing.TB, data []byte, now int64) (largest int) 
 	for data, unread := range Parts(bytes.NewReader(data)) {
 		part, err := ParsePart(data)
 		d := r.draft()
-		if unread != nil || err != nil || d.Import(part, 1, now) != nil {
+		if unread != nil || err != nil || d.Import(part, 1, now, now) != nil {
 			t.Fatalf("a part was refused: %v, %v", unread, err)
 		}
 		write(d)
@@ -159,7 +159,7 @@ func TestAnArchiveThatLacksAPartChangesNothing(t *testing.T) {
 		}
 		for _, data := range rest {
 			part, _ := ParsePart(data)
-			if d := group.draft(); d.Import(part, 1, 2000) == nil {
+			if d := group.draft(); d.Import(part, 1, 2000, 2000) == nil {
 				group.commit(d)
 			}
 		}

@@ -22,11 +22,11 @@ const (
 // SecondBirth is the generation of a minted name that is born elsewhere, while a first voter that may have begun it is silent.
 const SecondBirth Generation = 1
 
-// Revival gives the generation that a restore begins after this one.
+// Revival gives the generation that a restore or a recovery begins after this one.
 func (g Generation) Revival() Generation { return max(g, SecondBirth) + 1 }
 
-// Revived reports whether a restore began the generation.
-func (g Generation) Revived() bool { return g > SecondBirth }
+// HasPast reports whether a restore or a recovery began the generation. Only the directory knows which.
+func (g Generation) HasPast() bool { return g > SecondBirth }
 
 // Floor lies just below the generation's config numbers, rounds and sequence numbers.
 func (g Generation) Floor() uint64 { return uint64(g) << generationShift }

@@ -78,7 +78,7 @@ func TestAGroupThatGoesBackAmidAnImportDoubtsItsMessagesToo(t *testing.T) {
 		if unread != nil || err != nil {
 			t.Fatal(unread, err)
 		}
-		group.change(year2030, func(d *Draft) { _ = d.Import(part, 1, year2030) })
+		group.change(year2030, func(d *Draft) { _ = d.Import(part, 1, year2030, year2030) })
 	}
 	if !group.header.Importing {
 		t.Fatal("the import is over")

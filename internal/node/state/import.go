@@ -34,8 +34,8 @@ func (p *importProgress) Code(c *wire.Coder) {
 }
 
 // Import takes an archive's next part. With the last, the archive replaces the group's values and timers, as written by
-// the given version of the function. Header.Importing then says whether Install has work left.
-func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
+// the given version of the function. Header.Importing then says whether Install has work left. No history of the cluster has passed the time leap.
+func (d *Draft) Import(part *Archive, functionVersion uint64, now, leap int64) error {
 	var progress importProgress
 	if load(d, importKey, &progress); part.From == "" {
 		d.dropStaged()
@@ -58,7 +58,7 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	h, r := &d.Header, &d.Header.Requests
 	h.Importing, h.FunctionVersion, h.Unwritten = true, functionVersion, false
 	// The group went on counting after it was saved, perhaps in a cluster that is gone, but never as fast as the clock.
-	h.Epoch, h.Version = max(h.Epoch, part.Epoch, epochAt(now))+1, max(h.Version, part.Version, versionAt(now))+1
+	h.Epoch, h.Version = max(h.Epoch, part.Epoch, epochAt(leap))+1, max(h.Version, part.Version, versionAt(leap))+1
 	r.Horizon, r.MintedHorizon = max(r.Horizon, part.Horizon), max(r.MintedHorizon, part.Horizon)
 	d.Descend(part.Lineage)
 	d.importLife(part)
@@ -67,12 +67,14 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now int64) error {
 	return nil
 }
 
+// counted is an epoch or a version that no group reaches but by a leap.
+const counted = 1 << 40
+
 func epochAt(now int64) uint64   { return uint64(max(now, 0)) }
 func versionAt(now int64) uint64 { return epochAt(now) * 1000 }
 
 // Leap takes the version past all that an earlier group of its name can have had, as an import does, unless it has leapt before.
 func (d *Draft) Leap(now int64) {
-	const counted = 1 << 40 // no group gets this far by its writes
 	if d.Header.Version < counted && versionAt(now) >= counted {
 		d.Header.Version, d.Leapt = versionAt(now), versionAt(now)
 	}

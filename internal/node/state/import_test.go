@@ -22,7 +22,7 @@ func TestTheStagedPartsOfAnImportThatBrokeOffAreDropped(t *testing.T) {
 		if part, _ := ParsePart(data); part.Next != "" {
 			now += stagedLast - 1
 			group.change(0, func(d *Draft) {
-				if d.Expire(now); d.Import(part, 1, now) != nil {
+				if d.Expire(now); d.Import(part, 1, now, now) != nil {
 					t.Fatal("a part that came in time was refused")
 				}
 			})

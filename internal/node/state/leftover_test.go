@@ -152,7 +152,7 @@ func TestACountPast64BitsReadsWholeAndSurvivesAnArchive(t *testing.T) {
 	d, _ := withStream(version.Fourth)
 	d.save(d.open(valueKeys+"k"), item{Entry: entry.OfCount(math.MaxInt64, 0), tally: wire.Encode(&tally{excess: wide{n: math.MaxInt64}})})
 	archive, into := NewArchive(&d.Header), newReplica().draft()
-	if err := into.Import(archive.Part(d, ""), 1, 0); err != nil || shownAt(d, 0) != want || shownAt(into, 0) != want {
+	if err := into.Import(archive.Part(d, ""), 1, 0, 0); err != nil || shownAt(d, 0) != want || shownAt(into, 0) != want {
 		t.Errorf("the group shows %s, and its import %s: %v", shownAt(d, 0), shownAt(into, 0), err)
 	}
 }

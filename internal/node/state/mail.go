@@ -100,7 +100,7 @@ type channel struct {
 	Waiting     int64  // bytes of the messages that were sent behind failed ones, and have yet to be tried
 	Untaken     bool   // it has yet to hear that any message has run
 	Taken       bool   // it has heard that one has. An earlier release's count has neither
-	// Era is one more than the group's epoch when the channel began. A restore begins it anew, so within an era a message leaves only by running or being discarded.
+	// Era is one more than the group's epoch when the channel began. A restore, a recovery and an accepted loss begin it anew, so within an era a message leaves only by running or being discarded.
 	Era uint64
 	// Through, unless zero, is the number of the last attempt in the open batch.
 	Through uint64

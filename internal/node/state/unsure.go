@@ -32,7 +32,7 @@ func (d *Draft) keepUnsure(l *OutboxMessage, now int64) {
 }
 
 // doubtMessages keeps all the messages of a group that has gone back as ones that may have run. The lost writes may have given
-// their numbers to other attempts, whose outcomes the receiver would repeat.
+// their numbers to other attempts, whose outcomes the receiver would repeat. Each channel begins a new Era, since those writes may have sent others.
 //
 // They may be too many for one write. The group is then Importing until Install has done the rest, so that no message leaves or joins them.
 // An import that is under way goes first, since the lost writes may have sent its messages too.
@@ -48,18 +48,26 @@ func (d *Draft) doubtMessages(group Group, now int64) {
 func (d *Draft) doubtFrom(group Group, from string, now int64) {
 	const atOnce, bytesAtOnce = 512, 256 << 10
 	var found []Failed
+	var receivers []Group
 	next, seen, bytes := "", 0, 0
-	for _, span := range [][2]string{{failedKeys, unsureKeys}, {outboxKeys, after(outboxKeys)}} {
+	for _, span := range [][2]string{{failedKeys, unsureKeys}, {sentKeys, after(sentKeys)}, {outboxKeys, after(outboxKeys)}} {
 		if start := max(from, span[0]); next == "" && start < span[1] {
 			d.Scan(start, span[1], func(key, value []byte) bool {
 				if seen == atOnce || bytes > bytesAtOnce {
 					next = string(key)
-				} else if seen, bytes = seen+1, bytes+len(value); receiverIn(key) != group && !receiverIn(key).Endpoint() {
+				} else if seen, bytes = seen+1, bytes+len(value); span[0] == sentKeys {
+					receivers = append(receivers, Group(key[len(sentKeys):]))
+				} else if receiverIn(key) != group && !receiverIn(key).Endpoint() {
 					found = append(found, decodeFailed(string(key), slices.Clone(value)))
 				}
 				return next == ""
 			})
 		}
+	}
+	for _, to := range receivers {
+		ch, _ := channelTo(d, to)
+		ch.Era = 0
+		d.setChannel(to, &ch)
 	}
 	for _, f := range found {
 		l := f.OutboxMessage

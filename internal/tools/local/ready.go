@@ -34,7 +34,7 @@ func (s *Supervisor) serve(ctx context.Context) error {
 	s.secrets.Stamp = stamp
 	s.mu.Unlock()
 	err := s.onAll(func(n *node) error {
-		if err := server.AcceptLoss(stamp, n.dataDir()); err != nil {
+		if err := server.AcceptLoss(stamp, n.dataDir(), time.Now()); err != nil {
 			return err
 		}
 		n.mu.Lock()

@@ -147,7 +147,7 @@ func (m *market) importAgain(g call.Group) {
 func (m *market) put(g call.Group, archive *archives.Archive) {
 	d := m.group(g)
 	archive.SortOutMail(state.GroupOf(g), &d.Header, d)
-	if err := d.Import(archive, 1, m.now); err != nil || d.Header.Importing {
+	if err := d.Import(archive, 1, m.now, m.now); err != nil || d.Header.Importing {
 		m.Fatalf("the import of %v isn't done: %v", g, err)
 	}
 }

@@ -72,4 +72,6 @@ func (w *World) LoseAndAccept(out *Machine, work func()) {
 }
 
 // AcceptLoss stamps a stopped machine's folder, as the operator's command does.
-func (m *Machine) AcceptLoss() { m.WentBack, m.stamp, m.Watermark.Run = false, "accepted", 0 }
+func (m *Machine) AcceptLoss() {
+	m.WentBack, m.stamp, m.stampedAt, m.Watermark.Run = false, "accepted", m.World.WallMillis(), 0
+}

@@ -31,7 +31,8 @@ type Machine struct {
 	stalledSync func()        // the sync that they hold up
 	Cpu         *Cpu          // nil if work takes no time
 	stamp       string        // with which a loss was last accepted
-	WentBack    bool          // a note beside the disk
+	stampedAt   int64
+	WentBack    bool // a note beside the disk
 	Watermark   env.Watermark
 	promises    env.PromiseLog // counts only beside the watermark
 	OldDisk     bool           // the disk is an old copy, which the node may condemn
@@ -363,6 +364,9 @@ func (p *Process) SetWentBack(wentBack bool) { p.Machine.WentBack = wentBack }
 
 // Stamp is part of env.OldDiskNote.
 func (p *Process) Stamp() string { return p.stamp }
+
+// StampedAt is part of env.OldDiskNote.
+func (p *Process) StampedAt() int64 { return p.stampedAt }
 
 // PromiseLog is part of env.Host.
 func (p *Process) PromiseLog() *env.PromiseLog { return &p.promises }

@@ -196,16 +196,23 @@ func (r *Restoration) holdAll(barrier uint64, d time.Duration) {
 	}
 }
 
-// Saved gives a group's archive as a restore would send it.
-func (w *World) Saved(g call.Group) (data []byte) {
+// Exported gives the archive of a group that fits one part.
+func (w *World) Exported(g call.Group) (data []byte) {
 	w.Demand("export", func(n *node.Node, done func(*call.Error)) {
 		n.Export(g, func(part []byte, err *call.Error) {
-			if archive, unread := state.ParseArchive(part); unread == nil {
-				archive.Exact = true
-				data = archive.Bytes()
-			}
+			data = part
 			done(err)
 		})
 	})
 	return data
+}
+
+// Saved gives a group's archive as a restore would send it.
+func (w *World) Saved(g call.Group) []byte {
+	archive, err := state.ParseArchive(w.Exported(g))
+	if err != nil {
+		return nil
+	}
+	archive.Exact = true
+	return archive.Bytes()
 }

@@ -113,7 +113,7 @@ func (f *Feeder) Leap(r *core.Replica, d *state.Draft) {
 func (f *Feeder) leap(d *state.Draft) {
 	wentBack := f.Catalog.Barrier() != 0 || d.Header.History != 0 && !mutant.On("a group that is born again counts from one")
 	if wentBack && !d.Header.Backlog.Whole && len(d.Steps) == 0 {
-		d.Leap(f.Time.Latest().UnixMilli())
+		d.Leap(f.LeapTime())
 	}
 }
 
