@@ -68,7 +68,7 @@ func TestFailuresShow(t *testing.T) {
 	for _, ware := range []string{"dear", "odd", "endless"} {
 		id := localtest.NewID()
 		ids[ware] = id[1]
-		wantFunctionError(t, c.Insist("e2", "stall/ann", "buy", `"`+ware+`"`, slices.Concat(within(30_000), ann, id)...))
+		wantFunctionError(t, c.Insist("e2", "stall/ann", "buy", `"`+ware+`"`, slices.Concat(within(30_000), ann, localtest.Fresh(id))...))
 	}
 	wantMatch(t, c.Must("status"), `! stall.buy crashes: \d+ runs of version 1, the last .* ago: the function ran out of fuel`)
 	metrics := c.Do("e1", "GET", "/metrics", "").Body
