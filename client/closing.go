@@ -27,6 +27,7 @@ func (e *UnsavedError) Error() string {
 // Close fails the calls in flight, and flushes for up to 3 s; [Client.Flush] can wait longer.
 // Its error holds an [*UnsavedError] if local writes remain, and any loss that Flush has yet to report.
 func (c *Client) Close() error {
+	takeLosses := c.watchLosses()
 	if !c.stopCalls() {
 		return nil
 	}
@@ -37,9 +38,9 @@ func (c *Client) Close() error {
 		c.pool.Close()
 	}
 	if left := c.unsaved(); len(left.Writes) > 0 {
-		return errors.Join(&left, c.takeLosses())
+		return errors.Join(&left, takeLosses())
 	}
-	return c.takeLosses()
+	return takeLosses()
 }
 
 // Close closes every Client and socket. It doesn't flush.

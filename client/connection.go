@@ -28,7 +28,7 @@ type connection struct {
 	drop    context.CancelFunc
 	dead    atomic.Bool // it was dropped though its entry answers
 	lookout bool        // as the entry was last told; under the link's lock
-	heard   func()
+	heard   func(bytes int)
 	reader  io.Reader    // of the message that is coming
 	buffer  bytes.Buffer // the reader's
 	last    record.Type  // that it has read
@@ -126,7 +126,7 @@ func (c *connection) write(message []byte) error {
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.reader.Read(p[:min(len(p), 4<<10)])
 	if n > 0 {
-		c.heard()
+		c.heard(n)
 	}
 	return n, err
 }

@@ -23,9 +23,11 @@ func (c *Client) WatchSince(ctx context.Context, req Request, cursor string) ite
 			yield(Reply{}, call.Errorf(BadRequest, "the argument of a watch with a cursor must be a JSON object"))
 			return
 		}
-		for first, told := true, (progress{}); ctx.Err() == nil; first = false {
+		s := c.subscribe(req, nil) // which stays open while the reader has a reply, since it may count as attendance
+		defer func() { s.op.abandon() }()
+		for first := true; ; first = false {
 			paced, got, failure := time.After(cursorPace), (*Reply)(nil), error(nil)
-			c.watch(ctx, req, &told, func(reply Reply, err error) bool {
+			s.read(ctx, func(reply Reply, err error) bool {
 				var result map[string]json.RawMessage
 				if err == nil && (json.Unmarshal(reply.Result, &result) != nil || result[cursor] == nil) {
 					err = call.Errorf(BadRequest, "the result of %s has no field %q, which is the watch's cursor", req.Method, cursor)
@@ -44,7 +46,9 @@ func (c *Client) WatchSince(ctx context.Context, req Request, cursor string) ite
 			req.Argument, _ = json.Marshal(argument) // its parts have been read as JSON
 			select {
 			case <-paced:
+				s = c.subscribe(req, s)
 			case <-ctx.Done():
+				return
 			}
 		}
 	}

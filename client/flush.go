@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -26,11 +27,38 @@ func (c *Client) unsaved() (left UnsavedError) {
 	return left
 }
 
-// Flush waits until the local writes that the player has made or seen so far are saved.
-// It fails with SessionLost, and names the groups, if any has been lost or given up since the last Flush.
+// writePoll is how often a Flush looks whether the writes before it have ended.
+const writePoll = 5 * time.Millisecond
+
+// Flush waits until the local writes that the player has started or seen so far are saved.
+// It fails with SessionLost, and names the groups, if any has been lost or given up, and no Flush had said so when this one began.
 func (c *Client) Flush(ctx context.Context) error {
-	failure := c.flushAll(ctx)
-	return errors.Join(c.takeLosses(), failure)
+	takeLosses := c.watchLosses()
+	failure := c.awaitWrites(ctx)
+	if failure == nil {
+		failure = c.flushAll(ctx)
+	}
+	return errors.Join(takeLosses(), failure)
+}
+
+// awaitWrites waits for the calls under way that a site may answer as local.
+func (c *Client) awaitWrites(ctx context.Context) error {
+	c.mu.Lock()
+	writes := slices.Clone(c.calls)
+	for {
+		writes = slices.DeleteFunc(writes, func(op *operation) bool { return !op.mayBeSavedLocally() })
+		if c.unlock(); len(writes) == 0 {
+			return nil
+		}
+		if closedWithin(ctx.Done(), writePoll) {
+			return fmt.Errorf("%w: %w", stillUnsaved(writes[0].request.group(), Timeout, errors.New("one has yet to be answered")), ctx.Err())
+		}
+		c.mu.Lock()
+	}
+}
+
+func (op *operation) mayBeSavedLocally() bool {
+	return !op.finished && op.push == nil && !op.asRead && !op.givenUp && !op.flushes() && !op.group.ownerRunsWrites()
 }
 
 func (c *Client) flushAll(ctx context.Context) error {
@@ -76,17 +104,28 @@ func stillUnsaved(name call.Group, code Code, cause error) *Error {
 // flushes reports whether the call is a Flush's. Every entry refuses one during a cut, so that says nothing of the entry.
 func (op *operation) flushes() bool { return op.request.Method == call.FlushMethod }
 
-func (c *Client) takeLosses() error {
+// watchLosses begins a flush. What it gives ends that, with an error for the losses that had not been reported when it began.
+func (c *Client) watchLosses() (take func() error) {
 	c.mu.Lock()
 	defer c.unlock()
-	var names []string
-	for name, g := range c.groups {
-		if g.unflushed {
-			names, g.unflushed = append(names, name.String()), false
+	reported := map[*group]uint32{}
+	for _, g := range c.groups {
+		if g.flushedLosses > 0 {
+			reported[g] = g.flushedLosses
 		}
 	}
-	if len(names) == 0 {
-		return nil
+	return func() error {
+		c.mu.Lock()
+		defer c.unlock()
+		var names []string
+		for name, g := range c.groups {
+			if g.localLosses > reported[g] {
+				names, g.flushedLosses = append(names, name.String()), g.localLosses
+			}
+		}
+		if len(names) == 0 {
+			return nil
+		}
+		return &Error{Code: SessionLost, Detail: "local writes were lost or given up in " + strings.Join(names, ", "), MaybeApplied: true}
 	}
-	return &Error{Code: SessionLost, Detail: "local writes were lost or given up in " + strings.Join(names, ", "), MaybeApplied: true}
 }

@@ -40,7 +40,9 @@ type group struct {
 	insists     bool // on the site although it is called silent: it has answered since, or another entry has been behind
 	followed    bool
 	givesUp     bool // see GiveUpWhenBehind
-	unflushed   bool // local writes were lost or given up, and no Flush has said so
+
+	localLosses   uint32 // of the losses, those that took local writes
+	flushedLosses uint32 // of those, the ones that a Flush has reported
 }
 
 func (c *Client) group(name call.Group) *group {

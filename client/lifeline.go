@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"tagalong/internal/api/record"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	aloneFor = 3 * time.Second
 	// slowestByte is the time that a byte ahead of the ping may take, on a poor radio link.
 	slowestByte = time.Second / (16 << 10)
+	// An entry's Ping may wait behind what it has sent. So a client that only receives speaks unasked, after so many bytes and so often.
+	heartbeatAfterBytes = 8 << 10
+	heartbeatEvery      = time.Second
 )
 
 // withTimeToCarry is the timeout for a call that the Client makes by itself, and would otherwise repeat without end on a poor link.
@@ -35,6 +40,8 @@ type lifeline struct {
 	rest      time.Duration // that a crowded entry has asked of those who only watch
 	unheard   int           // bytes sent since the entry last spoke
 	backlog   int           // bytes from before then that may be ahead of the ping too
+	received  int           // bytes since it last sent any
+	beatAt    time.Time     // of its last heartbeat
 	probing   bool
 	dozing    bool // its timer is set for when the silence can be borne no longer
 }
@@ -45,7 +52,7 @@ func (line *lifeline) noteSent(bytes int) {
 		bytes = min(bytes, line.backlog)
 		line.backlog -= bytes
 	}
-	line.unheard += bytes
+	line.unheard, line.received = line.unheard+bytes, 0
 }
 
 // expectAnswers needs the link's lock.
@@ -64,12 +71,16 @@ func (l *link) expectAnswers() {
 }
 
 // noteHeard is told of every piece of a message, so that a long one isn't taken for silence.
-func (l *link) noteHeard() {
+func (l *link) noteHeard(bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	line := &l.lifeline
 	if l.heard, line.unheard = time.Now(), 0; !line.asked.IsZero() {
 		line.roundTrip, line.asked = min(l.heard.Sub(line.asked), time.Second), time.Time{}
+	}
+	if line.received += bytes; line.received >= heartbeatAfterBytes && l.heard.Sub(line.beatAt) >= heartbeatEvery {
+		line.beatAt = l.heard
+		l.queue(&record.Record{Type: record.Cancel}) // of no watch, so it has no answer
 	}
 }
 

@@ -34,7 +34,7 @@ func TestAPongMayWaitBehindALargeArgumentThoughTheEntryHasSpokenSince(t *testing
 	pool := NewPool(Config{HTTP: true})
 	defer pool.Close()
 	l := newLink(pool, address{})
-	l.noteHeard()
+	l.noteHeard(1)
 	l.lifeline.asked = time.Now().Add(-time.Second)
 	for size, late := range map[int]bool{100: true, call.MaxArgumentBytes: false} {
 		if l.pending[1] = (&attempt{request: call.Request{Argument: make([]byte, size)}}); l.pongIsLate() != late {
@@ -66,7 +66,7 @@ func TestAPongMayWaitForABacklogOfSmallCallsButNotForAStreamBehindIt(t *testing.
 			}
 		}
 		send(ahead)
-		l.noteHeard()
+		l.noteHeard(1)
 		l.ask()
 		send(100)
 		if l.lifeline.asked = time.Now().Add(-time.Second); l.pongIsLate() != late {

@@ -51,7 +51,9 @@ func (g *group) leaveSite() {
 
 // goOnWith takes what is left of the session after a loss.
 func (g *group) goOnWith(remains string) {
-	g.unflushed = g.unflushed || g.unsaved()
+	if g.unsaved() {
+		g.localLosses++
+	}
 	g.session = remains
 	g.losses++
 }

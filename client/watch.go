@@ -15,49 +15,62 @@ const firstResultWithin = call.DefaultTimeout + grace
 // Watch gives the result of a read method, and again whenever it changes, across changes of cell and outages.
 // A slow reader skips to the newest. The sequence ends with the context, or with an error that trying again can't cure.
 func (c *Client) Watch(ctx context.Context, req Request) iter.Seq2[Reply, error] {
-	return func(yield func(Reply, error) bool) { c.watch(ctx, req, new(progress), yield) }
-}
-
-// progress is what a watch passes on to one that takes its place.
-type progress struct {
-	resumed bool
-	losses  uint32
-}
-
-func (c *Client) watch(ctx context.Context, req Request, told *progress, yield func(Reply, error) bool) {
-	newest, ended := make(chan Reply, 1), make(chan error, 1)
-	var last *Reply
-	req.ID, req.Once = "", false
-	op := &operation{request: req, resumed: told.resumed, losses: told.losses, done: func(_ Reply, err error) { ended <- err }}
-	unreadIsMarked := func() bool {
-		select {
-		case skipped := <-newest:
-			return skipped.SessionLost
-		default:
-			return false
-		}
+	return func(yield func(Reply, error) bool) {
+		s := c.subscribe(req, nil)
+		defer s.op.abandon()
+		s.read(ctx, yield)
 	}
-	op.push = func(reply Reply) {
+}
+
+// A subscription is a watch as its reader sees it.
+type subscription struct {
+	op     *operation
+	newest chan Reply
+	ended  chan error
+}
+
+// subscribe starts a watch, which may take the place of one that has had a result.
+func (c *Client) subscribe(req Request, before *subscription) *subscription {
+	s := &subscription{newest: make(chan Reply, 1), ended: make(chan error, 1)}
+	req.ID, req.Once = "", false
+	s.op = &operation{request: req, done: func(_ Reply, err error) { s.ended <- err }}
+	var last *Reply
+	s.op.push = func(reply Reply) {
 		changed := last == nil || reply.SessionLost || !bytes.Equal(reply.Result, last.Result)
 		if last = &reply; changed {
-			reply.SessionLost = unreadIsMarked() || reply.SessionLost
-			newest <- reply
+			reply.SessionLost = s.dropUnread() || reply.SessionLost
+			s.newest <- reply
 		}
 	}
-	c.start(op)
-	defer func() {
-		op.abandon()
-		if *told = (progress{op.resumed, op.losses}); unreadIsMarked() {
-			told.losses--
+	if before != nil {
+		defer before.op.abandon() // only then, or the player would be absent in between
+		c.mu.Lock()
+		if s.op.resumed, s.op.losses = true, before.op.losses; before.dropUnread() {
+			s.op.losses--
 		}
-	}()
+		c.unlock()
+	}
+	c.start(s.op)
+	return s
+}
+
+func (s *subscription) dropUnread() (wasMarked bool) {
+	select {
+	case skipped := <-s.newest:
+		return skipped.SessionLost
+	default:
+		return false
+	}
+}
+
+func (s *subscription) read(ctx context.Context, yield func(Reply, error) bool) {
 	for {
 		select {
-		case reply := <-newest:
+		case reply := <-s.newest:
 			if !yield(reply, nil) {
 				return
 			}
-		case err := <-ended:
+		case err := <-s.ended:
 			yield(Reply{}, err)
 			return
 		case <-ctx.Done():

@@ -49,6 +49,47 @@ func cursorMovesOn(s *stage) {
 	p.watchSince(g, "get", `[]`, "n").fails("bad_request")
 }
 
+func cursorKeepsDigits(s *stage) {
+	const cell, cursor = `"cell":9926595690882924545`, `"n":[18446744073709551615,0.1234567890123456789012]`
+	s.a.plays(func(a *attempt) {
+		if !a.Resumed {
+			a.reply(call.Reply{Level: call.Strict, Result: []byte(`{"line":` + strings.Repeat("[", 600) + `"]"` + strings.Repeat("]", 600) + `,` + cursor + `}`)})
+		}
+	})
+	watch := s.attach(s.a).watchSince(g, "get", `{`+cell+`}`, "n")
+	resumed := func(a *attempt) bool { return a.Resumed }
+	await(s, "the watch goes on, or ends", func() bool { return len(s.a.got(resumed)) > 0 || watch.ended() })
+	equal(s, "the watch has ended", watch.ended(), false)
+	next := string(s.a.got(resumed)[0].Argument)
+	equal(s, next+" is exact", strings.Contains(next, cell) && strings.Contains(next, cursor), true)
+}
+
+// In a gap, which lasts for as long as its reader takes, a player would count as absent.
+func cursorLeavesNoGap(s *stage) {
+	s.attach(s.a).watchSince(g, "get", `{"n":0}`, "n")
+	first := s.a.gets("the watch", anything)
+	tag, attempts := first.tag, 0
+	s.locked(func() { first.reply(call.Reply{Level: call.Strict, Result: []byte(`{"n":1}`)}) })
+	await(s, "the first watch is cancelled", func() bool {
+		s.locked(func() { attempts = s.a.cancels[tag] })
+		return attempts > 0
+	})
+	equal(s, "the argument of the last watch before that", string(s.a.got(anything)[attempts-1].Argument), `{"n":1}`)
+}
+
+// An entry's Ping may be far behind the results that it has sent.
+func heartbeat(s *stage) {
+	s.attach(s.a).watch(g, "get", "")
+	a := s.a.gets("the watch", anything)
+	await(s, "a heartbeat comes", func() (came bool) {
+		s.locked(func() {
+			s.a.send(a.socket, record.Answer(a.tag, call.Reply{Level: call.Strict, Result: []byte(strings.Repeat("x", 2000))}))
+			_, came = s.a.cancels[0]
+		})
+		return came
+	})
+}
+
 func deltas(s *stage) {
 	p := s.attach(s.a)
 	watch := p.watch(g, "get", "")

@@ -43,6 +43,7 @@ type entry struct {
 	skew       time.Duration // of its time
 	approaches []record.Record
 	observed   []string
+	cancels    map[uint64]int // the count of attempts when each tag was cancelled
 	lookout    bool // as the last socket has said
 	sockets    []*websocket.Conn
 	notices    []record.Record // for each new socket
@@ -63,7 +64,7 @@ func newStage(t *testing.T, a adapter) *stage {
 }
 
 func (s *stage) newEntry(name string) *entry {
-	e := &entry{stage: s, name: name, script: ignore}
+	e := &entry{stage: s, name: name, script: ignore, cancels: map[uint64]int{}}
 	e.server = httptest.NewUnstartedServer(e)
 	e.server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
@@ -159,6 +160,8 @@ func (e *entry) hear(socket *websocket.Conn, r record.Record) {
 		} else {
 			e.send(socket, pong)
 		}
+	case record.Cancel:
+		e.cancels[r.Tag] = len(e.attempts)
 	case record.Observe:
 		e.observed = append(e.observed, r.Node)
 	case record.Lookout:

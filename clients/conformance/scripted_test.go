@@ -57,6 +57,8 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a flush tells of a lost sheet", func(s *stage) { flushTellsOfALoss(s, sheetIsGone, false) })
 		tell("a flush tells of a lost sheet though a call heard first", func(s *stage) { flushTellsOfALoss(s, sheetIsGone, true) })
 		tell("a flush tells of a deleted group", func(s *stage) { flushTellsOfALoss(s, refuse(call.NotFound), false) })
+		tell("all flushes that wait for a lost sheet tell of it", flushesTellOfOneLoss)
+		tell("a flush waits for the writes that were started before it", flushAwaitsWrites)
 		tell("closing reports a session that another client can flush", closingReportsTheSession)
 		tell("a session may be given up in the next cell", func(s *stage) { sessionIsGivenUp(s, func(p *phone) { s.moveTo(p, s.b, s.a) }) })
 		tell("a session may be given up when its site is out of reach", func(s *stage) {
@@ -78,6 +80,9 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("one loss fails one call, though others ran beside it", lossBesideOtherCalls)
 		tell("a flush sounds a socket that leaves it waiting", flushSoundsItsSocket)
 		tell("a watch's cursor moves on with its results", cursorMovesOn)
+		tell("a cursor keeps every digit, in a result of any depth", cursorKeepsDigits)
+		tell("a cursor's watch is open until the next one is", cursorLeavesNoGap)
+		tell("a client that only receives sends a heartbeat", heartbeat)
 		tell("a watch takes deltas, and drops a socket that sends a bad one", deltas)
 		tell("refused watches are tried again at one pace", refusedWatches)
 		tell("an entry that was frozen doesn't take a call's time back", entryThatWasFrozen)

@@ -153,6 +153,34 @@ func flushTellsOfALoss(s *stage, script func(*attempt), callFirst bool) {
 	p.do("flush")
 }
 
+func flushesTellOfOneLoss(s *stage) {
+	p := atCutOffSite(s)
+	s.a.plays(ignore)
+	both := []*command{p.send("flush"), p.send("flush")}
+	first := s.a.gets("a flush", flushes)
+	s.a.gets("the other flush", func(a *attempt) bool { return flushes(a) && a.ID != first.ID })
+	s.a.plays(sheetIsGone)
+	for _, flush := range both {
+		flush.fails("session_lost")
+	}
+	p.do("flush")
+}
+
+func flushAwaitsWrites(s *stage) {
+	p := s.attach(s.a)
+	write := p.start(g, "put", "1")
+	s.a.gets("the write", with("1"))
+	flush := p.send("flush")
+	p.start(other, "get", "later")
+	s.a.gets("a later call", with("later"))
+	s.a.plays(keep)
+	equal(s, "saved", write.reply().saved, "local")
+	await(s, "the flush asks, or ends", func() bool { return len(s.a.got(flushes)) > 0 || flush.ended() })
+	equal(s, "the flush has ended", flush.ended(), false)
+	s.a.plays(save)
+	flush.must()
+}
+
 func closingReportsTheSession(s *stage) {
 	p := atCutOffSite(s)
 	flush := p.send("flush")

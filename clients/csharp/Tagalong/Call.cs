@@ -83,6 +83,8 @@ namespace Tagalong
 
         public bool UnderWay => open.Count > 0;
 
+        public bool MayBeSavedLocally => !Finished && !asRead && !GivenUp && !Flushes && !Past.OwnerRunsWrites;
+
         /// <summary>Whether its method writes, if the client knows.</summary>
         public bool? Writes
         {

@@ -93,18 +93,20 @@ namespace Tagalong
         });
 
         /// <summary>
-        /// Waits until the local writes that the player has made or seen so far are saved.
-        /// Throws session_lost, and names the groups, if any has been lost or given up since the last flush.
+        /// Waits until the local writes that the player has started or seen so far are saved.
+        /// Throws session_lost, and names the groups, if any has been lost or given up, and no flush had said so when this one began.
         /// </summary>
         public Task FlushAsync(CancellationToken cancellationToken = default) => context.Loop.Run(async () =>
         {
-            var failure = await flusher.FlushAll(cancellationToken);
-            if ((flusher.TakeLosses() ?? failure) is { } error) throw error.For(cancellationToken);
+            var takeLosses = flusher.WatchLosses();
+            var failure = await flusher.AwaitWrites(cancellationToken) ?? await flusher.FlushAll(cancellationToken);
+            if ((takeLosses() ?? failure) is { } error) throw error.For(cancellationToken);
         });
 
         /// <summary>Fails the calls in flight, ends the watches, and flushes for up to 3 s. It never throws.</summary>
         public Task<Closed> CloseAsync() => context.Loop.Run(async () =>
         {
+            var takeLosses = flusher.WatchLosses();
             context.Closing = true;
             foreach (var operation in context.Operations.Where(operation => !operation.Flushes).ToList()) operation.Fail(TagalongException.Closed());
             if (context.Unsaved.Count > 0) await context.Loop.AtMost(CloseWithinMs, flusher.FlushAll(default));
@@ -112,7 +114,7 @@ namespace Tagalong
             foreach (var operation in context.Operations.ToList()) operation.Fail(TagalongException.Closed());
             tending?.Dispose();
             context.Routes.Close();
-            return new Closed(context.Unsaved.ConvertAll(past => new UnsavedWrite(past.Name, past.Seen)), flusher.TakeLosses());
+            return new Closed(context.Unsaved.ConvertAll(past => new UnsavedWrite(past.Name, past.Seen)), takeLosses());
         });
 
         /// <summary>Closes the client. Only <see cref="CloseAsync"/> tells what was left unsaved.</summary>

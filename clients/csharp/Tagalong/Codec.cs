@@ -32,7 +32,7 @@ namespace Tagalong
         public static readonly Codec<Nothing> Nothing = new(_ => default, _ => new Dictionary<string, object?>());
         public static readonly Codec<string> String = new(json => As<string>(json, "a string"), value => value);
         public static readonly Codec<bool> Boolean = new(json => As<bool>(json, "true or false"), value => value);
-        public static readonly Codec<double> Number = new(json => json is long n ? n : As<double>(json, "a number"), value => value);
+        public static readonly Codec<double> Number = new(json => json is long n ? n : json is ulong large ? large : As<double>(json, "a number"), value => value);
 
         public static readonly Codec<long> Integer = new(
             json => json is double n && n % 1 == 0 && Math.Abs(n) <= JsonText.MaxSafeInteger ? (long)n : As<long>(json, "a 64-bit integer"), value => value);

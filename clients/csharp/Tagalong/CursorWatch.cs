@@ -23,11 +23,11 @@ namespace Tagalong
         public IAsyncEnumerable<Reply<T>> WatchSinceAsync<T>(string method, string cursor, object? argument = null, CancellationToken cancellationToken = default) =>
             WatchSince(method, cursor, Prepare(method, argument), Typed<T>(Json), cancellationToken);
 
-        private static Dictionary<string, object?>? FieldsOf(byte[] json)
+        private static Dictionary<string, JsonText.Raw>? FieldsOf(byte[] json)
         {
             try
             {
-                return JsonText.Parse(json.Length == 0 ? "{}" : Encoding.UTF8.GetString(json)) as Dictionary<string, object?>;
+                return JsonText.SplitObject(json.Length == 0 ? "{}" : Encoding.UTF8.GetString(json));
             }
             catch (FormatException)
             {
@@ -35,36 +35,37 @@ namespace Tagalong
             }
         }
 
-        /// <summary>Watches afresh from each result's cursor. No watch is open while the reader has a reply.</summary>
+        /// <summary>Watches afresh from each result's cursor. The last watch stays open until then, since it may count as attendance.</summary>
         private async IAsyncEnumerable<T> WatchSince<T>(string method, string cursor, byte[] argument, Func<Delivery, T> wrap, [EnumeratorCancellation] CancellationToken token)
         {
             var fields = FieldsOf(argument) ?? throw new TagalongException(ErrorCode.BadRequest, "the argument of a watch with a cursor must be an object");
-            for (Watch? before = null; ;)
+            Watch? open = null;
+            try
             {
-                var paced = Loop.Promise<bool>();
-                var watch = context.Loop.Run(() => new Watch(context, Past, method, argument, token, before));
-                context.Loop.Run(() => context.Loop.After(CursorPaceMs, () => paced.SetResult(true)));
-                Delivery? got;
-                try
+                for (; ; argument = Encoding.UTF8.GetBytes(JsonText.Write(fields)))
                 {
+                    var (paced, before) = (Loop.Promise<bool>(), open);
+                    var watch = open = context.Loop.Run(() => new Watch(context, Past, method, argument, token, before));
+                    context.Loop.Run(() => before?.Stop());
+                    context.Loop.Run(() => context.Loop.After(CursorPaceMs, () => paced.SetResult(true)));
+                    Delivery? got;
                     while ((got = await context.Loop.Run(watch.Next)) != null && !Advance(got) && before != null && !got.SessionLost) { }
+                    token.ThrowIfCancellationRequested();
+                    if (got == null) yield break;
+                    yield return wrap(got);
+                    await paced.Task;
                 }
-                finally
-                {
-                    context.Loop.Run(watch.Stop);
-                }
-                token.ThrowIfCancellationRequested();
-                if (got == null) yield break;
-                yield return wrap(got);
-                await paced.Task;
-                (argument, before) = (Encoding.UTF8.GetBytes(JsonText.Write(fields)), watch);
+            }
+            finally
+            {
+                context.Loop.Run(() => open?.Stop());
             }
 
             bool Advance(Delivery delivery)
             {
                 if (FieldsOf(delivery.Answer.Bytes) is not { } result || !result.TryGetValue(cursor, out var next))
                     throw new TagalongException(ErrorCode.BadRequest, $"the result of {method} has no field \"{cursor}\", which is the watch's cursor");
-                var moved = !fields.TryGetValue(cursor, out var last) || JsonText.Write(last) != JsonText.Write(next);
+                var moved = !fields.TryGetValue(cursor, out var last) || last != next;
                 fields[cursor] = next;
                 return moved;
             }

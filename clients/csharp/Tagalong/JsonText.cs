@@ -6,7 +6,7 @@ using System.Text;
 
 namespace Tagalong
 {
-    /// <summary>Turns JSON into null, bool, double, long, string, List and Dictionary, and back.</summary>
+    /// <summary>Turns JSON into null, bool, double, long, ulong, string, List and Dictionary, and back.</summary>
     /// <remarks>The reader of .NET Standard won't do for players' text: it takes a key "__type" for its own, and refuses some characters.</remarks>
     internal sealed class JsonText
     {
@@ -21,13 +21,11 @@ namespace Tagalong
         private JsonText(string text) => this.text = text;
 
         /// <summary>Reads what a function wrote, so it lets some flaws pass. Throws only FormatException.</summary>
-        public static object? Parse(string text)
-        {
-            var reader = new JsonText(text);
-            var value = reader.Value(0);
-            reader.SkipSpace();
-            return reader.at == text.Length ? value : throw reader.Malformed();
-        }
+        public static object? Parse(string text) => Whole(text, reader => reader.Value(0));
+
+        /// <summary>Gives an object's fields as they were written, however deep or exact. Throws only FormatException.</summary>
+        public static Dictionary<string, Raw> SplitObject(string text) =>
+            Whole(text, reader => reader.Take("{") ? reader.RestOfObject(reader.RawValue) : throw reader.Malformed());
 
         public static string Write(object? value)
         {
@@ -36,20 +34,19 @@ namespace Tagalong
             return json.ToString();
         }
 
+        private static T Whole<T>(string text, Func<JsonText, T> read)
+        {
+            var reader = new JsonText(text);
+            var value = read(reader);
+            reader.SkipSpace();
+            return reader.at == text.Length ? value : throw reader.Malformed();
+        }
+
         private object? Value(int depth)
         {
             if (depth > MaxDepth) throw Malformed();
             if (Take("\"")) return RestOfString();
-            if (Take("{"))
-            {
-                var fields = new Dictionary<string, object?>();
-                for (var first = true; More("}", first); first = false)
-                {
-                    var key = Take("\"") ? RestOfString() : throw Malformed();
-                    fields[key] = Take(":") ? Value(depth + 1) : throw Malformed();
-                }
-                return fields;
-            }
+            if (Take("{")) return RestOfObject(() => Value(depth + 1));
             if (Take("["))
             {
                 var items = new List<object?>();
@@ -57,6 +54,30 @@ namespace Tagalong
                 return items;
             }
             return Take("true") ? true : Take("false") ? false : Take("null") ? null : Number();
+        }
+
+        private Dictionary<string, T> RestOfObject<T>(Func<T> value)
+        {
+            var fields = new Dictionary<string, T>();
+            for (var first = true; More("}", first); first = false)
+            {
+                var key = Take("\"") ? RestOfString() : throw Malformed();
+                fields[key] = Take(":") ? value() : throw Malformed();
+            }
+            return fields;
+        }
+
+        private Raw RawValue()
+        {
+            SkipSpace();
+            var (start, depth) = (at, 0);
+            do
+            {
+                if (Take("{") || Take("[")) depth++;
+                else if (depth > 0 && (Take("}") || Take("]"))) depth--;
+                else if (depth == 0 || !(Take(",") || Take(":"))) Value(0);
+            } while (depth > 0);
+            return new(text.Substring(start, at - start));
         }
 
         private bool More(string end, bool first) => !Take(end) && (first || Take(",") ? true : throw Malformed());
@@ -67,6 +88,7 @@ namespace Tagalong
             while (at < text.Length && text[at] is (>= '0' and <= '9') or '-' or '+' or '.' or 'e' or 'E') at++;
             var digits = text.Substring(start, at - start);
             if (long.TryParse(digits, NumberStyles.AllowLeadingSign, Plain, out var n) && n is > MaxSafeInteger or < -MaxSafeInteger) return n;
+            if (ulong.TryParse(digits, NumberStyles.None, Plain, out var large) && large > long.MaxValue) return large;
             return double.TryParse(digits, NumberStyles.Float, Plain, out var number) ? number : throw Malformed();
         }
 
@@ -145,11 +167,15 @@ namespace Tagalong
         private static string Scalar(object? value) => value switch
         {
             null => "null",
+            Raw raw => raw.Text,
             bool truth => truth ? "true" : "false",
             float number => Scalar((double)number),
             double number when !double.IsNaN(number) && !double.IsInfinity(number) => number.ToString(Math.Abs(number) > MaxSafeInteger ? "E16" : "G17", Plain),
             long or int or short or sbyte or ulong or uint or ushort or byte => Convert.ToString(value, Plain)!,
             _ => throw new ArgumentException($"{value} can't be sent as JSON: give null, a bool, a finite number, a string, a list or a dictionary"),
         };
+
+        /// <summary>A value as it was written.</summary>
+        public sealed record Raw(string Text);
     }
 }

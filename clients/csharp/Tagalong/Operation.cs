@@ -18,11 +18,12 @@ namespace Tagalong
 
         public long Serial { get; }
 
+        public Past Past { get; }
+
         /// <summary>Every entry refuses a flush during a cut, so that says nothing of the entry.</summary>
         public virtual bool Flushes => false;
 
         protected Context Context { get; }
-        protected Past Past { get; }
         protected Routes Routes => Context.Routes;
         protected double Now => Context.Loop.Now;
         protected double Deadline { get; set; } = double.PositiveInfinity;

@@ -41,9 +41,6 @@ namespace Tagalong
         /// <summary>It may go on without its local writes, once their site is left behind.</summary>
         public bool GivesUp { get; set; }
 
-        /// <summary>Local writes were lost or given up, and no flush has said so.</summary>
-        public bool Unflushed { get; set; }
-
         /// <summary>Calls and watches under way.</summary>
         public int Users { get; set; }
 
@@ -63,6 +60,12 @@ namespace Tagalong
 
         /// <summary>Of those, the ones that a call or a watch has told.</summary>
         public int LossesTold { get; set; }
+
+        /// <summary>Of the losses, those that took local writes.</summary>
+        public int LocalLosses { get; private set; }
+
+        /// <summary>Of those, the ones that a flush has reported.</summary>
+        public int FlushedLosses { get; set; }
 
         /// <summary>The entry to prefer, when others may be unable to meet the session.</summary>
         public Link? TiedTo => tied ? site : null;
@@ -190,7 +193,7 @@ namespace Tagalong
 
         private void GoOnWith(string remains)
         {
-            Unflushed |= Unsaved;
+            if (Unsaved) LocalLosses++;
             Seen = remains;
             mendings++;
             Losses++;

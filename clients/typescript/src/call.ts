@@ -121,6 +121,10 @@ export class Call<T> extends Operation implements Holder {
     return this.method === flushMethod;
   }
 
+  get mayBeSavedLocally(): boolean {
+    return !this.finished && !this.#asRead && !this.#place?.givenUp && !this.flushes && !this.past.ownerRunsWrites;
+  }
+
   /** A site may hold an earlier client's run under this call's ID, which no stop would reach. */
   get #mayRepeatLocalWrite(): boolean {
     const { causal, ownerRunsWrites, takenOverAt } = this.past;

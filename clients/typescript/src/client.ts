@@ -6,7 +6,7 @@ import type { Connection } from "./connection.js";
 import { followCursor } from "./cursor.js";
 import { TagalongError } from "./error.js";
 import { Finder, type Position } from "./finder.js";
-import { flushAll, takeLosses } from "./flush.js";
+import { awaitWrites, flushAll, watchLosses } from "./flush.js";
 import { Lifeline } from "./lifeline.js";
 import type { Entry, Link } from "./link.js";
 import { type Names, SpareNames } from "./names.js";
@@ -208,17 +208,19 @@ export class Client {
   }
 
   /**
-   * Waits until the local writes that the player has made or seen so far are saved.
-   * Rejects with `session_lost`, and names the groups, if any has been lost or given up since the last flush.
+   * Waits until the local writes that the player has started or seen so far are saved.
+   * Rejects with `session_lost`, and names the groups, if any has been lost or given up, and no flush had said so when this one began.
    */
   async flush(signal?: AbortSignal): Promise<void> {
-    const failure = await flushAll(this.#context, this.#pasts.values(), signal);
-    const error = takeLosses(this.#pasts.values()) ?? failure;
+    const [context, takeLosses] = [this.#context, watchLosses(this.#pasts)];
+    const failure = (await awaitWrites(context, signal)) ?? (await flushAll(context, this.#pasts.values(), signal));
+    const error = takeLosses() ?? failure;
     if (error) throw error;
   }
 
   /** Fails the calls in flight, ends the watches, and flushes for up to 3 s. It never rejects. */
   async close(): Promise<Closed> {
+    const takeLosses = watchLosses(this.#pasts);
     this.#context.closing = true;
     for (const operation of this.#context.operations) {
       if (!(operation instanceof Call && operation.flushes)) operation.cancel("the client was closed");
@@ -238,7 +240,7 @@ export class Client {
         id: "",
         session,
       })),
-      refusal: takeLosses(this.#pasts.values()),
+      refusal: takeLosses(),
     };
   }
 

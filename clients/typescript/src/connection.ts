@@ -25,6 +25,9 @@ const pingAfterMs = 15_000;
 const maxRestMs = 10_000;
 const pongWithinMs = 100;
 const probeEveryMs = 5000;
+// An entry's Ping may wait behind what it has sent. So a client that only receives speaks unasked, after so many bytes and so often.
+const heartbeatAfterBytes = 8 << 10;
+const heartbeatEveryMs = 1000;
 // What one connection holds for an entry that doesn't answer.
 const maxPending = 1 << 14;
 const maxUnsentBytes = 16 << 20;
@@ -87,6 +90,9 @@ export class Connection {
   #calls = 0;
   #restMs = 0;
   #pingedAt = performance.now();
+  /** Bytes since it last sent any. */
+  #received = 0;
+  #beatAt = 0;
   /** Of the sounding that nothing has followed. */
   #soundedAt: number | undefined;
   /** When its entry was last known to be out. */
@@ -118,6 +124,7 @@ export class Connection {
   }
 
   send(record: Uint8Array): void {
+    this.#received = 0;
     if (this.#socket.readyState === this.#socket.OPEN) this.#socket.send(record);
   }
 
@@ -289,6 +296,11 @@ export class Connection {
     [this.#overdue, this.heardAt] = [undefined, performance.now()];
     if (this.#soundedAt !== undefined) this.#roundTripMs = Math.min(this.heardAt - this.#soundedAt, 1000);
     this.#soundedAt = undefined;
+    this.#received += message.byteLength;
+    if (this.#received >= heartbeatAfterBytes && this.heardAt - this.#beatAt >= heartbeatEveryMs) {
+      this.#beatAt = this.heardAt;
+      this.send(outgoing.cancel(0)); // of no watch, so it has no answer
+    }
     let records: Incoming[];
     try {
       records = this.#inbox.add(new Uint8Array(message));

@@ -17,7 +17,7 @@ function fieldsOf(json: Uint8Array): Record<string, unknown> | undefined {
   }
 }
 
-/** Watches afresh from each result's cursor. No watch is open while the reader has a reply, so a slow one misses nothing. */
+/** Watches afresh from each result's cursor. The last watch stays open until then, since it may count as attendance. */
 export async function* followCursor<T>(
   cursor: string,
   argument: Uint8Array,
@@ -25,20 +25,32 @@ export async function* followCursor<T>(
 ): AsyncGenerator<Reply<T>, void> {
   const fields = fieldsOf(argument);
   if (!fields) throw new TagalongError("bad_request", "the argument of a watch with a cursor must be an object");
-  for (let watch = open(argument), first = true; watch; first = false) {
-    const openedAt = performance.now();
-    let got: Reply<T> | undefined;
-    for await (const reply of watch.replies()) {
-      const next = fieldsOf(reply.bytes)?.[cursor];
-      if (next === undefined)
-        throw new TagalongError("bad_request", `the result has no field "${cursor}", which is the watch's cursor`);
-      if (!first && !reply.sessionLost && stringify(next) === stringify(fields[cursor])) continue;
-      [got, fields[cursor]] = [reply, next];
-      break;
+  let watch = open(argument);
+  watch?.start();
+  try {
+    for (let first = true; watch; first = false) {
+      const openedAt = performance.now();
+      let got = await watch.next();
+      while (got && !advance(fields, cursor, got) && !first && !got.sessionLost) got = await watch.next();
+      if (!got) return;
+      yield got;
+      await new Promise((resolve) => setTimeout(resolve, Math.max(openedAt + paceMs - performance.now(), 0)));
+      const before = watch;
+      watch = open(utf8.encode(stringify(fields)), before);
+      watch?.start();
+      before.stop();
     }
-    if (!got) return;
-    yield got;
-    await new Promise((resolve) => setTimeout(resolve, Math.max(openedAt + paceMs - performance.now(), 0)));
-    watch = open(utf8.encode(stringify(fields)), watch);
+  } finally {
+    watch?.stop();
   }
+}
+
+/** Puts a reply's cursor among the fields, and reports whether it has moved. */
+function advance(fields: Record<string, unknown>, cursor: string, { bytes }: Reply<unknown>): boolean {
+  const next = fieldsOf(bytes)?.[cursor];
+  if (next === undefined)
+    throw new TagalongError("bad_request", `the result has no field "${cursor}", which is the watch's cursor`);
+  const moved = stringify(next) !== stringify(fields[cursor]);
+  fields[cursor] = next;
+  return moved;
 }

@@ -41,7 +41,7 @@ export abstract class Operation {
 
   constructor(
     protected readonly context: Context,
-    protected readonly past: Past,
+    readonly past: Past,
     private readonly signal: AbortSignal | undefined,
   ) {}
 

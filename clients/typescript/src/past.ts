@@ -33,8 +33,6 @@ export class Past {
   followed = false;
   /** It may go on without its local writes, once their site is left behind. */
   givesUp = false;
-  /** Local writes were lost or given up, and no flush has said so. */
-  unflushed = false;
   /** On its site, although that is called silent: it has answered since, or another entry has been behind. */
   insists = false;
   /** Calls and watches under way. */
@@ -51,6 +49,10 @@ export class Past {
   lossesFailed = 0;
   /** Of those, the ones that a call or a watch has told. */
   lossesTold = 0;
+  /** Of the losses, those that took local writes. */
+  localLosses = 0;
+  /** Of those, the ones that a flush has reported. */
+  flushedLosses = 0;
   readonly detour = new Detour();
   /** The entry that gave a causal group's last token. */
   #site: Link | undefined;
@@ -193,7 +195,7 @@ export class Past {
   }
 
   #goOnWith(remains: string): void {
-    this.unflushed ||= this.unsaved;
+    if (this.unsaved) this.localLosses++;
     this.session = remains;
     this.#mendings++;
     this.losses++;

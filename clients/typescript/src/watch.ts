@@ -62,23 +62,36 @@ export class Watch<T> extends Operation {
     this.#losses = before ? before.#losses - Number(before.#unread?.sessionLost ?? false) : past.lossesTold;
   }
 
+  override start(): void {
+    this.past.watches.add(this);
+    super.start();
+  }
+
+  /** Gives the newest result that the reader hasn't had, or none once the watch is cancelled. */
+  async next(): Promise<Reply<T> | undefined> {
+    while (!this.#error && !this.#unread) {
+      await new Promise<void>((resolve) => {
+        this.#wake = resolve;
+      });
+    }
+    if (this.#error?.code === "cancelled") return;
+    if (this.#error) throw this.#error;
+    const reply = this.#unread;
+    this.#unread = undefined;
+    return reply;
+  }
+
+  stop(): void {
+    this.cancel("its reader has left");
+  }
+
   /** A slow reader skips to the newest. */
   async *replies(): AsyncGenerator<Reply<T>, void> {
-    this.past.watches.add(this);
     this.start();
     try {
-      while (!this.#error) {
-        const reply = this.#unread;
-        this.#unread = undefined;
-        if (reply) yield reply;
-        else
-          await new Promise<void>((resolve) => {
-            this.#wake = resolve;
-          });
-      }
-      if (this.#error.code !== "cancelled") throw this.#error;
+      for (let reply = await this.next(); reply; reply = await this.next()) yield reply;
     } finally {
-      this.cancel("its reader has left");
+      this.stop();
     }
   }
 
