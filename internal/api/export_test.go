@@ -151,3 +151,6 @@ func Crowd(clients net.Listener, left int64) (taken int64) {
 
 // Bases gives the bytes that watches keep for their deltas.
 func (s *Server) Bases() *atomic.Int64 { return &s.bases.used }
+
+// SocketHeardAt is when the only socket last showed that its player is present.
+func (s *Server) SocketHeardAt() int64 { return s.sockets.list()[0].heardAt.Load() }

@@ -33,7 +33,7 @@ func (k *socket) consume(data []byte) (used int, slowly func()) {
 		return len(data), nil
 	}
 	if head.Bytes == 0 || !head.Kind.IsControl() && !k.makeRoom(head) || len(data)-head.Bytes < head.Length {
-		k.tellProgress()
+		k.heardPart()
 		return 0, nil
 	}
 	payload := head.Open(data)
@@ -105,7 +105,7 @@ func (k *socket) assemble(head frame.Head, message []byte) (slowly func()) {
 		message = m.fragments
 	}
 	if !head.Final {
-		k.tellProgress()
+		k.heardPart()
 		return nil
 	}
 	if !k.mustIdentify(message) {

@@ -28,10 +28,12 @@ func (k *socket) agree(auth *record.Record) {
 	k.inPieces, k.inDeltas = k.inPieces || auth.TakesPieces, k.inDeltas || auth.TakesDeltas
 }
 
-// tellProgress says that bytes have come, though no whole message yet.
-func (k *socket) tellProgress() {
-	if p := &k.progress; p.wanted && k.who != nil && time.Since(p.toldAt) >= progressEvery {
-		p.toldAt = time.Now()
+// heardPart notes, and tells the client, that bytes have come though no whole message yet. Its Pong can't pass them.
+func (k *socket) heardPart() {
+	now := time.Now()
+	k.heardAt.Store(int64(now.Sub(k.server.started)))
+	if p := &k.progress; p.wanted && k.who != nil && now.Sub(p.toldAt) >= progressEvery {
+		p.toldAt = now
 		k.send(record.Record{Type: record.Progress})
 	}
 }

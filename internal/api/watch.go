@@ -207,7 +207,7 @@ func (s *Server) readAgain(n service.Node, rested []*watch) {
 func (w *watch) again(n service.Node, busy bool) {
 	k := w.socket
 	k.mu.Lock()
-	wanted, behind, lapse := k.watches[w.tag] == w, k.tcp.Waiting() > 0, k.server.lapsed(&k.grant)
+	wanted, behind, lapse := k.watches[w.tag] == w, k.tcp.Waiting() > 0, cmp.Or(k.server.lapsed(&k.grant), k.server.lockout(w.Caller))
 	starved := time.Since(w.starvedAt) < starvedRest && (w.crowdedOut || w.needs > 0 && !k.outgoing.hasRoom(k.payer(&k.server.answers), w.needs))
 	k.mu.Unlock()
 	switch {
