@@ -27,6 +27,10 @@ type subscription struct {
 	op     *operation
 	newest chan Reply
 	ended  chan error
+
+	// The Client's lock guards these.
+	epoch    uint64 // the highest of its results, or zero
+	owesMark bool
 }
 
 // subscribe starts a watch, which may take the place of one that has had a result.
@@ -36,6 +40,9 @@ func (c *Client) subscribe(req Request, before *subscription) *subscription {
 	s.op = &operation{request: req, done: func(_ Reply, err error) { s.ended <- err }}
 	var last *Reply
 	s.op.push = func(reply Reply) {
+		wentBack := reply.Level != Causal && s.epoch != 0 && reply.Epoch >= s.epoch+call.EpochLeap // a causal group judges the session
+		reply.SessionLost = reply.SessionLost || wentBack || s.owesMark
+		s.epoch, s.owesMark = max(s.epoch, reply.Epoch), false
 		changed := last == nil || reply.SessionLost || !bytes.Equal(reply.Result, last.Result)
 		if last = &reply; changed {
 			reply.SessionLost = s.dropUnread() || reply.SessionLost
@@ -45,9 +52,7 @@ func (c *Client) subscribe(req Request, before *subscription) *subscription {
 	if before != nil {
 		defer before.op.abandon() // only then, or the player would be absent in between
 		c.mu.Lock()
-		if s.op.resumed, s.op.losses = true, before.op.losses; before.dropUnread() {
-			s.op.losses--
-		}
+		s.op.resumed, s.op.losses, s.epoch, s.owesMark = true, before.op.losses, before.epoch, before.dropUnread()
 		c.unlock()
 	}
 	c.start(s.op)

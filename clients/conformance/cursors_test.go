@@ -77,6 +77,23 @@ func cursorLeavesNoGap(s *stage) {
 	equal(s, "the argument of the last watch before that", string(s.a.got(anything)[attempts-1].Argument), `{"n":1}`)
 }
 
+func cursorAcrossARestore(s *stage) {
+	for _, level := range []call.Level{call.Strict, call.Bounded} {
+		e, epochs := s.newEntry("a"), []uint64{5000, 5001, 5001 + call.EpochLeap, 5002 + call.EpochLeap}
+		e.plays(func(a *attempt) {
+			var argument struct{ N int }
+			if _ = json.Unmarshal(a.Argument, &argument); argument.N < len(epochs) {
+				a.reply(call.Reply{Level: level, Epoch: epochs[argument.N], Result: fmt.Appendf(nil, `{"n":%d}`, argument.N+1)})
+			}
+		})
+		watch := s.attach(e).watchSince(g, "get", `{"n":0}`, "n")
+		watch.shows(`{"n":4}`)
+		for _, result := range watch.shown() {
+			equal(s, "the mark of "+result.text, result.sessionLost, result.text == `{"n":3}`)
+		}
+	}
+}
+
 // An entry's Ping may be far behind the results that it has sent.
 func heartbeat(s *stage) {
 	s.attach(s.a).watch(g, "get", "")

@@ -82,6 +82,7 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a watch's cursor moves on with its results", cursorMovesOn)
 		tell("a cursor keeps every digit, in a result of any depth", cursorKeepsDigits)
 		tell("a cursor's watch is open until the next one is", cursorLeavesNoGap)
+		tell("a cursor's watch is marked when its group has gone back", cursorAcrossARestore)
 		tell("a client that only receives sends a heartbeat", heartbeat)
 		tell("a watch takes deltas, and drops a socket that sends a bad one", deltas)
 		tell("refused watches are tried again at one pace", refusedWatches)

@@ -10,6 +10,8 @@ namespace Tagalong
     {
         /// <summary>An entry that runs gives a first result, or an error, within this time.</summary>
         private const double FirstResultWithinMs = 5250;
+        /// <summary>The least by which a group's epoch rises when the group goes back, as in a restore. A change of owner adds one.</summary>
+        private const ulong EpochLeap = 1000;
 
         private readonly string method;
         private readonly byte[] argument;
@@ -21,6 +23,10 @@ namespace Tagalong
         private TagalongException? error;
         /// <summary>Of its group's losses, those that it has told or that were told before it began.</summary>
         private int losses;
+        /// <summary>The highest of its results, or zero.</summary>
+        private ulong epoch;
+        /// <summary>The reader has yet to be given a mark.</summary>
+        private bool owesMark;
         /// <summary>The session has outrun its last result.</summary>
         private bool chasing;
         /// <summary>It has been in the queue since its last result.</summary>
@@ -33,7 +39,7 @@ namespace Tagalong
         public Watch(Context context, Past past, string method, byte[] argument, CancellationToken token, Watch? before = null) : base(context, past)
         {
             (this.method, this.argument, resumed) = (method, argument, before != null);
-            losses = before == null ? past.LossesTold : before.losses - (before.unread?.SessionLost == true ? 1 : 0);
+            (losses, epoch, owesMark) = before == null ? (past.LossesTold, 0, false) : (before.losses, before.epoch, before.owesMark);
             past.Watches.Add(this);
             Start(token);
         }
@@ -44,7 +50,7 @@ namespace Tagalong
             while (error == null && unread == null) await (news = Loop.Promise<bool>()).Task;
             if (error != null) return error.Code == ErrorCode.Cancelled ? null : throw error;
             var next = unread;
-            unread = null;
+            (unread, owesMark) = (null, false);
             return next;
         }
 
@@ -161,11 +167,15 @@ namespace Tagalong
 
         private void Push(Answer result, Link link, int lossesThen)
         {
-            var (rewound, same) = (lossesThen > losses, last != null && last.AsSpan().SequenceEqual(result.Bytes));
+            // A causal group judges the session.
+            var wentBack = result.Level != Consistency.Causal && epoch > 0 && result.Epoch >= epoch + EpochLeap;
+            epoch = Math.Max(epoch, result.Epoch);
+            var (rewound, same) = (lossesThen > losses || wentBack, last != null && last.AsSpan().SequenceEqual(result.Bytes));
             (Failures, FailedAt, last, losses) = (0, fullAt, result.Bytes.ToArray(), lossesThen);
             Past.LossesTold = Math.Max(Past.LossesTold, losses);
             if (same && !rewound) return;
-            unread = new Delivery(result, "", link.Label, attempts, rewound || unread?.SessionLost == true);
+            owesMark |= rewound;
+            unread = new Delivery(result, "", link.Label, attempts, owesMark);
             news?.TrySetResult(true);
         }
 

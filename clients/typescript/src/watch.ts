@@ -29,6 +29,8 @@ interface Subscription {
 
 /** An entry that runs gives a first result, or an error, within this time. */
 const firstResultWithinMs = 5250;
+/** The least by which a group's epoch rises when the group goes back, as in a restore. A change of owner adds one. */
+const epochLeap = 1000n;
 
 /** A subscription to a read method, which moves to wherever a new one would go. */
 export class Watch<T> extends Operation {
@@ -39,6 +41,10 @@ export class Watch<T> extends Operation {
   #error: TagalongError | undefined;
   /** Of its group's losses, those that it has told or that were told before it began. */
   #losses: number;
+  /** The highest of its results, or zero. */
+  #epoch = 0n;
+  /** The reader has yet to be given a mark. */
+  #owesMark = false;
   readonly #resumed: boolean;
   /** The session has outrun its last result. */
   #chasing = false;
@@ -59,7 +65,8 @@ export class Watch<T> extends Operation {
   ) {
     super(context, past, options.signal);
     this.#resumed = !!before;
-    this.#losses = before ? before.#losses - Number(before.#unread?.sessionLost ?? false) : past.lossesTold;
+    this.#losses = before ? before.#losses : past.lossesTold;
+    if (before) [this.#epoch, this.#owesMark] = [before.#epoch, before.#owesMark];
   }
 
   override start(): void {
@@ -77,7 +84,7 @@ export class Watch<T> extends Operation {
     if (this.#error?.code === "cancelled") return;
     if (this.#error) throw this.#error;
     const reply = this.#unread;
-    this.#unread = undefined;
+    [this.#unread, this.#owesMark] = [undefined, false];
     return reply;
   }
 
@@ -190,13 +197,16 @@ export class Watch<T> extends Operation {
   }
 
   #push(result: Result, link: Link, losses: number): void {
-    const [last, rewound] = [this.#last?.bytes, losses > this.#losses];
+    // A causal group judges the session.
+    const wentBack = result.consistency !== "causal" && this.#epoch > 0 && result.epoch >= this.#epoch + epochLeap;
+    const [last, rewound] = [this.#last?.bytes, losses > this.#losses || wentBack];
+    if (result.epoch > this.#epoch) this.#epoch = result.epoch;
     [this.failures, this.failedAt] = [0, this.#fullAt];
     [this.#last, this.#losses] = [result, losses];
     this.past.lossesTold = Math.max(this.past.lossesTold, losses);
     if (!rewound && last?.length === result.bytes.length && last.every((byte, i) => byte === result.bytes[i])) return;
-    const sessionLost = rewound || (this.#unread?.sessionLost ?? false);
-    this.#unread = Object.assign(replyOf<T>(result, "", link.label, this.#attempts), { sessionLost });
+    this.#owesMark ||= rewound;
+    this.#unread = Object.assign(replyOf<T>(result, "", link.label, this.#attempts), { sessionLost: this.#owesMark });
     this.#wake();
   }
 

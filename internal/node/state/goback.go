@@ -58,7 +58,7 @@ func (d *Draft) goBack(group Group, lastSeq uint64, fed bool, now int64) {
 	}
 	// The group may have gone on counting, but never as fast as the clock.
 	if !mutant.On("a recovered group counts on from its replica") {
-		h.Epoch, h.Version = max(h.Epoch, epochAt(now))+1, max(h.Version, versionAt(now))+1
+		h.Epoch, h.Version = max(h.Epoch+call.EpochLeap, epochAt(now))+1, max(h.Version, versionAt(now))+1
 	}
 	if !mutant.On("a recovery is hidden from the feed") { // which may have writes that the state lacks, and gets a copy
 		h.Backlog.Whole, h.Backlog.Lost = false, mutant.Zero("a blank recovery stops no reader", fed) || h.Backlog.Whole || h.Backlog.Lost

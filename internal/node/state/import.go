@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"tagalong/internal/call"
 	"tagalong/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (d *Draft) Import(part *Archive, functionVersion uint64, now, leap int64) e
 	h, r := &d.Header, &d.Header.Requests
 	h.Importing, h.FunctionVersion, h.Unwritten = true, functionVersion, false
 	// The group went on counting after it was saved, perhaps in a cluster that is gone, but never as fast as the clock.
-	h.Epoch, h.Version = max(h.Epoch, part.Epoch, epochAt(leap))+1, max(h.Version, part.Version, versionAt(leap))+1
+	h.Epoch, h.Version = max(h.Epoch+call.EpochLeap, part.Epoch, epochAt(leap))+1, max(h.Version, part.Version, versionAt(leap))+1
 	r.Horizon, r.MintedHorizon = max(r.Horizon, part.Horizon), max(r.MintedHorizon, part.Horizon)
 	d.Descend(part.Lineage)
 	d.importLife(part)
