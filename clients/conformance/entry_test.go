@@ -44,7 +44,7 @@ type entry struct {
 	approaches []record.Record
 	observed   []string
 	cancels    map[uint64]int // the count of attempts when each tag was cancelled
-	lookout    bool // as the last socket has said
+	lookout    bool           // as the last socket has said
 	sockets    []*websocket.Conn
 	notices    []record.Record // for each new socket
 }
