@@ -614,6 +614,7 @@ paths:
               properties:
                 nodes: {$ref: "#/components/schemas/Names", description: "Those to be lost. Only their groups count, and the root and the directory. With none, all groups do."}
                 out: {$ref: "#/components/schemas/Names", description: "The others that can't vote."}
+                surveying: {$ref: "#/components/schemas/Names", description: "Those whose status says `surveying`. They are asked in which groups they can't vote yet."}
                 unvouched: {type: object, additionalProperties: {$ref: "#/components/schemas/Names"}, description: "For a node, its status's `unexcused`."}
                 unreached: {type: object, additionalProperties: {$ref: "#/components/schemas/Names"}, description: "For a node, those of its status's `down` that aren't out."}
       responses:

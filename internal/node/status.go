@@ -60,9 +60,10 @@ func (n *Node) Status() service.Status {
 	for _, l := range n.lanes {
 		l.AddTo(&s)
 		s.NearlyFull, s.Mending = append(s.NearlyFull, l.Groups.NearlyFull()...), s.Mending || l.Table.Damaged()
+		s.Surveying = s.Surveying || l.Table.Floored() > 0
 		repairers = append(repairers, l.Groups.Repairs)
 	}
-	s.Surveying = !n.catalog.RestartPublished() || m.Guard.SurveyDue()
+	s.Surveying = s.Surveying || !n.catalog.RestartPublished() || m.Guard.SurveyDue()
 	if s.UnderStrength += repair.UnderStrength(repairers...); s.Surveying || n.Untidy() { // any of its voters may yet prove to be lost
 		s.UnderStrength = max(s.UnderStrength, 1)
 	}

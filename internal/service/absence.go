@@ -6,6 +6,8 @@ type Absence struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Out are the others that can't vote.
 	Out []string `json:"out,omitempty"`
+	// Surveying are nodes that can't yet vote in some of their groups, after a start. Only they know in which.
+	Surveying []string `json:"surveying,omitempty"`
 	// Unvouched gives, for a node that has booted, the peers beside which it can't vote.
 	Unvouched map[string][]string `json:"unvouched,omitempty"`
 	// Unreached gives, for a node, the peers that it can't reach, though they aren't out.

@@ -23,17 +23,18 @@ type failingPage struct {
 
 // CountShortfall implements service.Node. The directory has every group but the newest, and those are known to their own voters.
 func (s *Service) CountShortfall(supposed service.Absence, done func(service.Shortfall, *call.Error)) {
-	for _, name := range slices.Concat(supposed.Nodes, supposed.Out) {
+	for _, name := range slices.Concat(supposed.Nodes, supposed.Out, supposed.Surveying) {
 		if m := s.catalog.Member(member.IDOf(name)); m == nil || m.Name != name {
 			done(service.Shortfall{}, call.Errorf(call.NotFound, "there is no node %.200q", name))
 			return
 		}
 	}
-	absence := repair.Absence{Nodes: idsOf(supposed.Nodes), Out: idsOf(supposed.Out), Unvouched: peersByID(supposed.Unvouched), Unreached: peersByID(supposed.Unreached)}
+	absence := repair.Absence{Nodes: idsOf(supposed.Nodes), Out: idsOf(supposed.Out), Surveying: idsOf(supposed.Surveying),
+		Unvouched: peersByID(supposed.Unvouched), Unreached: peersByID(supposed.Unreached)}
 	// A node that can't be relied on to vote may yet be the only one that knows of a group.
 	asked := slices.DeleteFunc(s.roll(), func(m member.Member) bool {
 		return slices.Contains(absence.Out, m.ID) && (!s.mesh.Health.Up(m.ID) || mutant.On("only nodes that are relied on count their groups")) ||
-			m.Kind != member.Regional && (!slices.Contains(absence.Nodes, m.ID) || m.Versions.Latest < version.Fourth)
+			m.Kind != member.Regional && (!slices.Contains(absence.Nodes, m.ID) && !slices.Contains(absence.Surveying, m.ID) || m.Versions.Latest < version.Fourth)
 	})
 	s.askReliance(asked, relianceQuestion{Absence: &absence}, func(all map[string]reliance) {
 		var found service.Shortfall

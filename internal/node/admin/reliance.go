@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/repair"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
@@ -17,6 +18,8 @@ const (
 	reliancesKept    = 64
 	askRelianceEvery = 100 * time.Millisecond
 	relianceSilences = 2 // after which a node is taken to be out
+	// longestCount bounds the wait for a node that says that it is still counting.
+	longestCount = 15 * time.Minute
 )
 
 // relianceQuestion is repeated until its answer is Done, since the count may outlast a query.
@@ -33,11 +36,20 @@ type relianceQuestion struct {
 	Failing *failingPage    `json:",omitempty"`
 }
 
+// patience is how long a node that is counting is waited for. A plain status must answer soon, if only in part.
+func (q *relianceQuestion) patience(r reliance) time.Duration {
+	if !r.Counting || q.Absence != nil && len(q.Absence.Nodes) == 0 || mutant.On("a long count is given up") {
+		return adminTimeout
+	}
+	return longestCount
+}
+
 // reliance is what one node would lose with another's disk.
 type reliance struct {
 	number uint64 // of its question
 
 	Done, Hears bool
+	Counting    bool `json:",omitempty"`
 	Behind      bool `json:",omitempty"` // it has yet to get that version
 	Stranded    int  // at least so many groups could never have a quorum again
 	Some        []state.Group
@@ -64,9 +76,9 @@ func (s *Service) askReliance(nodes []member.Member, q relianceQuestion, done fu
 				if !unmark(relianceMark, answer, &r) || r.Behind && s.mesh.Now() > began+queryTimeout {
 					r = reliance{Done: true}
 				}
-				answers[m.Name] = r
+				answers[m.Name], silences = r, 0
 			}
-			if out := silences == relianceSilences || err != nil && !s.mesh.Health.Up(m.ID); r.Done || out || s.mesh.Now() > began+adminTimeout {
+			if out := silences == relianceSilences || err != nil && !s.mesh.Health.Up(m.ID); r.Done || out || s.mesh.Now() > began+q.patience(answers[m.Name]) {
 				each(nil)
 			} else {
 				s.queries.after(s.mesh.Now()+askRelianceEvery, func() { ask(m, silences) })
@@ -82,7 +94,9 @@ func (s *Service) askReliance(nodes []member.Member, q relianceQuestion, done fu
 func (s *Service) answerReliance(from member.ID, q relianceQuestion) reliance {
 	kept := &s.queries.reliances
 	if i := slices.IndexFunc(*kept, func(r *reliance) bool { return r.number == q.Number }); i >= 0 {
-		return *(*kept)[i]
+		r := *(*kept)[i]
+		r.Counting = !r.Done && s.mesh.Health.DiskStall() < adminTimeout
+		return r
 	}
 	on, asker := s.catalog.Member(q.Node), s.catalog.Member(from)
 	switch {

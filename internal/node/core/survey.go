@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -81,6 +82,19 @@ func (r *Replica) Unconfirmed() bool {
 	return r.table.surveys.of[r.Group] != nil || !vetted && r.needsVetting(&r.Header.Config)
 }
 
+func (s *Voter) needsSurvey(uncleanStarts uint32) bool {
+	c := &s.Header.Config
+	return s.Confirmed != uncleanStarts && max(len(c.Voters), len(c.Next())) > 3
+}
+
+// AwaitsPeers gives a test, for any goroutine, of the stored voters that can't yet stand in for another: they need a survey, or have a floor to reach.
+func (t *Table) AwaitsPeers() func(state.Group, *Voter) bool {
+	uncleanStarts, due, floors := t.Guard.UncleanStarts(), t.Guard.SurveyDue(), maps.Clone(t.floors.of)
+	return func(group state.Group, voter *Voter) bool {
+		return due && voter.needsSurvey(uncleanStarts) || floors[group] != nil
+	}
+}
+
 // confirm is for a voter that has been part of a quorum, or could be, under the config that it holds.
 func (r *Replica) confirm() {
 	if !r.confirmed() {
@@ -158,11 +172,21 @@ func (t *Table) survey(group state.Group, confirmed uint32, config *state.Config
 			}
 		}
 	}
+	if group == directory.Root && lost && t.mayAllHaveForgotten(voters, config.Next()) {
+		return false
+	}
 	// A holder of a write is a witness of its owner. So one that has vouched for all the other voters' disks holds none that they have forgotten.
 	spare := len(silent) == 1 && !lost && slices.Equal(wanted, s.voters) && !slices.Contains(s.needed, silent[0]) &&
 		!slices.Contains(t.unheardOf(group, state.VoterID{Incarnation: t.Guard.Incarnation()}, wanted), silent[0]) &&
 		!mutant.On("survey awaits a voter that has vouched for all")
 	return len(silent) == 0 || spare || len(silent) == 1 && mutant.On("survey does without any one voter")
+}
+
+// mayAllHaveForgotten stands in for the gate, which an empty disk of the root has not passed. It may have vouched before it lost its volume.
+func (t *Table) mayAllHaveForgotten(sets ...[]state.VoterID) bool {
+	return slices.ContainsFunc(sets, func(set []state.VoterID) bool {
+		return len(set) > 0 && (&state.Config{Voters: set}).Quorum(t.Guard.Forgetful)
+	}) && !mutant.On("the root's survey does without a third bad disk")
 }
 
 func (t *Table) onPoll(from frames.Sender, p *poll) {
@@ -235,7 +259,7 @@ func (t *Table) tickSurveys() {
 	var groups []state.Group
 	var voters []*Voter
 	s.next = t.Scan(s.next, t.Part(scannedPerTick), func(group state.Group, voter *Voter) {
-		if c := &voter.Header.Config; voter.Confirmed != t.Guard.UncleanStarts() && max(len(c.Voters), len(c.Next())) > 3 && !mutant.On("idle voter isn't surveyed") {
+		if voter.needsSurvey(t.Guard.UncleanStarts()) && !mutant.On("idle voter isn't surveyed") {
 			groups, voters = append(groups, group), append(voters, voter)
 		}
 	})

@@ -64,6 +64,7 @@ type Guard struct {
 	copied, broken, stoppedCleanly bool // of this run's start
 	whole                          bool // the disk then held all that it had said
 	wentBack                       bool // for certain, and not every fellow voter has vouched since
+	outnumbering                   outnumbering
 
 	history state.History
 

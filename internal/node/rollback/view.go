@@ -16,6 +16,8 @@ type knowledge interface {
 	Retired(id member.ID, incarnation uint32) bool
 	Lost(id member.ID, incarnation uint32) bool
 	Empty(member.ID) bool
+	Forgetful(state.VoterID) bool
+	PutBack(beside member.ID) []member.ID
 	Losses() uint64
 	SharesWith(member.ID) bool
 	Awaited() []string

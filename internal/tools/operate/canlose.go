@@ -59,9 +59,15 @@ func JudgeSpare(status client.ClusterStatus, names []string, count func(client.A
 		return Spare{}, err
 	}
 	// A replica that is yet to be read, or is damaged, may not be able to stand in for one that is lost.
+	// Nor may one that is yet to be confirmed, and an earlier release can't say which those are.
 	supposed := absenceIn(status, func(n client.NodeStatus) bool {
-		return !votes(n) || !n.Status.Ready || n.Status.Unchecked || n.Status.Mending
+		return !votes(n) || !n.Status.Ready || n.Status.Unchecked || n.Status.Mending || n.Status.Surveying && n.Status.Version < version.Fifth
 	})
+	for _, n := range status.Nodes {
+		if n.Standing != member.Removed && !slices.Contains(supposed.Out, n.Name) && n.Status.Surveying {
+			supposed.Surveying = append(supposed.Surveying, n.Name)
+		}
+	}
 	h := Health{Problems: []Problem{}}
 	for _, n := range lost {
 		if supposed.Nodes = append(supposed.Nodes, n.Name); n.Status != nil && n.Status.Sheets > 0 {
@@ -73,6 +79,9 @@ func JudgeSpare(status client.ClusterStatus, names []string, count func(client.A
 		var found client.Shortfall
 		found, err = count(supposed)
 		h.noteShortfall(found, "would have no majority", others(found.Needed, supposed.Nodes))
+		if found.Groups > 0 && len(supposed.Surveying) > 0 {
+			h.note("can't vote in some groups until their other voters have answered, after a start", "wait, and ask again", supposed.Surveying...)
+		}
 		if found.Groups > 0 && len(supposed.Unreached) > 0 {
 			h.note("can't reach some nodes that others can", "`tagalong status` names those: check the network, both ways", slices.Sorted(maps.Keys(supposed.Unreached))...)
 		}

@@ -20,8 +20,8 @@ func (h *Health) noteAwaited(standing map[string]client.NodeStatus) {
 			awaiting[peer] = append(awaiting[peer], n.Name)
 		}
 		if wentBack(n) {
-			h.note("put back to old copies together, so their groups may have lost writes, and are stopped",
-				"to accept the loss, stop all nodes, and give every folder that was put back one new stamp: tagalong accept-loss STAMP DATA; start the other nodes empty", n.Name)
+			h.note("put back to old copies together, or beside nodes that have started empty, so their groups may have lost writes, and are stopped",
+				"mount any volume that is missing; or, to accept the loss, stop all nodes, and give every folder that was put back one new stamp: tagalong accept-loss STAMP DATA; start the other nodes empty", n.Name)
 		}
 		for _, peer := range n.Status.Unexcused {
 			if p, known := standing[peer]; known && (p.Status == nil || p.Status.Isolated) && !n.Status.Isolated {

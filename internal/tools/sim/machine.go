@@ -32,7 +32,8 @@ type Machine struct {
 	Cpu         *Cpu          // nil if work takes no time
 	stamp       string        // with which a loss was last accepted
 	stampedAt   int64
-	WentBack    bool // a note beside the disk
+	WentBack    bool          // a note beside the disk
+	SearchTime  time.Duration // is added to each read beside its turns
 	Watermark   env.Watermark
 	promises    env.PromiseLog // counts only beside the watermark
 	OldDisk     bool           // the disk is an old copy, which the node may condemn

@@ -11,7 +11,7 @@ func (p *Process) Prefetch(read func(env.Reader), done func()) {
 	p.Stats["prefetches"]++
 	snapshot := p.Snapshot()
 	join := beside(func() { read(snapshot) })
-	p.After(p.UpTo(p.ReadTime), func() {
+	p.After(p.UpTo(p.ReadTime)+p.SearchTime, func() {
 		join()
 		p.postExpress(done)
 	})

@@ -24,6 +24,7 @@ type configured struct {
 }
 
 // StrandedWithout names the first groups that would never have a quorum again if a node's disk were retired too, and counts the rest.
+// A disk that knows that it went back counts as none, since it may lack what only that one holds.
 // One that has none already counts if the disk has a replica of it, since that may be the best to recover from.
 // It looks at this lane's voters, and at the entries in its shards, whose groups may have no voter in reach. So a node may count a group twice.
 func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Group, more int)) {
@@ -31,9 +32,11 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Grou
 		rp.Later(func() { done(nil, 0) })
 		return
 	}
-	live := rp.unretired()
+	live, putBack := rp.unretired(), mutant.Zero("the gate counts on disks that went back", rp.Guard.PutBack(node))
 	rp.find(func(_ state.Group, config *state.Config) bool {
-		return !config.Quorum(func(voter state.VoterID) bool { return voter.Node != node && live(voter) }) &&
+		return !config.Quorum(func(voter state.VoterID) bool {
+			return voter.Node != node && live(voter) && !slices.Contains(putBack, voter.Node)
+		}) &&
 			slices.ContainsFunc(config.Replicas(), func(voter state.VoterID) bool { return voter.Node == node && live(voter) }) &&
 			(config.Quorum(live) || !mutant.On("a lost group's replica may go"))
 	}, func(found []configured, more int) { done(namesOf(found), more) })
@@ -42,6 +45,7 @@ func (rp *Repairer) StrandedWithout(node member.ID, done func(names []state.Grou
 // Absence is a service.Absence, by the nodes' IDs.
 type Absence struct {
 	Nodes, Out           []member.ID
+	Surveying            []member.ID `json:",omitempty"`
 	Unvouched, Unreached map[member.ID][]member.ID
 }
 
@@ -51,6 +55,24 @@ func (a Absence) apart(one, other member.ID) bool {
 
 // Shortfall is StrandedWithout for an Absence. It also gives the voters of the groups that it names. Groups that are lost already don't count.
 func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int, voters []member.ID)) {
+	if !slices.Contains(a.Surveying, rp.Self) || mutant.On("a voter that awaits its survey is counted on") {
+		rp.shortfall(a, nil, done)
+		return
+	}
+	rp.Later(func() {
+		unconfirmed, awaitsPeers := map[state.Group]bool{}, rp.Table.AwaitsPeers()
+		rp.Table.ReadAside(func(disk env.Reader) {
+			eachVoter(disk, func(name state.Group, voter *core.Voter) {
+				if awaitsPeers(name, voter) {
+					unconfirmed[name] = true
+				}
+			})
+		}, func() { rp.shortfall(a, unconfirmed, done) })
+	})
+}
+
+// shortfall doesn't count on this node in the groups that it has yet to confirm, nor there on any other that may be in the same state.
+func (rp *Repairer) shortfall(a Absence, unconfirmed map[state.Group]bool, done func(names []state.Group, more int, voters []member.ID)) {
 	live := rp.unretired()
 	rp.find(func(name state.Group, config *state.Config) bool {
 		hasOneOf := func(nodes []member.ID) bool {
@@ -58,7 +80,8 @@ func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int
 			return slices.ContainsFunc(config.Voters, on) || slices.ContainsFunc(config.Next(), on)
 		}
 		votes := func(voter state.VoterID) bool {
-			return live(voter) && !slices.Contains(a.Nodes, voter.Node) && !slices.Contains(mutant.Zero("a node that is out is counted on", a.Out), voter.Node) && !hasOneOf(a.Unvouched[voter.Node])
+			return live(voter) && !slices.Contains(a.Nodes, voter.Node) && !slices.Contains(mutant.Zero("a node that is out is counted on", a.Out), voter.Node) &&
+				!hasOneOf(a.Unvouched[voter.Node]) && (!unconfirmed[name] || !slices.Contains(a.Surveying, voter.Node))
 		}
 		leads := func(owner state.VoterID) bool {
 			return votes(owner) && config.Quorum(func(voter state.VoterID) bool { return votes(voter) && !a.apart(owner.Node, voter.Node) })

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/tools/operate"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
 )
 
 // askToLose is `status --can-lose`, at a regional.
@@ -72,6 +73,41 @@ var _ = Stories.Tell(
 			s.Failf("the two that are left reach each other, and the answer is %+v", spare)
 		}
 	}, Catches: []string{"voters that can't reach each other are counted on"}},
+
+	stage.Story{Name: "an operator asks which nodes can be lost beside one that has booted, and awaits its survey", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		entry, edges := s.ByName["r1"], fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		s.KeepsMemory, s.Blind = false, false
+		unanswered := s.Drop(stage.Anyone, edges[2], wire.Polled)
+		s.Restart(edges[2])
+		s.Pass(5 * time.Second)
+		if spare := askToLose(s, entry, edges[0], edges[1]); spare.CanLose {
+			s.Failf("only two voters could vote, and the answer is %+v", spare)
+		}
+		if spare := askToLose(s, entry, edges[0]); !spare.CanLose {
+			s.Failf("three voters could vote, and the answer is %+v", spare)
+		}
+		unanswered()
+		s.Await(sim.ProgressWithin, func() string {
+			return unless(askToLose(s, entry, edges[0], edges[1]).CanLose, "the survey frees no node")
+		})
+	}, Catches: []string{"a voter that awaits its survey is counted on"}},
+
+	stage.Story{Name: "a count of groups takes a minute", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		const lasts = time.Minute
+		s.B.SearchTime = lasts
+		s.Destroy(s.C)
+		s.C.Start()
+		var found service.Shortfall
+		s.B.Operate(func(at *node.Node, done func(*call.Error)) {
+			at.CountShortfall(service.Absence{Nodes: []string{s.Owner.Name, s.A.Name}}, func(counted service.Shortfall, err *call.Error) { found = counted; done(err) })
+		}, s.MustWork)
+		s.Pass(lasts + 10*time.Second)
+		if s.B.SearchTime = 0; found.Groups == 0 || len(found.Uncounted) > 0 || !stage.Status(s.C).Ready {
+			s.Failf("the count gives %+v, and of the wiped edge status says %+v", found, stage.Status(s.C))
+		}
+		s.Pass(lasts) // for the searches that repairs have begun
+	}, Catches: []string{"a long count is given up"}},
 
 	stage.Story{Name: "groups are counted while no regional can be relied on", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		for _, lost := range []string{"r1", s.C.Name} {

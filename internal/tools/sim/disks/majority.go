@@ -31,6 +31,11 @@ func twoOfThreeGoBack(s *stage.Stage, copyOf func(*sim.Disk) *sim.Disk, company 
 func recoverFromTwoOfThree(s *stage.Stage) {
 	s.Heal()
 	s.Pass(3 * time.Second)
+	// If the other knows that it went back, the two may have had a write to themselves, so the gate leaves that to the operator.
+	if s.D.WentBack && s.A.Process != nil && stage.Status(s.A).Held != "" {
+		s.WriteOff(s.A)
+		s.Reinstate(s.A)
+	}
 	s.SettleOn(s.Owner, s.C, s.B)
 }
 

@@ -17,7 +17,44 @@ var _ = Stories.Tell(
 	}, Catches: []string{"a node is heard from before an accepted loss", "a group counts on after an accepted loss", "a group that is born again counts from one"}},
 	stage.Story{Name: "every folder goes back beneath its watermark, and the latest are then put in place", Kind: stage.Strict, Play: putEveryFolderBack,
 		Catches: []string{"disks that know they went back vouch for each other", "a restart hides that a disk went back"}},
+	stage.Story{Name: "one volume of three goes back, and the other that holds a write isn't mounted", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		goBackBesideUnmounted(s, s.A)
+	}, Catches: []string{"an empty disk vouches for those that went back", "the gate counts on disks that went back"}},
+	stage.Story{Name: "two volumes of five go back, and the third that holds a write isn't mounted", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.SettleOn(s.Owner, s.A, s.D, s.C, s.B)
+		goBackBesideUnmounted(s, s.A, s.D)
+	}},
 )
+
+// goBackBesideUnmounted leaves a write on the owner alone, whose volume is missing for a while. No machine boots.
+func goBackBesideUnmounted(s *stage.Stage, old ...*sim.Machine) {
+	s.Remember()
+	s.Blind = true
+	s.Isolate(append(old, s.Owner)...)
+	copies := map[*sim.Machine]*sim.Disk{}
+	for _, m := range old {
+		copies[m] = m.Disk.AfterCrash(0)
+	}
+	put := s.Put()
+	s.Stranger().Must(put, s.Owner, sim.FailOverWithin)
+	s.Owner.Crash()
+	for _, m := range old {
+		m.ReplaceDisk(copies[m])
+	}
+	s.LeaveOnly(s.Owner)
+	for _, m := range old {
+		m.Start()
+	}
+	s.Pass(time.Second)
+	mount := s.Owner.StartUnmounted()
+	s.Heal()
+	s.Pass(6 * time.Second)
+	s.MustHold(s.B, put)
+	if stage.Status(s.Owner).Held == "" {
+		s.Failf("the only disk that holds a write has been given up")
+	}
+	mount()
+}
 
 func putEveryFolderBack(s *stage.Stage) {
 	s.Remember()

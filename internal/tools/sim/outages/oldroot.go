@@ -155,7 +155,80 @@ func (s oldRoot) goBack(newcomers []*sim.Machine, lost ...wire.Kind) {
 	}
 }
 
+// cutPowerAndLose costs the root's first voters their disks. A sixth regional stays out.
+func cutPowerAndLose(s *stage.Stage, disks int) (voters []*sim.Machine, out *sim.Machine) {
+	growToFiveRegionals(s)
+	awaitDirectoryOf(s, 5)
+	voters = s.AllOf(member.Regional)
+	out = addRegionals(s, "r6")[0]
+	s.KeepsMemory, s.Blind = false, false
+	for _, m := range s.Machines {
+		m.CrashKeeping(0)
+	}
+	for _, m := range voters[:disks] {
+		m.ReplaceDisk(sim.NewDisk())
+	}
+	for _, m := range s.Machines {
+		if m != out {
+			m.Start()
+		}
+	}
+	return voters, out
+}
+
+// mustWriteRoot tries a new setting each time, since a try that has timed out may yet take effect.
+func mustWriteRoot(s *stage.Stage) {
+	s.Demand("a write of the root", func(at *node.Node, done func(*call.Error)) {
+		at.SwapSetting(fmt.Sprint("probe", s.Unique()), nil, []byte("1"), done)
+	})
+}
+
+// goBackBesideThird has a write on three of the root's voters, and puts two of their disks back to before it. All machines are left stopped.
+func goBackBesideThird(s *stage.Stage) oldRoot {
+	growToFiveRegionals(s)
+	s.Remember()
+	root := copyRootFollower(s)
+	owners := root.owner.Disk.AfterCrash(0)
+	root.write()
+	for _, m := range s.Machines {
+		m.Crash()
+	}
+	root.owner.ReplaceDisk(owners)
+	root.follower.ReplaceDisk(root.copied)
+	return root
+}
+
+// mustKeepWrite has the voters that lack the write try to go on, until the holder gets its volume back.
+func (s oldRoot) mustKeepWrite(mount func()) {
+	for range 3 {
+		s.Pass(2 * time.Second)
+		if s.swapAt(s.lagging[0], "2") == nil {
+			s.Failf("%s: the root has gone on without its setting", stage.IsLost)
+		}
+	}
+	mount()
+	s.Heal()
+	s.Demand("a write that follows the first", func(at *node.Node, done func(*call.Error)) { at.SwapSetting("probe", []byte("1"), []byte("1"), done) })
+}
+
 var _ = Stories.Tell(
+	stage.Story{Name: "two of the root's volumes go back, and the third that holds a write isn't mounted", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		root := goBackBesideThird(s)
+		mount := root.holder.StartUnmounted()
+		s.Heal()
+		root.mustKeepWrite(mount)
+	}, Catches: []string{"an empty disk vouches for those that went back"}},
+
+	stage.Story{Name: "two of the root's volumes go back, and the third that holds a write vouches before it loses its volume", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		root := goBackBesideThird(s)
+		s.Heal()
+		s.Drop(root.holder, stage.Anyone, wire.Polled, wire.Promise, wire.Prepare, wire.Update)
+		s.Pass(2 * time.Second)
+		mount := root.holder.StartUnmounted()
+		s.Heal()
+		root.mustKeepWrite(mount)
+	}, Catches: []string{"the root's survey does without a third bad disk"}},
+
 	stage.Story{Name: "the root moves and is amid its next move, and then its owner's disk is lost and a follower's goes back", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		growToFiveRegionals(s)
 		awaitDirectoryOf(s, 5)
@@ -218,28 +291,20 @@ var _ = Stories.Tell(
 	}, Catches: []string{"a regional forgets that the root has left it"}},
 
 	stage.Story{Name: "a power cut costs the root a disk, and a regional that holds nothing stays out", Kind: stage.Strict, Play: func(s *stage.Stage) {
-		growToFiveRegionals(s)
-		awaitDirectoryOf(s, 5)
-		voters := s.AllOf(member.Regional)
-		out := addRegionals(s, "r6")[0]
-		s.KeepsMemory, s.Blind = false, false
-		for _, m := range s.Machines {
-			m.CrashKeeping(0)
-		}
-		voters[0].ReplaceDisk(sim.NewDisk())
-		for _, m := range s.Machines {
-			if m != out {
-				m.Start()
-			}
-		}
+		cutPowerAndLose(s, 1)
+		mustWriteRoot(s)
+	}, Catches: []string{"the root awaits a regional that has no vote"}},
+
+	stage.Story{Name: "a power cut costs the root two disks, and a regional that holds nothing stays out", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		voters, out := cutPowerAndLose(s, 2)
 		s.Await(sim.ProgressWithin, func() string {
-			if said := stage.Status(voters[1]).Unexcused; !slices.Contains(said, out.Name) {
-				return fmt.Sprintf("%s doesn't say that it awaits %s, but only %v", voters[1].Name, out.Name, said)
+			if said := stage.Status(voters[2]).Unexcused; !slices.Contains(said, out.Name) {
+				return fmt.Sprintf("%s doesn't say that it awaits %s, but only %v", voters[2].Name, out.Name, said)
 			}
 			return ""
 		})
 		out.ReplaceDisk(sim.NewDisk()) // as status advises
 		out.Start()
-		s.Demand("a write of the root", func(at *node.Node, done func(*call.Error)) { at.SwapSetting("probe", nil, []byte("1"), done) })
+		mustWriteRoot(s)
 	}},
 )
