@@ -63,6 +63,7 @@ func appendChange(out []byte, c *service.Change) []byte {
 		out = appendString(out, `,"caller":`, c.Caller)
 	}
 	out = strconv.AppendUint(append(out, `,"function_version":`...), c.FunctionVersion, 10)
+	out = appendFlag(out, `,"staged":`, c.Staged)
 	out = appendList(append(out, `,"keys":`...), c.Keys, appendKey)
 	out = appendFlag(out, `,"gap":`, c.Gap)
 	out = appendFlag(out, `,"reset":`, c.Reset)

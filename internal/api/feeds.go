@@ -1,7 +1,6 @@
 package api
 
 import (
-	"slices"
 	"time"
 
 	"tagalong/internal/call"
@@ -41,7 +40,7 @@ func (s *Server) setFeedRetention(x *exchange) *call.Error {
 	case bytes != nil && (*bytes < service.MinFeedBytes || *bytes > service.MaxFeedBytes):
 		return call.Errorf(call.BadRequest, "a feed can keep 1 MiB to 4 TiB, not %d bytes", *bytes)
 	}
-	return s.changeFeed(x, "", func(settings *service.FeedSettings) {
+	return s.changeFeed(x, "", func(settings *service.FeedSettings, _ uint64) {
 		if given.KeepSeconds != nil {
 			settings.KeepSeconds = *given.KeepSeconds
 		}
@@ -53,25 +52,24 @@ func (s *Server) setFeedRetention(x *exchange) *call.Error {
 
 func (s *Server) dropFeedReader(dropped bool) func(*exchange) *call.Error {
 	return func(x *exchange) *call.Error {
-		return s.changeFeed(x, x.names[1], func(settings *service.FeedSettings) {
-			if settings.Dropped = slices.DeleteFunc(settings.Dropped, func(name string) bool { return name == x.names[1] }); dropped {
-				settings.Dropped = append(settings.Dropped, x.names[1])
-			}
+		return s.changeFeed(x, x.names[1], func(settings *service.FeedSettings, version uint64) {
+			settings.SetDropped(x.names[1], dropped, version)
 		})
 	}
 }
 
 // changeFeed needs no shard, so it also works while the feed is out of reach. Reader, unless empty, must be one of the feed's.
-func (s *Server) changeFeed(x *exchange, reader string, change func(*service.FeedSettings)) *call.Error {
+func (s *Server) changeFeed(x *exchange, reader string, change func(_ *service.FeedSettings, functionVersion uint64)) *call.Error {
 	if err := checkFunction(x.names[0]); err != nil {
 		return err
 	}
-	if err := s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.MayChangeFeed(x.names[0], reader, done) }); err != nil {
+	version, err := Ask(x.Context(), s, func(n service.Node, done func(uint64, *call.Error)) { n.MayChangeFeed(x.names[0], reader, done) })
+	if err != nil {
 		return err
 	}
-	err := s.changeSetting(x, service.FeedSetting(x.names[0]), func(stored []byte) ([]byte, *call.Error) {
+	err = s.changeSetting(x, service.FeedSetting(x.names[0]), func(stored []byte) ([]byte, *call.Error) {
 		settings := service.ReadFeedSettings(stored)
-		change(&settings)
+		change(&settings, version)
 		return mustJSON(settings), nil
 	})
 	if err != nil {

@@ -1151,6 +1151,7 @@ components:
         method: {type: string}
         caller: {type: string, description: "admin, player:ID, group:FUNCTION/GROUP or timer:NAME"}
         function_version: {$ref: "#/components/schemas/Count"}
+        staged: {type: boolean, description: The group ran that version's staged code.}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         gap: {type: boolean, description: The group's writes before this one were not all reported.}
         reset: {type: boolean, description: The group has no keys but these.}

@@ -32,10 +32,15 @@ type hookRange struct {
 	takes uint64 // the code may run on a state whose last hook is no later than this
 }
 
-// hooksOf trusts a new hook with every earlier state, since it is told that state's version. Code that comes back is what it was.
+// hooksOf trusts a new hook with every earlier state, since it is told that state's version. Code that comes back takes all that it ever did.
 func hooksOf(earlier []Deployment, next *Deployment) (r hookRange) {
 	if parent := next.parent(); parent != 0 && parent <= uint64(len(earlier)) {
 		r = earlier[parent-1].hooks
+	}
+	for i := next.rollsBackTo; i != 0 && i < uint64(len(earlier)); i++ {
+		if earlier[i].Code == next.Code {
+			r.takes = max(r.takes, earlier[i].hooks.takes)
+		}
 	}
 	if next.HasHook() {
 		r.had = next.Original()

@@ -35,18 +35,29 @@ func (d *Deployment) Lacks(versions []Deployment, written uint64) bool {
 	return !Follows(d.Manifest.Migrations, versions[written-1].Manifest.Migrations) || d.LackedHook(versions, written) != 0
 }
 
-// CheckNext is CheckSuccessor for one who has all of a function's versions.
-func CheckNext(versions []Deployment, next *Deployment) *call.Error {
+// CheckNext refuses a function's next version unless it can take every state that the current one takes.
+// If no version has ever declared a hook, the current one may stand for all.
+func CheckNext(versions []Deployment, next Deployment) *call.Error {
 	if len(versions) == 0 {
 		return nil
 	}
 	current := &versions[len(versions)-1]
-	return CheckSuccessor(current, next, slices.ContainsFunc(versions[:current.Original()-1], func(d Deployment) bool { return d.Code == next.Code }))
+	next.Version, next.Listed = current.Version+1, true
+	next.placeAfter(versions)
+	if err := checkSteps(current, &next, next.rollsBackTo != 0 && next.rollsBackTo < current.Original()); err != nil {
+		return err
+	}
+	for written := range uint64(len(versions)) {
+		if hook := next.LackedHook(versions, written+1); hook != 0 && current.LackedHook(versions, written+1) == 0 {
+			return call.Errorf(call.Conflict, "the groups of %q may have had the Migrate hook of version %d, and this code is from before that: "+
+				"if it can read what that hook wrote, deploy it as new code, with any small change", current.Name, hook)
+		}
+	}
+	return nil
 }
 
-// CheckSuccessor refuses a function's next version unless it can take every state that the current one may have written.
-// RollsBack says that its code was first deployed before the current code was. After a restore, code that comes back may be the newer.
-func CheckSuccessor(current, next *Deployment, rollsBack bool) *call.Error {
+// checkSteps goes by the two lists. RollsBack says that the next code was first deployed before the current code was. After a restore, code that comes back may be the newer.
+func checkSteps(current, next *Deployment, rollsBack bool) *call.Error {
 	had, has := current.steps(), next.steps()
 	switch {
 	case current.HasHook() && (!Follows(has, had) || next.HasHook() && rollsBack):

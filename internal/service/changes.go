@@ -13,8 +13,8 @@ type Changes interface {
 	// AcknowledgeFeed lets a feed drop the changes up to a cursor, as far as one of its named readers goes.
 	AcknowledgeFeed(function, reader, cursor string, done func(*call.Error))
 	ShowFeed(function string, done func(FeedStatus, *call.Error))
-	// MayChangeFeed says why a function's FeedSettings can't be changed, or can't name a reader unless that is empty.
-	MayChangeFeed(function, reader string, done func(*call.Error))
+	// MayChangeFeed says why a function's FeedSettings can't be changed, or can't name a reader unless that is empty. Otherwise it gives the function's version.
+	MayChangeFeed(function, reader string, done func(version uint64, _ *call.Error))
 	// Patch makes one write of an encoded patch, and is a Conflict unless the group is at the patch's version.
 	Patch(group call.Group, patch []byte, done func(Patched, *call.Error))
 }
@@ -54,6 +54,7 @@ type Change struct {
 	Method          string    `json:"method,omitempty"` // one that begins with "$" is the platform's
 	Caller          string    `json:"caller,omitempty"` // admin, player:ID, group:FUNCTION/GROUP or timer:NAME
 	FunctionVersion uint64    `json:"function_version"`
+	Staged          bool      `json:"staged,omitempty"` // the group ran that version's staged code
 	Keys            []Key     `json:"keys"`
 
 	Gap     bool `json:"gap,omitempty"`     // the group's writes before this one were not all reported

@@ -2,6 +2,7 @@ package service
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 )
 
@@ -22,6 +23,20 @@ type FeedSettings struct {
 	KeepSeconds int64    `json:"keep_seconds"`
 	MaxBytes    uint64   `json:"max_bytes"`
 	Dropped     []string `json:"dropped,omitempty"` // named readers
+	// DroppedUnder gives, for each of those, the function's version at the time. It lacks those that an earlier release dropped.
+	DroppedUnder map[string]uint64 `json:"dropped_under,omitempty"`
+}
+
+// SetDropped drops or reinstates a reader that a version names.
+func (s *FeedSettings) SetDropped(reader string, dropped bool, version uint64) {
+	s.Dropped = slices.DeleteFunc(s.Dropped, func(name string) bool { return name == reader })
+	if delete(s.DroppedUnder, reader); !dropped {
+		return
+	}
+	if s.DroppedUnder == nil {
+		s.DroppedUnder = map[string]uint64{}
+	}
+	s.Dropped, s.DroppedUnder[reader] = append(s.Dropped, reader), version
 }
 
 // ReadFeedSettings gives the defaults for a setting that is absent.

@@ -27,19 +27,23 @@ function stream(): () => Promise<unknown> {
   return kill;
 }
 
-/** Deploys a version whose spend takes all of an item, and leaves a stray key. */
-async function deployBadly(): Promise<string> {
+const takesAll = `call.delete("i/" + item); call.add("i/ash", 1);`;
+
+/** Deploys an inventory with some body for its spend, and gives its version. */
+async function deploy(spend: string, declares = "", ...flags: string[]): Promise<string> {
   const folder = join(cluster.dir, "inventory");
-  mkdirSync(folder);
+  mkdirSync(folder, { recursive: true });
   writeFileSync(
     join(folder, "main.ts"),
-    `import { define, write } from "tagalong";
-     const spend = write("own", (call, { item }) => { call.delete("i/" + item); call.add("i/ash", 1); return {}; });
+    `import { define, migration, write } from "tagalong";
+     const spend = write("own", (call, { item }) => { ${spend} return {}; });
      const grant = write("none", (call, { item, n }) => ({ count: call.add("i/" + item, n) }));
-     define("inventory", { consistency: "strict", feed: { complete: ["warehouse"] }, methods: { spend, grant } });`,
+     define("inventory", { consistency: "strict", feed: { complete: ["warehouse"] }, ${declares} methods: { spend, grant } });`,
   );
-  return /version (\d+)/.exec(await cluster.run("deploy", folder))?.[1] ?? "";
+  return /version (\d+)/.exec(await cluster.run("deploy", folder, ...flags))?.[1] ?? "";
 }
+
+const putBack = (version: string) => promisify(execFile)(process.execPath, [`${root}warehouse/put-back.js`, version]);
 
 test("the warehouse finds who owns an item, and puts back whom a bad deploy touched", async () => {
   Object.assign(process.env, { TAGALONG_URL: cluster.url, TAGALONG_TOKEN: cluster.token });
@@ -77,7 +81,7 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   // As if Flo's copy had not come as far as her jade when the bad version took it.
   await db.query("update changes set partial = true where player = 'flo' and method = '$copy' and not reset");
   await db.query("delete from writes where player = 'flo' and key = 'i/jade'");
-  const bad = await deployBadly();
+  const bad = await deploy(takesAll);
   for (const player of [ann, "bob", "cy", "flo", "gus"]) await call(player, "spend", { item: "jade", n: 1 });
   // Hal and Ida get goods that they have paid for, and Jo a crown from support.
   for (const player of ["hal", "ida"]) await call(player, "grant", { item: "lantern", n: 5 });
@@ -97,7 +101,7 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   await expect.poll(() => owners("ash")).toEqual({ "..": 1, [ann]: 1, bob: 1, cy: 1, flo: 1, gus: 1, ida: 1, jo: 2 });
   await expect.poll(() => owners("lantern")).toEqual({ hal: 5 });
 
-  const { stdout } = await promisify(execFile)(process.execPath, [`${root}warehouse/put-back.js`, bad]);
+  const { stdout } = await putBack(bad);
   expect(stdout.split("\n")).toEqual([
     `".." is put back`,
     `"${ann}" is put back`,
@@ -118,4 +122,37 @@ test("the warehouse finds who owns an item, and puts back whom a bad deploy touc
   expect(await call(ann, "list")).toEqual({ items: { jade: 5, [odd]: 1 } });
   expect(await call("bob", "list")).toEqual({ items: { jade: 3, rose: 2 } });
   await expect.poll(() => owners("jade")).toEqual({ [ann]: 5, bob: 3, cy: 1, di: 3 });
+});
+
+test("putting back a staged release spares the other players, and a migration that it happened to run", async () => {
+  Object.assign(process.env, { TAGALONG_URL: cluster.url, TAGALONG_TOKEN: cluster.token });
+  const db = new pg.Client();
+  await db.connect();
+  onTestFinished(() => db.end());
+  const keysOf = async (player: string) => JSON.parse(await cluster.run("dump", `inventory/${player}`)).keys;
+
+  const takesOne = `call.add("i/" + item, -1);`;
+  const step = `migrations: [migration("gift", (call) => { call.add("i/gem", 1); })],`;
+  await deploy(takesOne);
+  stream();
+  const players = Array.from({ length: 40 }, (_, i) => `p${i}`);
+  for (const player of players) await call(player, "grant", { item: "pearl", n: 5 });
+  await deploy(takesOne, step); // which runs on each satchel at its next call
+  const bad = await deploy(takesAll, step, "--share", "40%");
+  for (const player of players.slice(0, 20)) await call(player, "spend", { item: "pearl" });
+  await deploy(takesAll, step, "--share", "60%");
+  for (const player of players.slice(20)) await call(player, "spend", { item: "pearl" });
+  await expect(putBack(bad)).rejects.toThrow("roll it back first");
+  await cluster.run("rollback", "inventory");
+
+  const spends = "select from changes where method = 'spend' and function_version >= $1";
+  await expect.poll(async () => (await db.query(spends, [bad])).rowCount).toBe(players.length);
+  const spoilt = (await Promise.all(players.map(keysOf))).map((keys) => keys[0].key === "i/ash");
+  expect(new Set(spoilt).size).toBe(2);
+  await putBack(bad);
+  for (const [i, player] of players.entries())
+    expect(await keysOf(player)).toEqual([
+      { key: "i/gem", count: 1 },
+      { key: "i/pearl", count: spoilt[i] ? 5 : 4 },
+    ]);
 });

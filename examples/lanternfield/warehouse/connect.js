@@ -4,14 +4,14 @@ import { once } from "node:events";
 import http from "node:http";
 import https from "node:https";
 import { text } from "node:stream/consumers";
-import { parse, stringify } from "lossless-json";
+import { isInteger, parse, stringify } from "lossless-json";
 import pg from "pg";
 
 export const db = new pg.Client();
 await db.connect();
 
 /**
- * Makes a request. Numbers come as BigInts, since a count may need all 64 bits.
+ * Makes a request. Whole numbers come as BigInts, since a count may need all 64 bits.
  * @param {string} method
  * @param {string} path
  * @param {unknown} [body]
@@ -28,5 +28,6 @@ export async function ask(method, path, body) {
   });
   request.on("error", () => {}); // one that comes after the response fails the reading of its body too
   const [response] = await once(request.end(stringify(body)), "response");
-  return { status: response.statusCode, body: parse(await text(response), null, BigInt) };
+  const body = parse(await text(response), null, (number) => (isInteger(number) ? BigInt(number) : Number(number)));
+  return { status: response.statusCode, body };
 }

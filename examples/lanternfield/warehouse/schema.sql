@@ -4,6 +4,7 @@ create table if not exists changes (
   gap boolean, reset boolean, partial boolean,
   primary key (player, version)
 );
+alter table changes add column if not exists staged boolean; -- null if it was read before there was this column
 create table if not exists writes (
   player bytea, version bigint, key bytea, value bytea, count bigint, expires timestamptz, deleted boolean
 );

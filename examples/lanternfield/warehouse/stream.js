@@ -57,14 +57,14 @@ for (;;) {
   const writes = [];
   for (const c of page.changes) {
     const player = bytes(c.group);
-    const marks = [!!c.gap, !!c.reset, !!c.partial];
+    const marks = [!!c.gap, !!c.reset, !!c.partial, !!c.staged];
     changes.push([player, c.version, c.time, c.method, bytes(c.caller), c.function_version, ...marks]);
     for (const k of c.keys)
       writes.push([player, c.version, bytes(k.key), bytes(k.value), k.count, k.expires, !!k.deleted]);
   }
   if (page.cursor !== cursor) {
     await db.query("begin");
-    await insert("changes", "bytea bigint timestamptz text bytea bigint boolean boolean boolean", changes);
+    await insert("changes", "bytea bigint timestamptz text bytea bigint boolean boolean boolean boolean", changes);
     await insert("writes", "bytea bigint bytea bytea bigint timestamptz boolean", writes);
     await db.query("update progress set cursor = $1", [page.cursor]);
     await db.query("commit");

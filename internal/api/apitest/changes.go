@@ -18,7 +18,7 @@ func (n inner) ReadFeed(_ string, q service.FeedQuery, done func(service.PageDec
 func (n inner) AcknowledgeFeed(_, _, _ string, done func(*call.Error)) { done(nil) }
 
 // MayChangeFeed implements service.Changes.
-func (n inner) MayChangeFeed(_, _ string, done func(*call.Error)) { done(nil) }
+func (n inner) MayChangeFeed(_, _ string, done func(uint64, *call.Error)) { done(1, nil) }
 
 // ShowFeed implements service.Changes, with one reader.
 func (n inner) ShowFeed(function string, done func(service.FeedStatus, *call.Error)) {

@@ -92,7 +92,7 @@ func (s *Service) release(release []function.Deployment, done func([]function.De
 				if len(versions) == 0 || versions[len(versions)-1].Manifest.Level == next.Manifest.Level {
 					continue
 				}
-				if next.Version != 0 && next.Version <= uint64(len(versions)) || next.Barrier == 0 && function.CheckNext(versions, &next) != nil {
+				if next.Version != 0 && next.Version <= uint64(len(versions)) || next.Barrier == 0 && function.CheckNext(versions, next) != nil {
 					changing = nil
 					break
 				}

@@ -41,7 +41,12 @@ func (s *Service) ReadFeed(function string, q service.FeedQuery, done func(servi
 		if err != nil {
 			done(nil, err)
 		} else {
-			feed.Send(s.lanes.Send).Read(function, s.history(), q, done)
+			feed.Send(s.lanes.Send).Read(function, s.history(), q, func(decode service.PageDecoder, err *call.Error) {
+				if err == nil {
+					decode = feed.MarkStaged(decode, function, s.catalog.Versions(function))
+				}
+				done(decode, err)
+			})
 		}
 	})
 }
@@ -69,11 +74,11 @@ func (s *Service) ShowFeed(function string, done func(service.FeedStatus, *call.
 }
 
 // MayChangeFeed implements service.Changes.
-func (s *Service) MayChangeFeed(function, reader string, done func(*call.Error)) {
+func (s *Service) MayChangeFeed(function, reader string, done func(uint64, *call.Error)) {
 	s.resolveFeed(function, reader, func(_ feed.Policy, err *call.Error) {
 		if err == nil && !feed.EverOn(s.catalog.Versions(function)) {
 			err = feed.ErrNoFeed(function)
 		}
-		done(cmp.Or(s.needs(version.Fourth, "a feed's settings"), err))
+		done(uint64(len(s.catalog.Versions(function))), cmp.Or(s.needs(version.Fourth, "a feed's settings"), err))
 	})
 }

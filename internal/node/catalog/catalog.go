@@ -226,7 +226,7 @@ func (k *Catalog) addFunction(value []byte) {
 	if json.Unmarshal(value, &d) != nil {
 		return
 	}
-	if d.Secret = d.Key; !d.Recent {
+	if d.Secret, d.DeployedAt = d.Key, d.Date; !d.Recent {
 		k.early[d.Name] = d.Version
 	}
 	if i, known := slices.BinarySearch(k.names, d.Name); !known {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -79,9 +80,22 @@ func (k *Catalog) release(requests []deployRequest, done func([]function.Deploym
 		case requests[0].Restoring != 0:
 			done(deployed, nil)
 		default:
-			k.findUnaware(deployed, func() { done(deployed, nil) })
+			k.findUnaware(deployed, func() { k.awaitFeeders(deployed, func() { done(deployed, nil) }) })
 		}
 	})
+}
+
+// awaitFeeders holds the answer back if a release makes a feed complete. From then on a write is either reported, or late enough to stop the reader.
+func (k *Catalog) awaitFeeders(deployed []function.Deployment, done func()) {
+	completes := func(d function.Deployment) bool {
+		first := function.FirstComplete(k.Versions(d.Name))
+		return d.Version > 1 && len(d.Manifest.FeedReaders) > 0 && (first == nil || first.Version == d.Version)
+	}
+	if !slices.ContainsFunc(deployed, completes) || mutant.On("a reader's deploy awaits no node") {
+		done()
+		return
+	}
+	k.rollCall(2*function.ReaderGrace, func([]string, time.Duration) { done() })
 }
 
 // release takes functions that all differ, since none sees another's entry. A node takes in all of a write's entries at once.

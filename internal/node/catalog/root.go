@@ -63,7 +63,7 @@ type deployRequest struct {
 	Notice      []byte          // of a change of level
 	BoundNotice []byte          // of a lower bound
 	Restoring   uint64          // the deployment's Barrier
-	Date        int64           `json:",omitempty"` // in Unix milliseconds. Only the fifth release reads it
+	Date        int64           `json:",omitempty"` // its DeployedAt
 	Key         function.Secret `json:",omitzero"`  // its Secret
 }
 
@@ -269,17 +269,26 @@ func (r root) stands(name string, notice []byte) bool {
 	return len(notice) > 0 && bytes.Equal(decodeEntry(stored).Value, notice)
 }
 
-// deployedFirst reports whether some code was among the versions under a prefix before another was.
-func (r root) deployedFirst(prefix string, code, other function.Code) (first bool) {
-	own, others := toJSON(code), toJSON(other)
+// checkNext reads all the versions under a prefix only if one has a hook, since a function may have thousands.
+func (r root) checkNext(prefix string, current, next function.Deployment) *call.Error {
+	var versions []function.Deployment
+	hook, hooked := toJSON(function.MigrateMethod), false
 	r.Scan(entryKeys+prefix, "", func(_, stored []byte) bool {
-		if bytes.Contains(stored, others) {
-			return false
-		}
-		first = bytes.Contains(stored, own)
-		return !first
+		hooked = bytes.Contains(stored, hook)
+		return !hooked
 	})
-	return first
+	if hooked {
+		r.Scan(entryKeys+prefix, "", func(_, stored []byte) bool {
+			var d function.Deployment
+			_ = json.Unmarshal(decodeEntry(stored).Value, &d) // a damaged one still takes its place
+			d.Version = uint64(len(versions) + 1)
+			versions = function.Append(versions, d)
+			return true
+		})
+	} else if current.Version > 0 {
+		versions = append(versions, current)
+	}
+	return function.CheckNext(versions, next)
 }
 
 func (r root) deploy(req deployRequest) function.Outcome {
@@ -308,8 +317,10 @@ func (r root) deploy(req deployRequest) function.Outcome {
 		return refuse(call.Conflict, "version %d of %q was deployed meanwhile", current.Version, next.Name)
 	}
 	// A restore replaces the groups too. One that it misses is refused by its own count.
-	if err := function.CheckSuccessor(&current, &next, r.deployedFirst(prefix, next.Code, current.Code)); err != nil && req.Restoring == 0 && !mutant.On("a deploy may drop a migration") {
-		return function.Outcome{Err: err}
+	if req.Restoring == 0 && !mutant.On("a deploy may drop a migration") {
+		if err := r.checkNext(prefix, current, next); err != nil {
+			return function.Outcome{Err: err}
+		}
 	}
 	if current.Version > 0 && current.Manifest.Level != next.Manifest.Level {
 		if req.Notice == nil {

@@ -92,6 +92,22 @@ func (f *Feeder) wasComplete(r *core.Replica) bool {
 	return last > 0 && last <= uint64(len(versions)) && slices.ContainsFunc(versions[last-1:], complete) && !mutant.On("a complete feed that was off stops no reader")
 }
 
+// missedSinceComplete reports whether a group's last write went unreported though a reader had been named: the feed was off again, or its owner hadn't heard.
+// The parts of an import are dated too, but are reported at its end.
+func (f *Feeder) missedSinceComplete(h *state.Header, name state.Group) bool {
+	if !missed(h) || h.Importing {
+		return false
+	}
+	versions := f.Catalog.Versions(name.Public().Function)
+	first := function.FirstComplete(versions)
+	if first == nil {
+		return false
+	}
+	paused := first.Version < h.FunctionVersion && h.FunctionVersion <= uint64(len(versions)) && !versions[h.FunctionVersion-1].Manifest.Feed
+	late := h.WrittenAt.UnixMilli() > first.DeployedAt+function.ReaderGrace.Milliseconds()
+	return paused && !mutant.On("a group from a feed's pause stops no reader") || late && !mutant.On("a write that is late for a deploy stops no reader")
+}
+
 // mayBeKnown reports whether a reader may have heard of a group, though its function may have no feed now.
 func (f *Feeder) mayBeKnown(r *core.Replica) bool {
 	return r.Header.Backlog != state.Backlog{} || EverOn(f.Catalog.Versions(r.Group.Public().Function))

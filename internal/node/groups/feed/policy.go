@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"tagalong/internal/function"
@@ -28,6 +29,7 @@ type Policies func(function string) Policy
 type Catalog interface {
 	Version() version.Cluster
 	Current(function string) *function.Deployment
+	Versions(function string) []function.Deployment
 	Setting(name string) []byte
 }
 
@@ -47,7 +49,26 @@ func NewPolicies(catalog Catalog, catalogVersion func() uint64, ownBytes uint64)
 		if d := catalog.Current(function); d != nil && catalog.Version() >= version.Fourth {
 			p.Catalog, p.Readers = knownAt, d.Manifest.FeedReaders
 		}
+		if catalog.Version() >= version.Fifth {
+			p.Dropped = stillDropped(settings, catalog.Versions(function))
+		}
 		known[function] = p
 		return p
 	}
+}
+
+// stillDropped leaves out each reader whose name a later version has lacked. If it comes back, it is a new reader.
+// A drop with no version may be as old as the name.
+func stillDropped(settings service.FeedSettings, versions []function.Deployment) []string {
+	return slices.DeleteFunc(settings.Dropped, func(reader string) bool {
+		named := false
+		for _, d := range versions[min(max(settings.DroppedUnder[reader], 1)-1, uint64(len(versions))):] {
+			if slices.Contains(d.Manifest.FeedReaders, reader) {
+				named = true
+			} else if named {
+				return true
+			}
+		}
+		return false
+	})
 }

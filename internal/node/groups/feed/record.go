@@ -45,6 +45,7 @@ func (f *Feeder) Record(r *core.Replica, d *state.Draft) {
 	if b.Refers && !mutant.On("a change goes on referring to a value that changes") {
 		w.fillIn(r)
 	}
+	b.Lost = b.Lost || feeds && f.missedSinceComplete(&r.Header, r.Group)
 	switch {
 	case feeds && d.Header.Deleted:
 		f.leap(d)
@@ -134,14 +135,15 @@ func (w recording) report(r *core.Replica) {
 	own := head{Version: h.Version, FunctionVersion: h.FunctionVersion, Cause: w.Cause}
 	if w.Cause.Method == state.ImportMethod {
 		if h.Backlog.Whole = !missed(was) || !h.Importing; !h.Importing {
-			own.Gap, own.Lost, own.Reset = missed(was), was.Backlog.Lost, !mutant.On("an import only adds to the feed")
+			own.Gap, own.Lost, own.Reset = missed(was), h.Backlog.Lost, !mutant.On("an import only adds to the feed")
 			h.Backlog.Lost = false
 			w.copyValues(own, w.Draft, "")
 		}
 		return
 	}
+	lost := h.Backlog.Lost
 	if h.Backlog.Whole, h.Backlog.Lost = true, false; missed(was) || w.Leapt != 0 {
-		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: missed(was), Lost: was.Backlog.Lost, Reset: true},
+		w.copyValues(head{Version: max(was.Version, w.Leapt), FunctionVersion: was.FunctionVersion, Cause: copying, Gap: missed(was), Lost: lost, Reset: true},
 			r.Keys(), "")
 	}
 	for _, step := range w.Steps {

@@ -134,6 +134,21 @@ func cutOffVolumes(s *stage.Stage, name string) (lift func()) {
 	return func() { s.Net.Loses = nil }
 }
 
+// completeBesideCut gives a function its first feed while most of its group's voters can't hear of that. The reader has yet to read.
+func completeBesideCut(s *stage.Stage, afterDeploy func()) *sim.Follower {
+	back := s.Isolate(s.Owner, s.A)
+	s.MustWriteAt(s.Owner, sim.FailOverWithin)
+	s.Fed, s.FeedReaders = true, []string{sim.Warehouse}
+	deployed := false
+	s.B.Operate(s.Deployment(s.G.Function, 1), func(err *call.Error) { s.MustWork(err); deployed = true })
+	if !s.Within(time.Minute, func() bool { return deployed }) {
+		s.Failf("the deploy never ends")
+	}
+	afterDeploy()
+	back()
+	return &sim.Follower{World: s.World, Cursors: map[string]string{}, Latest: map[string]service.Change{}, MayMiss: true}
+}
+
 var _ = Stories.Tell(stage.Story{
 	Name: "a complete feed's reader is away until the feed and a backlog are full", Kind: stage.Strict,
 	Catches: []string{"a full shard takes more", "a shard drops what a reader lacks", "a full backlog takes more writes", "a full shard is sent whole batches"},
@@ -272,6 +287,41 @@ var _ = Stories.Tell(stage.Story{
 		s.Do(s.Owner, s.Put())
 		s.Demand("deploy", s.Deployment(s.G.Function, 1))
 		demandStop(f, s.G.Function)
+	},
+}, stage.Story{
+	Name: "a group is first written while its complete feed is off", Kind: stage.Strict, Catches: []string{"a group from a feed's pause stops no reader"},
+	Play: func(s *stage.Stage) {
+		s.FeedReaders = []string{sim.Warehouse}
+		f := feedOf(s)
+		leave(f)
+		s.Demand("deploy", sim.Deployment(s.G.Function, 0))
+		s.Pass(time.Second)
+		s.G = s.AddGroup(s.G.Function, s.G.Level)
+		s.MustWriteAt(s.Owner, sim.ProgressWithin)
+		s.Demand("deploy", s.Deployment(s.G.Function, 1))
+		demandStop(f, s.G.Function)
+	},
+}, stage.Story{
+	Name: "voters that are cut off together write after the deploy that makes a feed complete", Kind: stage.Strict,
+	Catches: []string{"a write that is late for a deploy stops no reader", "a reader's deploy awaits no node"},
+	Play: func(s *stage.Stage) {
+		f := completeBesideCut(s, func() { s.MustWriteAt(s.Owner, sim.FailOverWithin) })
+		demandStop(f, s.G.Function)
+	},
+}, stage.Story{
+	Name: "voters that are cut off together write only before the deploy that makes a feed complete", Kind: stage.Strict,
+	Play: func(s *stage.Stage) {
+		f := completeBesideCut(s, func() {})
+		f.Await(sim.FedWithin, func() string {
+			page, err := page(f, s.G.Function, service.FeedQuery{})
+			if err != nil && err.Code == call.FeedGap {
+				s.Failf("the reader has missed nothing, and is stopped")
+			}
+			if len(page.Changes) == 0 {
+				return "the group isn't copied"
+			}
+			return ""
+		})
 	},
 }, stage.Story{
 	Name: "a feed becomes complete, and is turned off before the group's next write", Kind: stage.Strict,
