@@ -28,6 +28,6 @@ export async function ask(method, path, body) {
   });
   request.on("error", () => {}); // one that comes after the response fails the reading of its body too
   const [response] = await once(request.end(stringify(body)), "response");
-  const body = parse(await text(response), null, (number) => (isInteger(number) ? BigInt(number) : Number(number)));
-  return { status: response.statusCode, body };
+  const answer = parse(await text(response), null, (number) => (isInteger(number) ? BigInt(number) : Number(number)));
+  return { status: response.statusCode, body: answer };
 }
