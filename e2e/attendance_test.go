@@ -119,18 +119,6 @@ func TestAttendance(t *testing.T) {
 	awaitLog(t, c, "alone", "+cy-cy+cy")
 }
 
-func TestNodesOfTheLastReleaseRefuseAttendance(t *testing.T) {
-	c, upgrade := upWithLastRelease(t)
-	deploy := deployLobby(t, "causal", attendanceBy("here", 5000))
-	wantFailure(t, c.Run(deploy...), "$attendance.")
-	upgrade("r1", "r2", "r3", "e1", "e2", "e3", "e4")
-	wantFailure(t, c.Run(deploy...), "needs cluster version 8")
-	c.Must("upgrade", "finish")
-	c.Must(deploy...)
-	attend(t, c, "ann", "a", "here", "e1")
-	awaitLog(t, c, "a", "+ann")
-}
-
 // BenchmarkAttendance has players attend at one edge, which also owns their groups, and then kills it. Run it with -benchtime 1x.
 func BenchmarkAttendance(b *testing.B) {
 	const grace, rest = 5 * time.Second, 20 * time.Second

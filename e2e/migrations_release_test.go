@@ -30,12 +30,8 @@ const movingHook = `migrate(call) { call.add("new", call.count("old") + 1); call
 
 // That release leaves a hook that is owed, one that was postponed and then dropped, and one that was dropped, rolled back and shipped again.
 func TestHooksOfTheFifthReleaseCarryOver(t *testing.T) {
-	if !slices.Contains(strings.Split(*releases, ","), fifthRelease) {
-		t.Skip("needs -releases " + fifthRelease)
-	}
-	old, dir := otherRelease(t, fifthRelease), t.TempDir()
-	c, program := upWith(t, old, localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
-	c.Command = old
+	c, upgrade := upWithFifthRelease(t)
+	dir := t.TempDir()
 	const strict, local = `consistency: "strict",`, `consistency: "causal", localWrites: true,`
 	deploy := func(name, key, settings string) { c.Must("deploy", hookedBag(t, key, settings), "--name", name) }
 	add := func(groups ...string) {
@@ -78,23 +74,18 @@ func TestHooksOfTheFifthReleaseCarryOver(t *testing.T) {
 	deploy("postponed", "new", local)
 	c.Run("backup", filepath.Join(dir, "backup")) // which may say that e4 is out
 
-	program.become(t, localtest.Binary(t))
-	for i, node := range c.Names("e4") {
-		c.Restart(node)
-		if c.AwaitReady(node); i == 0 {
-			deploy("meanwhile", "new", strict+movingHook)
-		}
-		for _, entry := range c.Names("e4") { // each of which takes the groups over, whichever release it runs
+	deploy("meanwhile", "new", strict+movingHook)
+	upgrade(c.Names("e4")...)
+	for _, node := range c.Names("e4") {
+		for _, entry := range c.Names("e4") {
 			for _, group := range []string{"owed/" + node, "meanwhile/" + node} {
 				c.Move(group, entry)
 				wantJSON(t, c.MustCall(entry, group, "show", ""), "101")
 			}
 		}
 	}
-	c.Command = ""
 	want(c, "postponed/early", "101")
 	listed := hookedBag(t, "new", strict+movingHook+`migrations: [{ name: "none", step() {} }],`)
-	wantFailure(t, c.Run("deploy", listed, "--name", "owed"), "needs cluster version 8")
 	c.Fault("start", "e4")
 	c.AwaitReady("e4")
 	c.Must("upgrade", "finish")

@@ -24,9 +24,13 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			backup := filepath.Join(t.TempDir(), "backup")
-			dir, clients := writeBooks(t, otherRelease(t, commit), backup)
+			cut := leftoverWrites
+			if commit == sixthRelease {
+				cut = sheetWrites
+			}
+			dir, clients := writeBooks(t, otherRelease(t, commit), backup, cut)
 			opened := openWhole(t, dir, clients)
-			wantJSON(t, opened.MustCall("r3", cutOffGroup, "dump", `{}`, "Tagalong-Session", clients[cutOffGroup].Sessions[0]), `{"values":{"word":"late"},"counts":{"k":2}}`)
+			wantJSON(t, opened.MustCall("r3", cutOffGroup, "dump", `{}`, "Tagalong-Session", clients[cutOffGroup].Sessions[0]), cut.dump)
 			opened.Stop(syscall.SIGTERM)
 
 			c := localtest.Resume(t, dir)
@@ -44,8 +48,21 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 // cutOffGroup is left with writes that only a cut-off site holds.
 const cutOffGroup = "kv/cut-off"
 
+const sixthRelease = "e568804f"
+
+// cutWrites are methods and arguments that a cut-off site takes, and the state that they leave.
+type cutWrites struct {
+	calls [][2]string
+	dump  string
+}
+
+var (
+	leftoverWrites = cutWrites{[][2]string{{"add", addOne}, {"put", `{"key":"word","value":"late"}`}}, `{"values":{"word":"late"},"counts":{"k":2}}`}
+	sheetWrites    = cutWrites{[][2]string{{"put", `{"key":"local/word","value":"late"}`}}, `{"values":{"local/word":"late"},"counts":{"k":1}}`}
+)
+
 // writeBooks plays the story of release-1.tar.zst on a release, but with other last faults, and kills the nodes.
-func writeBooks(t *testing.T, release, backup string) (dir string, clients map[string]writers) {
+func writeBooks(t *testing.T, release, backup string, cut cutWrites) (dir string, clients map[string]writers) {
 	c, _ := upWith(t, release, localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
 	c.Command, clients = release, map[string]writers{}
 	book := filepath.Join(t.TempDir(), "book")
@@ -87,9 +104,10 @@ func writeBooks(t *testing.T, release, backup string) (dir string, clients map[s
 	openSite(t, c, cutOffGroup, "count", "e4")
 	c.MustCall("e4", cutOffGroup, "add", addOne, localtest.NewID()...)
 	c.Fault("partition", "e4")
-	writeLocally(t, c, "e4", cutOffGroup, "add", addOne, "add")
-	last := writeLocally(t, c, "e4", cutOffGroup, "put", `{"key":"word","value":"late"}`, "put")
-	clients[cutOffGroup] = writers{Sessions: []string{last.Header.Get("Tagalong-Session")}}
+	for _, call := range cut.calls {
+		last := writeLocally(t, c, "e4", cutOffGroup, call[0], call[1], localtest.NewID()[1])
+		clients[cutOffGroup] = writers{Sessions: []string{last.Header.Get("Tagalong-Session")}}
+	}
 	for _, node := range c.Names() {
 		c.Fault("kill", node)
 	}

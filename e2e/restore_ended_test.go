@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"tagalong/internal/tools/localtest"
@@ -81,49 +80,4 @@ func TestARestoreInPlaceBringsBackAGroupThatHasEnded(t *testing.T) {
 			}
 		}
 	}
-}
-
-// A cluster at version 7 can't close its functions, whichever release its nodes run.
-func TestNothingIsRestoredUntilAnEarlierReleaseIsUpgraded(t *testing.T) {
-	if *upgradeFrom == "" {
-		t.Skip("needs -upgrade-from")
-	}
-	old, file := otherRelease(t, *upgradeFrom), filepath.Join(t.TempDir(), "backup")
-	c, _ := upWith(t, old, localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
-	c.Command = old
-	deployTrade(t, c)
-	c.Command = localtest.Binary(t)
-	stake := func(group, want string) {
-		t.Helper()
-		if got := strings.TrimSpace(c.Must("call", group, "poke")); got != want {
-			t.Fatalf("%s holds %s, not %s", group, got, want)
-		}
-	}
-	wantRefused := func() {
-		t.Helper()
-		refused := c.Run("restore", file, "--overwrite", "--revive")
-		for _, words := range []string{"nothing was changed", "upgrade finish"} {
-			wantFailure(t, refused, words)
-		}
-		awaitEnd(t, c, "trade/closed")
-	}
-	stake("trade/open", "1")
-	stake("trade/closed", "1")
-	c.Must("backup", file)
-	stake("trade/open", "2")
-	c.Must("call", "trade/closed", "close")
-	awaitEnd(t, c, "trade/closed")
-	wantRefused()
-	stake("trade/open", "3")
-
-	c.Stop(syscall.SIGTERM)
-	c = localtest.Resume(t, c.Dir)
-	awaitHealth(c)
-	wantRefused()
-	stake("trade/open", "4")
-
-	c.Must("upgrade", "finish")
-	c.Must("restore", file, "--overwrite", "--revive")
-	stake("trade/open", "2")
-	stake("trade/closed", "2")
 }

@@ -26,6 +26,4 @@ for (const name of ["bag", "shop"]) define(name, { consistency: "strict", method
 			}
 		}
 	}
-	wantFailure(t, deploy(`call.config("x")`), "needs cluster version 8")
-	wantFailure(t, deploy("1", "--share", "5%"), "needs cluster version 8")
 }

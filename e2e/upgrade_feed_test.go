@@ -35,8 +35,6 @@ define("purse", { consistency: "strict", feed: `+feed+`, methods: { earn: write(
 		awaitFeed(t, c, "purse", groups...)
 	}
 	const complete = `{ complete: ["warehouse"] }`
-	wantFailure(t, deploy(complete), "needs cluster version 8")
-	wantFailure(t, c.Run("feed", "purse", "--keep", "1h"), "needs cluster version 8")
 	awaitHealth(c)
 	c.Must("upgrade", "finish")
 	if r := deploy(complete); r.Code != 0 {

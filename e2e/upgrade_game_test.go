@@ -82,6 +82,20 @@ func TestAnEarlierReleaseIsUpgradedWithNoFailedCall(t *testing.T) {
 	run.bringBack()
 }
 
+// upWithLastRelease has the release of -upgrade-from found a small city, whose commands are this tree's.
+func upWithLastRelease(t *testing.T) (c *localtest.Cluster, upgrade func(nodes ...string)) {
+	if *upgradeFrom == "" {
+		t.Skip("needs -upgrade-from")
+	}
+	c, program := upWith(t, otherRelease(t, *upgradeFrom), localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
+	return c, func(nodes ...string) {
+		program.become(t, localtest.Binary(t))
+		for _, node := range nodes {
+			c.Restart(node)
+		}
+	}
+}
+
 // otherRelease copies a program, or else builds a commit.
 func otherRelease(t *testing.T, from string) string {
 	t.Helper()

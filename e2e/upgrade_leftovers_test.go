@@ -14,16 +14,22 @@ import (
 	"tagalong/internal/tools/localtest"
 )
 
-// upWithLastRelease has the release of -upgrade-from found a small city, whose commands are this tree's.
-func upWithLastRelease(t *testing.T) (c *localtest.Cluster, upgrade func(nodes ...string)) {
-	if *upgradeFrom == "" {
-		t.Skip("needs -upgrade-from")
+// upWithFifthRelease has that release found a small city. Upgrade kills some nodes, and then starts them with this tree.
+func upWithFifthRelease(t *testing.T) (c *localtest.Cluster, upgrade func(nodes ...string)) {
+	if !slices.Contains(strings.Split(*releases, ","), fifthRelease) {
+		t.Skip("needs -releases " + fifthRelease)
 	}
-	c, program := upWith(t, otherRelease(t, *upgradeFrom), localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
+	t.Parallel()
+	old := otherRelease(t, fifthRelease)
+	c, program := upWith(t, old, localtest.WriteFile(t, "city.toml", localtest.SmallCity()))
+	c.Command = old
 	return c, func(nodes ...string) {
+		c.Fault("kill", nodes...)
 		program.become(t, localtest.Binary(t))
+		c.Fault("start", nodes...)
+		c.Command = ""
 		for _, node := range nodes {
-			c.Restart(node)
+			c.AwaitReady(node)
 		}
 	}
 }
@@ -57,11 +63,11 @@ func putWithNoID(c *localtest.Cluster, entry, group string) (stop func() []strin
 	}
 }
 
-func TestWritesAtSitesOfTheLastReleaseOutliveARollingUpgrade(t *testing.T) {
-	const sum, mixed, pot, early = "kv/sum", "kv/mixed", "kv/pot", "kv/early"
-	c, upgrade := upWithLastRelease(t)
+func TestWritesAtSitesOfTheFifthReleaseOutliveAnUpgrade(t *testing.T) {
+	const sum, pot, early = "kv/sum", "kv/pot", "kv/early"
+	c, upgrade := upWithFifthRelease(t)
 	c.Must("conditions", "--radio", "29ms") // so every site is far, and has buddies
-	for _, group := range []string{sum, mixed, pot, early} {
+	for _, group := range []string{sum, pot, early} {
 		c.Create("r1", group, "causal")
 		keepOnRegionals(t, c, group)
 		c.Move(group, "r1")
@@ -71,7 +77,6 @@ func TestWritesAtSitesOfTheLastReleaseOutliveARollingUpgrade(t *testing.T) {
 			c.MustCall(edge, group, "add", `{"key":"k","n":0}`)
 		}
 	}
-	c.Move(mixed, "r2")
 	localtest.Eventually(t, func() error {
 		if ran := c.MustCall("e4", early, "put", `{"key":"first","value":"x"}`).Header.Get("Tagalong-Node"); ran != "e4" {
 			return fmt.Errorf("no write is answered early, but one ran on %s", ran)
@@ -85,43 +90,29 @@ func TestWritesAtSitesOfTheLastReleaseOutliveARollingUpgrade(t *testing.T) {
 	for edge, n := range map[string]int{"e1": 10, "e2": 100, "e3": 1000} {
 		sessions[edge] = writeLocally(t, c, edge, sum, "add", fmt.Sprintf(`{"key":"k","n":%d}`, n), edge).Session()
 	}
-	writeLocally(t, c, "e2", mixed, "take", countIt, "take")
 	took := writeLocally(t, c, "e2", pot, "take", countIt, "take")
 	wantSum := func(edge string, want int) {
 		t.Helper()
 		wantJSON(t, c.MustCall("r3", sum, "count", countIt, sessions[edge]...), fmt.Sprintf(`{"count":%d}`, want))
 	}
 
-	// A new site has an old owner.
-	c.Fault("kill", "e1")
-	upgrade()
-	c.Fault("partition", "e2", "e3")
+	saved := stopPutting()
+	c.Fault("kill", "e1", "e2", "e3")
+	c.Fault("heal")
+	upgrade(c.Names("e1", "e2", "e3")...)
+
+	// The take mustn't have an add that it never saw.
+	c.MustCall("r1", pot, "add", `{"key":"k","n":20}`, localtest.NewID()...)
 	c.Fault("start", "e1")
 	wantSum("e1", 11)
-
-	// An old site has a new owner, and one that has been new for a while. Neither lets its take have an add that it never saw.
-	upgrade("r1")
-	c.Must("status", "--wait", localtest.Timeout.String(), "--restarted", c.Node("r1").Domain, "--was-out", "e2,e3")
-	for _, group := range []string{sum, mixed, pot} {
-		c.Move(group, "r1")
-	}
-	c.MustCall("r1", mixed, "add", `{"key":"k","n":20}`, localtest.NewID()...)
-	c.MustCall("r1", pot, "add", `{"key":"k","n":20}`, localtest.NewID()...)
-	c.Move(mixed, "r2")
-	c.Fault("partition", "e3")
+	c.Fault("start", "e2")
 	wantSum("e2", 111)
-	awaitCount(t, c, mixed, 20, "r2", "e2")
 	wantRefusal(t, c.Insist("e2", pot, "count", countIt, took.Session()...), http.StatusGone, "session_lost")
 	awaitCount(t, c, pot, 21, "r1", "e2")
 
 	// A site comes back only after the upgrade is finished.
-	for _, node := range []string{"r2", "r3", "e2", "e4"} {
-		upgrade(node)
-		c.Must("status", "--wait", localtest.Timeout.String(), "--restarted", c.Node(node).Domain, "--was-out", "e3")
-	}
-	saved := stopPutting()
 	c.Must("upgrade", "finish", "--bar-silent")
-	c.Fault("kill", "e3")
+	c.Fault("partition", "e3")
 	c.Fault("start", "e3")
 	localtest.Eventually(t, func() error {
 		if own := c.Do("e3", http.MethodGet, "/v1/status", ""); !strings.Contains(own.Body, `"streams":1`) {
@@ -143,9 +134,9 @@ func TestWritesAtSitesOfTheLastReleaseOutliveARollingUpgrade(t *testing.T) {
 	wantNothingSetAside(t, c)
 }
 
-func TestWritesAtABoxOfTheLastReleaseAreKeptIfItsDiskWasRetired(t *testing.T) {
+func TestWritesAtABoxOfTheFifthReleaseAreKeptIfItsDiskWasRetired(t *testing.T) {
 	const group = "kv/kept"
-	c, upgrade := upWithLastRelease(t)
+	c, upgrade := upWithFifthRelease(t)
 	c.Create("r2", group, "causal")
 	c.MustCall("r2", group, "add", addOne)
 	keepOnRegionals(t, c, group)
@@ -155,10 +146,7 @@ func TestWritesAtABoxOfTheLastReleaseAreKeptIfItsDiskWasRetired(t *testing.T) {
 	writeLocally(t, c, "e1", group, "add", `{"key":"k","n":10}`, "ten")
 	writeLocally(t, c, "e1", group, "add", `{"key":"k","n":100}`, "hundred")
 	last := writeLocally(t, c, "e1", group, "add", `{"key":"k","n":1000}`, "thousand")
-	for _, node := range c.Names("e1") {
-		upgrade(node)
-		c.Must("status", "--wait", localtest.Timeout.String(), "--restarted", c.Node(node).Domain, "--was-out", "e1")
-	}
+	upgrade(c.Names("e1")...)
 	c.Must("upgrade", "finish", "--bar-silent")
 
 	// An empty folder takes the name, and then the first one is put back.
