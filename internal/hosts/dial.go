@@ -13,6 +13,8 @@ type Dialer struct {
 	net.Dialer // for each address. Its Timeout doesn't include the lookup
 	// Stagger is how long each address has to itself before the next is tried. Zero tries all at once.
 	Stagger time.Duration
+	// Current is for a service that may show no certificate. An old address is then used only while no name server answers (RFC 8767).
+	Current bool
 }
 
 // PoliteStagger spares a service that isn't the cluster's own a connection to each of its addresses (RFC 8305).
@@ -30,7 +32,7 @@ func (d *Dialer) DialContext(ctx context.Context, _, address string) (conn net.C
 // The caller owns those that it is given.
 func (d *Dialer) Connections(ctx context.Context, address string) iter.Seq2[net.Conn, error] {
 	return func(yield func(net.Conn, error) bool) {
-		addresses, err := Addresses(ctx, address)
+		addresses, err := addressesOf(ctx, address, d.Current)
 		if err != nil {
 			yield(nil, &net.OpError{Op: "dial", Net: "tcp", Err: err})
 			return

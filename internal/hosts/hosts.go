@@ -7,6 +7,7 @@ package hosts
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	LookupTimeout = 15 * time.Second
 	// freshWithin is how long a fresh answer is awaited when there is an earlier one.
 	freshWithin = 100 * time.Millisecond
+	// currentWithin takes its place for a Dialer that is Current.
+	currentWithin = 1800 * time.Millisecond
 )
 
 // LookUp asks the system's resolver. Tests replace it, so that they ask no real name server.
@@ -30,20 +33,35 @@ var (
 	last    sync.Map // the last good answer for each host
 )
 
+type answer struct {
+	ips       []netip.Addr
+	withdrawn bool // a name server has since said that there is no such name
+}
+
+func remembered(host string, current bool) ([]netip.Addr, bool) {
+	stored, _ := last.Load(host)
+	a, known := stored.(answer)
+	return a.ips, known && (!current || !a.withdrawn)
+}
+
 // Addresses gives an IP:PORT for each address of a HOST:PORT, the preferred first.
-func Addresses(ctx context.Context, address string) (all []string, _ error) {
+func Addresses(ctx context.Context, address string) ([]string, error) {
+	return addressesOf(ctx, address, false)
+}
+
+func addressesOf(ctx context.Context, address string, current bool) (all []string, _ error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}
-	ips, err := resolve(ctx, cmp.Or(host, "localhost"))
+	ips, err := resolve(ctx, cmp.Or(host, "localhost"), current)
 	for _, ip := range ips {
 		all = append(all, net.JoinHostPort(ip.Unmap().String(), port))
 	}
 	return all, err
 }
 
-func resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+func resolve(ctx context.Context, host string, current bool) ([]netip.Addr, error) {
 	if ip, err := netip.ParseAddr(host); err == nil {
 		return []netip.Addr{ip}, nil
 	}
@@ -53,12 +71,18 @@ func resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 		defer cancel()
 		ips, err := LookUp(ctx, "ip", host)
 		if err == nil {
-			last.Store(host, ips)
+			last.Store(host, answer{ips: ips})
+		} else if refusal, ok := errors.AsType[*net.DNSError](err); ok && refusal.IsNotFound {
+			if old, known := remembered(host, false); known {
+				last.Store(host, answer{old, true})
+			}
 		}
 		return nil, err
 	})
 	var timeout <-chan time.Time
-	if _, known := last.Load(host); known {
+	if _, known := remembered(host, current); known && current {
+		timeout = time.After(currentWithin)
+	} else if known {
 		timeout = time.After(freshWithin)
 	}
 	var err error
@@ -69,8 +93,8 @@ func resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if ips, known := last.Load(host); known {
-		return ips.([]netip.Addr), nil
+	if ips, known := remembered(host, current); known {
+		return ips, nil
 	}
-	return nil, err
+	return nil, cmp.Or[error](err, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true})
 }

@@ -42,6 +42,30 @@ func TestOnlyTheFirstLookupWaitsForADeadNameServer(t *testing.T) {
 	})
 }
 
+func TestAServiceIsNotDialledWhereItsNameNoLongerLeads(t *testing.T) {
+	ip, failure := netip.MustParseAddr("127.0.0.1"), error(nil)
+	useLookUp(t, func() ([]netip.Addr, error) {
+		time.Sleep(time.Second)
+		return []netip.Addr{ip}, failure
+	})
+	synctest.Test(t, func(t *testing.T) {
+		want := func(when string, addresses ...string) {
+			if got, err := addressesOf(t.Context(), "a.test:1", true); !slices.Equal(got, addresses) || (err == nil) != (addresses != nil) {
+				t.Errorf("%s: got %v, %v", when, got, err)
+			}
+		}
+		want("at first", "127.0.0.1:1")
+		ip = ip.Next()
+		want("after a move", "127.0.0.2:1")
+		failure = &net.DNSError{Err: "no server answers"}
+		want("with no name server", "127.0.0.2:1")
+		failure = &net.DNSError{IsNotFound: true}
+		want("once it is withdrawn")
+		failure = &net.DNSError{Err: "no server answers"}
+		want("with no name server since")
+	})
+}
+
 func TestEveryAddressGetsItsChance(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

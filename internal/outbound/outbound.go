@@ -92,6 +92,9 @@ func (r *Response) Code(c *wire.Coder) {
 	wire.Int(c, &r.RetryAfter)
 }
 
+// Answered is the failure of an attempt whose status doesn't end its request.
+func Answered(status int) string { return fmt.Sprintf("the endpoint answered %d", status) }
+
 // Setting names the one that holds a Table.
 const Setting = "endpoints"
 

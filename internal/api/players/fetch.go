@@ -20,7 +20,7 @@ const (
 	maxKeySetBytes = 1 << 20
 )
 
-var dialer = hosts.Dialer{Dialer: net.Dialer{Timeout: fetchTimeout}, Stagger: hosts.PoliteStagger}
+var dialer = hosts.Dialer{Dialer: net.Dialer{Timeout: fetchTimeout}, Stagger: hosts.PoliteStagger, Current: true}
 
 // client keeps no connection. Over HTTP/2, one that had died in silence would be used for every later fetch.
 var client = &http.Client{

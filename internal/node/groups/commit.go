@@ -19,6 +19,7 @@ func (s *Server) write(g *group, admitted draft, done func(ok bool)) {
 		s.noteEra(g, d)
 	}
 	s.outbox.MarkUnposted(d)
+	g.outbox.NoteRequests(d)
 	s.feeder.Record(g.Replica, d)
 	s.planEnd(g, d) // last, since the feeder may put the wake off
 	s.stampTime(g, d)

@@ -4,6 +4,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/groups/moves"
+	"tagalong/internal/node/groups/outbox"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
@@ -33,6 +34,9 @@ func (s *Server) Busy(r *core.Replica) bool { return s.group(r).obstacle(tidyCou
 
 // WhenIdle implements outbox.Owner.
 func (s *Server) WhenIdle(r *core.Replica, work func()) { s.betweenRuns(s.group(r), work) }
+
+// Sending implements outbox.Owner.
+func (s *Server) Sending(r *core.Replica) *outbox.Group { return &s.group(r).outbox }
 
 // WaitingMessages sums up those of the groups that this node owns.
 func (s *Server) WaitingMessages() *service.Backlog { return s.outbox.Backlog() }

@@ -191,6 +191,7 @@ func (s *Server) attend(g *group) {
 // RoleChanged implements core.Listener.
 func (s *Server) RoleChanged(r *core.Replica) {
 	g := s.group(r)
+	s.outbox.RoleChanged(&g.outbox)
 	if first := slices.IndexFunc(g.waiting, waiter.countsAsStalled); first >= 0 {
 		stall := &s.Counters.MoveStall
 		if g.waiting[first].Path&call.Failover != 0 {

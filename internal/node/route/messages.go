@@ -51,6 +51,7 @@ type Answer struct {
 
 	Created, MayHaveCreated, Absent bool // set by the entry
 	Relayed                         bool // likewise: it has not come straight from Node
+	Unanswered                      bool // likewise: another attempt has had no answer
 }
 
 // Kind implements wire.Message.

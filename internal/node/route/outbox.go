@@ -53,6 +53,7 @@ type Errand struct {
 	// From and Attempt let the regional ask whether the request is still wanted.
 	From    state.Group
 	Attempt uint64
+	Retry   bool // an earlier attempt has failed. False before version.Fifth
 }
 
 // Name is the endpoint's.
@@ -67,6 +68,8 @@ func (e *Errand) Code(c *wire.Coder) {
 	e.Request.Code(c)
 	if wire.Uint(c, &e.Catalog); wire.More(c, e.From != "") {
 		wire.String(c, &e.From)
-		wire.Uint(c, &e.Attempt)
+		if wire.Uint(c, &e.Attempt); wire.More(c, e.Retry) {
+			wire.Flags(c, &e.Retry)
+		}
 	}
 }

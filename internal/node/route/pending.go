@@ -310,7 +310,7 @@ func (e *pendingCall) finish(a *Answer) {
 	e.answer, e.answered, e.done = *a, e.done, nil
 	a = &e.answer
 	delete(e.router.pendingCalls, e.call.Number)
-	a.Path, a.Created = e.call.Path|a.Path&finalFlags(), e.created
+	a.Path, a.Created, a.Unanswered = e.call.Path|a.Path&finalFlags(), e.created, e.unanswered > 0
 	if r := e.router; e.options.Due != 0 {
 		if r.CalledAt = r.Now(); r.CalledAt > e.options.Due {
 			r.LateAt = r.CalledAt

@@ -162,9 +162,7 @@ func (d *Draft) Expire(now int64) (timers []string) {
 	if behind && len(timers) == 0 {
 		timers = d.dueTimers(now, expiryBatch)
 	}
-	if NextReceiver(d, "") != "" {
-		d.Header.recheck(now)
-	}
+	d.recheckMessages(now)
 	return timers
 }
 

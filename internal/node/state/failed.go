@@ -62,7 +62,8 @@ func causeBytes(keys Keys) int {
 	return maxCauseBytes
 }
 
-func (f *Failure) backoff() int64 {
+// Backoff is how long the next attempt waits.
+func (f *Failure) Backoff() int64 {
 	return min(int64(firstBackoff)<<min(f.Attempts-1, 16), longestBackoff)
 }
 
@@ -184,11 +185,11 @@ func missingForLong(keys Keys, l *OutboxMessage, now int64) (found bool) {
 func (f *Failure) hold(overran bool, now int64) int64 {
 	switch {
 	case f.Attempts <= heldAttempts && (!overran || f.Attempts <= heldOverruns): // which an outage or a wrong clock can't use up
-		return f.backoff()
+		return f.Backoff()
 	case f.Since > now+holdFor:
 		return 0
 	}
-	return min(f.backoff(), f.Since+holdFor-now)
+	return min(f.Backoff(), f.Since+holdFor-now)
 }
 
 // retryFrom ends a hold, and puts the first failed message from a number on back in the outbox. No attempt may be open.
@@ -242,7 +243,7 @@ func (d *Draft) advance(ch *channel, to Group, now int64) {
 	case ch.Held != 0 && ch.HeldUntil <= now:
 		d.retryFrom(ch, to, ch.Held, now)
 	case ch.RetryAt == 0 && first != nil && first.Number != ch.Held:
-		ch.RetryAt = d.planRetry(sentKeys+string(to), now, first.Failure.backoff())
+		ch.RetryAt = d.planRetry(sentKeys+string(to), now, first.Failure.Backoff())
 	}
 }
 
@@ -258,7 +259,7 @@ func (d *Draft) retryIfDue(to Group, now int64) {
 // FailTimer keeps a timer whose call has failed, and sets a time for the next attempt.
 func (d *Draft) FailTimer(t Timer, cause string, version uint64, now int64) *Failure {
 	t.Failure = t.Failure.again(clip(cause, causeBytes(d)), version, now)
-	wait := t.Failure.backoff()
+	wait := t.Failure.Backoff()
 	if t.Every > 0 {
 		wait = min(wait, t.Every)
 	}

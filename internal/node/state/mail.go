@@ -353,10 +353,12 @@ func (d *Draft) HoldMessages(until int64, restores bool) {
 }
 
 // MessagesHeld reports whether a hold is in force.
-func MessagesHeld(keys Keys, now int64) bool {
+func MessagesHeld(keys Keys, now int64) bool { return heldUntil(keys) > max(now, 0) }
+
+func heldUntil(keys Keys) int64 {
 	value, _ := keys.Get(holdKey)
 	until, _ := binary.Uvarint(value)
-	return int64(until) > max(now, 0)
+	return int64(until)
 }
 
 // Posts reports whether changes may let a message leave.

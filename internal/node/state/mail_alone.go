@@ -49,7 +49,7 @@ func (a *Attempt) Repeats() bool { return a != nil && a.OutboxMessage.Failure !=
 
 // holdAlone is how long a request waits after a failure. It is looked at again by its deadline.
 func (l *OutboxMessage) holdAlone(asked, now int64) int64 {
-	wait := max(l.Failure.backoff(), min(asked, longestBackoff))
+	wait := max(l.Failure.Backoff(), min(asked, longestBackoff))
 	if deadline := l.To.Ticket().Deadline(); deadline != 0 && !mutant.On("a retry is planned past its deadline") {
 		return max(min(wait, deadline-now), 1)
 	}

@@ -1,5 +1,7 @@
 package state
 
+import "iter"
+
 // A forgotten receiver can't say what it took, so a message may come back from one only if its sender knows that it never left.
 // Recording that costs a write before the first attempt, so only messages to names that may be forgotten by then are marked.
 
@@ -12,11 +14,25 @@ func (d *Draft) MarkUnposted(spent func(Group) bool) {
 	}
 }
 
+// AwaitedRequests gives the keys of the HTTP requests that the draft's runs have made, and whose responses a method takes.
+func (d *Draft) AwaitedRequests() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, key := range d.returnable {
+			if receiverIn([]byte(key)).Endpoint() && !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// Key is that of the attempt's message.
+func (a Attempt) Key() string { return a.OutboxMessage.key(outboxKeys) }
+
 // MarkPosted must commit before a batch leaves that has a marked message.
 func (d *Draft) MarkPosted(batch []Attempt) {
 	for _, a := range batch {
 		if a.Unposted() {
-			d.setUnposted(a.OutboxMessage.key(outboxKeys), false)
+			d.setUnposted(a.Key(), false)
 		}
 	}
 }

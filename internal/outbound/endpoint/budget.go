@@ -43,7 +43,7 @@ func (b *budget) begin(endpoint string) (end func(), ok bool) {
 	}, true
 }
 
-var dialer = hosts.Dialer{Dialer: net.Dialer{Timeout: outbound.Timeout}, Stagger: hosts.PoliteStagger}
+var dialer = hosts.Dialer{Dialer: net.Dialer{Timeout: outbound.Timeout}, Stagger: hosts.PoliteStagger, Current: true}
 
 var errNoFiles = errors.New("connections to endpoints have used up their share of the regional's open files")
 

@@ -13,7 +13,6 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
-	oauthjwt "golang.org/x/oauth2/jwt"
 
 	"tagalong/internal/api/schema"
 )
@@ -35,8 +34,8 @@ type credentials struct {
 	BundleID string `json:"bundle_id"`
 }
 
-// A tokenSource gets a new token each time. Its context has the HTTP client.
-type tokenSource func(context.Context) (*oauth2.Token, error)
+// A tokenSource gets a new token each time, and dates what it signs as it is told. Its context has the HTTP client.
+type tokenSource func(context.Context, time.Time) (*oauth2.Token, error)
 
 // sourceOf checks an endpoint's credentials. Its error repeats no secret.
 func sourceOf(s schema.EndpointSettings) (tokenSource, error) {
@@ -59,14 +58,33 @@ func (c *credentials) serviceAccount(scopes []string) (tokenSource, error) {
 	if err := errors.Join(c.checkURI(), c.need("client_email", c.ClientEmail)); err != nil {
 		return nil, err
 	}
-	if _, err := jwt.ParseRSAPrivateKeyFromPEM([]byte(c.PrivateKey)); err != nil {
+	key, err := jwt.ParseRSAPrivateKeyFromPEM([]byte(c.PrivateKey))
+	if err != nil {
 		return nil, errors.New(`a service account's "private_key" must be an RSA key in PEM`)
 	}
 	if len(scopes) == 0 {
 		return nil, errors.New("a service account needs a scope, such as https://www.googleapis.com/auth/androidpublisher")
 	}
-	config := oauthjwt.Config{Email: c.ClientEmail, PrivateKey: []byte(c.PrivateKey), PrivateKeyID: c.PrivateKeyID, Scopes: scopes, TokenURL: c.TokenURI}
-	return func(ctx context.Context) (*oauth2.Token, error) { return config.TokenSource(ctx).Token() }, nil
+	// Package oauth2/jwt would date the assertion by this machine's clock.
+	return func(ctx context.Context, now time.Time) (*oauth2.Token, error) {
+		issued := now.Add(-10 * time.Second) // in case the service's clock is behind
+		assertion, err := c.sign(jwt.SigningMethodRS256, key, jwt.MapClaims{
+			"iss": c.ClientEmail, "scope": strings.Join(scopes, " "), "aud": c.TokenURI, "iat": issued.Unix(), "exp": issued.Add(time.Hour).Unix(),
+		})
+		if err != nil {
+			return nil, err
+		}
+		grant := url.Values{"grant_type": {"urn:ietf:params:oauth:grant-type:jwt-bearer"}, "assertion": {assertion}}
+		return (&clientcredentials.Config{TokenURL: c.TokenURI, EndpointParams: grant, AuthStyle: oauth2.AuthStyleInParams}).Token(ctx)
+	}, nil
+}
+
+func (c *credentials) sign(method jwt.SigningMethod, key any, claims jwt.MapClaims) (string, error) {
+	token := jwt.NewWithClaims(method, claims)
+	if c.PrivateKeyID != "" {
+		token.Header["kid"] = c.PrivateKeyID
+	}
+	return token.SignedString(key)
 }
 
 func (c *credentials) client(scopes []string) (tokenSource, error) {
@@ -74,7 +92,8 @@ func (c *credentials) client(scopes []string) (tokenSource, error) {
 	for name, value := range c.Parameters {
 		config.EndpointParams.Set(name, value)
 	}
-	return config.Token, errors.Join(c.checkURI(), c.need("client_id", c.ClientID), c.need("client_secret", c.ClientSecret))
+	source := func(ctx context.Context, _ time.Time) (*oauth2.Token, error) { return config.Token(ctx) }
+	return source, errors.Join(c.checkURI(), c.need("client_id", c.ClientID), c.need("client_secret", c.ClientSecret))
 }
 
 // apple has no token service: its callers sign their own. It takes one for an hour, and refuses a new one within 20 minutes.
@@ -84,17 +103,19 @@ func (c *credentials) apple() (tokenSource, error) {
 	if err != nil || key.Params().BitSize != 256 {
 		return nil, errors.New(`the "private_key" must be the text of the .p8 file from Apple`)
 	}
-	return func(context.Context) (*oauth2.Token, error) {
-		now := time.Now()
+	return func(_ context.Context, now time.Time) (*oauth2.Token, error) {
 		claims := jwt.MapClaims{"iss": c.Issuer, "iat": now.Unix()}
 		if c.BundleID != "" { // the App Store's, and not a push's
 			claims["bid"], claims["aud"], claims["exp"] = c.BundleID, "appstoreconnect-v1", now.Add(lasts).Unix()
 		}
-		token := jwt.NewWithClaims(jwt.SigningMethodES256, claims)
-		token.Header["kid"] = c.PrivateKeyID
-		signed, err := token.SignedString(key)
-		return &oauth2.Token{AccessToken: signed, Expiry: now.Add(lasts)}, err
+		signed, err := c.sign(jwt.SigningMethodES256, key, claims)
+		return &oauth2.Token{AccessToken: signed, Expiry: time.Now().Add(lasts)}, err
 	}, errors.Join(c.need("issuer", c.Issuer), c.need("private_key_id", c.PrivateKeyID))
+}
+
+func forApplePushes(s schema.EndpointSettings) bool {
+	var c credentials
+	return json.Unmarshal(s.OAuth, &c) == nil && c.Type == "apple" && c.BundleID == ""
 }
 
 func (c *credentials) need(field, value string) error {

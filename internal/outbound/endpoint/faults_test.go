@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/outbound"
@@ -65,7 +66,7 @@ func TestHungEndpointsKeepToTheSendersFilesAndLeaveSome(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i := range each {
-			sender.Send(to.Sealed, (&outbound.Request{Method: "GET"}).Bytes(), func(response []byte) {
+			sender.Send(to.Sealed, (&outbound.Request{Method: "GET"}).Bytes(), time.Now(), func(response []byte) {
 				if response == nil {
 					arrived <- false
 				}

@@ -11,10 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tagalong/guest/entry/outward"
@@ -26,27 +29,33 @@ const keyHeader, idHeader, timeHeader, signatureHeader = "Idempotency-Key", "Web
 
 // Sender implements env.Outbound.
 type Sender struct {
-	ctx       context.Context
-	vault     *Vault
-	post      func(func())
-	transport *http.Transport // with no http.Client over it, since that is what follows redirects
-	budget    *budget
-	tokens    *tokens
+	ctx    context.Context
+	vault  *Vault
+	post   func(func())
+	budget *budget
+	pools  *pools
+	tokens *tokens
+	skew   atomic.Int64 // of the last request's date from this machine's
 }
 
 // NewSender makes one that works until the context ends, and keeps up to so many files open. Post runs a function within a turn.
 func NewSender(ctx context.Context, vault *Vault, files int, post func(func())) *Sender {
 	hideStrayBytes()
-	transport, budget := http.DefaultTransport.(*http.Transport).Clone(), newBudget(files)
-	transport.DialContext = budget.dial
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = min(max(files/4, 1), 1024), 256, 64<<10
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: outbound.Timeout, PingTimeout: outbound.Timeout / 2} // or a dead connection is used for ever
-	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	return &Sender{ctx, vault, post, transport, budget, newTokens(ctx, transport)}
+	s := &Sender{ctx: ctx, vault: vault, post: post, budget: newBudget(files)}
+	s.pools = &pools{budget: s.budget, now: s.now, of: map[string]*pool{}}
+	forTokens := s.pools.newTransport()
+	forTokens.DisableKeepAlives = true // fetches are rare
+	s.tokens = newTokens(ctx, forTokens, s.now)
+	context.AfterFunc(ctx, s.pools.closeIdle)
+	return s
 }
 
+// now is the date, whatever this machine's clock shows.
+func (s *Sender) now() time.Time { return time.Now().Round(0).Add(time.Duration(s.skew.Load())) }
+
 // Send implements env.Outbound.
-func (s *Sender) Send(sealed, request []byte, done func(response []byte)) {
+func (s *Sender) Send(sealed, request []byte, date time.Time, done func(response []byte)) {
+	s.skew.Store(int64(time.Until(date.Round(0))))
 	go func() {
 		var response []byte
 		if end, ok := s.budget.begin(string(sealed)); ok {
@@ -66,7 +75,9 @@ func (s *Sender) exchange(sealed, encoded []byte) outbound.Response {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, outbound.Timeout)
 	defer cancel()
-	request, err := compose(ctx, settings, outbound.RequestIn(encoded), time.Now())
+	var sent atomic.Int32 // net/http repeats a request that has an Idempotency-Key if its connection breaks
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Add(1) }})
+	request, err := compose(ctx, settings, outbound.RequestIn(encoded), s.now())
 	if err != nil {
 		return outbound.Response{Failure: "the request's path doesn't fit its endpoint's URL"}
 	}
@@ -77,14 +88,29 @@ func (s *Sender) exchange(sealed, encoded []byte) outbound.Response {
 		}
 		request.Header.Set(authorization, "Bearer "+token)
 	}
-	answer, err := s.transport.RoundTrip(request)
+	pool := s.pools.take(string(sealed))
+	defer pool.release()
+	r := s.roundTrip(pool, request)
+	switch status := int(r.Status); {
+	case status == http.StatusUnauthorized && token != "":
+		s.tokens.refused(sealed, token)
+	case status == http.StatusConflict && sent.Load() > 1:
+		return outbound.Response{Failure: outbound.Answered(status)}
+	case status == http.StatusForbidden && forApplePushes(settings): // which is always about the token or the connection
+		r = outbound.Response{Failure: outbound.Answered(status)}
+	}
+	if r.Failure != "" || r.Status >= http.StatusInternalServerError {
+		pool.failed.Store(true)
+	}
+	return r
+}
+
+func (s *Sender) roundTrip(by http.RoundTripper, request *http.Request) outbound.Response {
+	answer, err := by.RoundTrip(request)
 	if err != nil {
 		return failure(request.Host, err)
 	}
 	defer func() { _ = answer.Body.Close() }()
-	if answer.StatusCode == http.StatusUnauthorized && token != "" {
-		s.tokens.refused(sealed, token)
-	}
 	if answer.StatusCode < http.StatusOK { // after a 101 the body is the bare connection, which no context ends
 		return outbound.Response{Status: uint32(answer.StatusCode)}
 	}
@@ -93,7 +119,7 @@ func (s *Sender) exchange(sealed, encoded []byte) outbound.Response {
 		return failure(request.Host, err)
 	}
 	return outbound.Response{
-		Status: uint32(answer.StatusCode), RetryAfter: retryAfter(answer.Header.Get("Retry-After")),
+		Status: uint32(answer.StatusCode), RetryAfter: retryAfter(answer, s.now()),
 		Body: body[:min(len(body), outbound.MaxBodyBytes)], Truncated: len(body) > outbound.MaxBodyBytes,
 	}
 }
@@ -158,10 +184,16 @@ func sign(secrets []string, content string) string {
 	return strings.Join(signatures, " ")
 }
 
-func retryAfter(header string) time.Duration {
-	if at, err := http.ParseTime(header); err == nil {
-		return time.Until(at)
+// retryAfter reads a date, a number of seconds, or the App Store's Unix time in milliseconds.
+func retryAfter(answer *http.Response, now time.Time) time.Duration {
+	const longest, earliestMillis = 5 * time.Minute, 1e12
+	header := answer.Header.Get("Retry-After")
+	at, err := http.ParseTime(header)
+	if err != nil {
+		n, _ := strconv.ParseUint(header, 10, 50)
+		if at = time.UnixMilli(int64(n)); n < earliestMillis {
+			at = now.Add(time.Duration(min(n, math.MaxInt32)) * time.Second)
+		}
 	}
-	seconds, _ := strconv.ParseUint(header, 10, 31)
-	return time.Duration(seconds) * time.Second
+	return min(max(at.Sub(now), 0), longest)
 }

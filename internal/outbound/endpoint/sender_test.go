@@ -35,7 +35,7 @@ func send(t *testing.T, address string, r outbound.Request) (response outbound.R
 		t.Fatal("another cluster opens it")
 	}
 	answer := make(chan []byte)
-	NewSender(t.Context(), vault, 64, func(f func()) { f() }).Send(to.Sealed, wire.Encode(&r), func(encoded []byte) { answer <- encoded })
+	NewSender(t.Context(), vault, 64, func(f func()) { f() }).Send(to.Sealed, wire.Encode(&r), time.Now(), func(encoded []byte) { answer <- encoded })
 	wire.MustDecode(<-answer, &response)
 	return response
 }

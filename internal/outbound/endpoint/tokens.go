@@ -33,7 +33,8 @@ const (
 // oauth2.ReuseTokenSource would have every request wait in turn for its own fetch while the token service hangs,
 // and can't be told of a refusal. Here one fetch serves all, and begins while the last token is still good.
 type tokens struct {
-	ctx context.Context // has the HTTP client
+	ctx context.Context  // has the HTTP client
+	now func() time.Time // dates what is signed
 
 	mu     sync.Mutex
 	grants map[string]*grant
@@ -46,12 +47,12 @@ type grant struct {
 	fetching              chan struct{} // nil unless one is under way
 }
 
-func newTokens(ctx context.Context, transport http.RoundTripper) *tokens {
+func newTokens(ctx context.Context, transport http.RoundTripper, now func() time.Time) *tokens {
 	client := &http.Client{
-		Transport: transport, Timeout: fetchFor, // a service account's fetch heeds no context
+		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &tokens{ctx: context.WithValue(ctx, oauth2.HTTPClient, client), grants: map[string]*grant{}}
+	return &tokens{ctx: context.WithValue(ctx, oauth2.HTTPClient, client), now: now, grants: map[string]*grant{}}
 }
 
 // get waits only if there is no good token. Its error repeats no secret.
@@ -60,7 +61,9 @@ func (t *tokens) get(sealed []byte, s schema.EndpointSettings) (string, error) {
 	defer t.mu.Unlock()
 	now, g := time.Now(), t.grants[string(sealed)]
 	if g == nil {
-		maps.DeleteFunc(t.grants, func(_ string, old *grant) bool { return old.fetching == nil && now.After(old.until) })
+		maps.DeleteFunc(t.grants, func(_ string, old *grant) bool {
+			return old.fetching == nil && now.After(old.until) && now.After(old.renew)
+		})
 		g = new(grant)
 		t.grants[string(sealed)] = g
 	}
@@ -85,14 +88,18 @@ func (t *tokens) fetch(g *grant, s schema.EndpointSettings) {
 	if err == nil {
 		ctx, cancel := context.WithTimeout(t.ctx, fetchFor) // for the second way of giving a client's secret too
 		defer cancel()
-		token, err = source(ctx)
+		token, err = source(ctx, t.now())
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	close(g.fetching)
 	g.fetching, g.fetched, g.err = nil, time.Now(), nil
 	if err != nil || token.AccessToken == "" || strings.ContainsFunc(token.AccessToken, unicode.IsControl) { // which no header can hold
-		g.err, g.renew = tokenFailure(err), g.fetched.Add(fetchEvery)
+		wait := fetchEvery
+		if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+			wait = max(wait, retryAfter(refusal.Response, t.now()))
+		}
+		g.err, g.renew = tokenFailure(err), g.fetched.Add(wait)
 		return
 	}
 	life := usualLife
@@ -107,7 +114,9 @@ func (t *tokens) refused(sealed []byte, token string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if g := t.grants[string(sealed)]; g != nil && g.token == token && time.Since(g.fetched) >= fetchEvery {
-		g.renew, g.until = time.Time{}, time.Time{}
+		if g.until = (time.Time{}); g.err == nil { // or the token service has asked for time
+			g.renew = time.Time{}
+		}
 	}
 }
 

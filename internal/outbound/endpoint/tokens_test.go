@@ -50,7 +50,7 @@ func sendWith(t *testing.T, s schema.EndpointSettings) (response outbound.Respon
 		t.Fatal(err)
 	}
 	answer := make(chan []byte)
-	NewSender(t.Context(), vault, 64, func(f func()) { f() }).Send(to.Sealed, wire.Encode(&outbound.Request{Method: "GET"}), func(encoded []byte) { answer <- encoded })
+	NewSender(t.Context(), vault, 64, func(f func()) { f() }).Send(to.Sealed, wire.Encode(&outbound.Request{Method: "GET"}), time.Now(), func(encoded []byte) { answer <- encoded })
 	wire.MustDecode(<-answer, &response)
 	return response
 }
@@ -157,7 +157,7 @@ func (i *issuer) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestATokenIsSharedAndRenewedInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, sealed := new(issuer), []byte("store")
-		cache, settings := newTokens(context.Background(), service), withOAuth("", clientAt("https://login.example"))
+		cache, settings := newTokens(context.Background(), service, time.Now), withOAuth("", clientAt("https://login.example"))
 		want := func(after time.Duration, token string, waits time.Duration) {
 			t.Helper()
 			time.Sleep(after)

@@ -20,9 +20,10 @@ func (p *Process) wayOut() env.Outbound {
 	return way{p}
 }
 
-func (w way) Send(_, request []byte, done func([]byte)) {
+func (w way) Send(_, request []byte, date time.Time, done func([]byte)) {
 	r := outbound.RequestIn(request)
 	w.Tracef(w.Name, "SENDS THE REQUEST %s: %s", r.Key, r.Body)
+	w.SignedAt = date
 	response, wait := w.Service(r)
 	w.After(wait, func() {
 		if w.alive() {

@@ -51,6 +51,7 @@ type World struct {
 	feeds       *Follower // of a seed that has them
 	Post        postOffice
 	Service     outside
+	SignedAt    time.Time // the date of the last request to it
 	Nemesis     Nemesis
 	Stats       Stats
 	Serial      int // the last unique number

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A group with messages wakes every second. One that hasn't for so long has none, or another owner.
-	countLasts = 15 * time.Second
+	// A group with messages wakes now and then. One that hasn't for so long has none, or another owner.
+	countLasts = state.LongestRecheck*time.Millisecond + 15*time.Second
 	// countEvery is lengthened as more groups have messages, so that they are counted at one a tick.
 	countEvery = 2 * time.Second
 )

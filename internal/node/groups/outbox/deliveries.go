@@ -4,13 +4,14 @@ import (
 	"maps"
 	"time"
 
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/outbound"
 )
 
 const (
 	maxDeliveries = 32 // to different groups at once, from one
-	// Messages may breed faster than they run. With so many under way, a node's groups send one at a time, and then wait for their next wake.
+	// Messages may breed faster than they run. With so many under way, a node's groups send one at a time, and then wait in line.
 	manyDeliveries, mostDeliveries = 256, 1024
 	mostToOne                      = mostDeliveries / 8
 	mostMessageBytes               = 16 << 20
@@ -26,7 +27,7 @@ const (
 type deliveries struct {
 	weight                       int // of an attempt: each lane has a part of the places
 	usual, toSilent, toEndpoints places
-	to                           map[state.Group]places
+	to, retriesTo                map[state.Group]places
 	silentUntil                  map[state.Group]time.Duration
 	tidyAt                       time.Duration
 }
@@ -41,7 +42,7 @@ func (p places) plus(attempts, bytes int) places {
 }
 
 func newDeliveries(lanes int) deliveries {
-	return deliveries{weight: lanes, to: map[state.Group]places{}, silentUntil: map[state.Group]time.Duration{}}
+	return deliveries{weight: lanes, to: map[state.Group]places{}, retriesTo: map[state.Group]places{}, silentUntil: map[state.Group]time.Duration{}}
 }
 
 func (d *deliveries) silent(to state.Group, now time.Duration) bool { return now < d.silentUntil[to] }
@@ -60,8 +61,13 @@ func (d *deliveries) roomFor(delivering []state.Group, now time.Duration) bool {
 	return usual < maxDeliveries && d.usual.below(manyDeliveries)
 }
 
-func (d *deliveries) roomAt(to state.Group, now time.Duration) bool {
+// roomAt counts a retry's like twice, so that retries, which may all hang, leave half of an endpoint's places.
+func (d *deliveries) roomAt(w want, now time.Duration) bool {
+	to := w.to
 	own, all := d.to[to], d.toEndpoints
+	if retries := d.retriesTo[to]; w.retry && !mutant.On("retries take all of a node's places") {
+		own = places{own.taken + retries.taken, own.bytes + retries.bytes}
+	}
 	if d.silent(to, now) {
 		return own.taken == 0 && d.toSilent.below(mostDeliveries)
 	}
@@ -70,18 +76,26 @@ func (d *deliveries) roomAt(to state.Group, now time.Duration) bool {
 }
 
 // begin takes a place, and gives what frees it.
-func (d *deliveries) begin(to state.Group, bytes int, now time.Duration) (end func()) {
-	p := &d.usual
+func (d *deliveries) begin(w want, bytes int, now time.Duration) (end func()) {
+	to, p := w.to, &d.usual
 	if d.silent(to, now) {
 		p = &d.toSilent
 	} else if to.Endpoint() {
 		p = &d.toEndpoints
 	}
-	*p, d.to[to] = p.plus(d.weight, bytes), d.to[to].plus(d.weight, bytes)
-	return func() {
-		if *p, d.to[to] = p.plus(-d.weight, bytes), d.to[to].plus(-d.weight, bytes); d.to[to].taken == 0 {
-			delete(d.to, to)
+	count := func(attempts int) {
+		*p = p.plus(attempts, bytes)
+		if addPlaces(d.to, to, attempts, bytes); w.retry {
+			addPlaces(d.retriesTo, to, attempts, bytes)
 		}
+	}
+	count(d.weight)
+	return func() { count(-d.weight) }
+}
+
+func addPlaces(of map[state.Group]places, to state.Group, attempts, bytes int) {
+	if of[to] = of[to].plus(attempts, bytes); of[to].taken == 0 {
+		delete(of, to)
 	}
 }
 

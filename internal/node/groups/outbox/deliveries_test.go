@@ -14,8 +14,8 @@ func TestMessagesUnderWayAreBoundedByTheirBytes(t *testing.T) {
 		d, begun := newDeliveries(1), 0
 		for i := range mostDeliveries {
 			to := state.Group("f/" + strconv.Itoa(i))
-			if d.note(to, !silent, time.Second); d.roomFor(nil, time.Second) && d.roomAt(to, time.Second) {
-				d.begin(to, message, time.Second)
+			if d.note(to, !silent, time.Second); d.roomFor(nil, time.Second) && d.roomAt(want{to: to}, time.Second) {
+				d.begin(want{to: to}, message, time.Second)
 				begun++
 			}
 		}
@@ -30,11 +30,11 @@ func TestHungEndpointsLeaveRoomForAnother(t *testing.T) {
 		d := newDeliveries(1)
 		for n := range 12 {
 			to := state.Group("$http/" + strconv.Itoa(n))
-			if !d.roomAt(to, 0) && n < 10 {
+			if !d.roomAt(want{to: to}, 0) && n < 10 {
 				t.Fatalf("%d endpoints with bodies of %d bytes leave no room", n, body)
 			}
-			for d.roomAt(to, 0) {
-				d.begin(to, body, 0)
+			for d.roomAt(want{to: to}, 0) {
+				d.begin(want{to: to}, body, 0)
 			}
 		}
 		if all := d.toEndpoints; all.taken > mostDeliveries || all.bytes > mostMessageBytes+body {

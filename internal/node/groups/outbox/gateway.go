@@ -21,7 +21,7 @@ import (
 // change of the catalog, and then from the group, that the attempt is still open.
 
 const (
-	// mostToEndpoint bounds a regional's requests in flight. The others wait for their groups' next wakes.
+	// mostToEndpoint bounds a regional's requests in flight. Retries get half of them.
 	mostToEndpoint = 256
 	// wantedFor is how long a group's word holds, from when it was asked.
 	wantedFor = time.Second
@@ -32,6 +32,7 @@ type errands map[string]map[string]*errand
 
 type errand struct {
 	key   string
+	retry bool
 	calls []*route.Call // the latest of each entry
 }
 
@@ -47,7 +48,7 @@ func (o *Outbox) SendOut(shard *core.Replica, c *route.Call, e *route.Errand) {
 	}
 	inFlight, sender := o.errands[name], string(ticket)+cmp.Or(string(e.From), e.Request.Key)
 	running := inFlight[sender]
-	if running == nil && len(inFlight) >= o.Part(mostToEndpoint) || running != nil && running.key != e.Request.Key {
+	if running == nil && placesTaken(inFlight, e.Retry) >= o.Part(mostToEndpoint) || running != nil && running.key != e.Request.Key {
 		o.Router.Answer(c, tooMany(e))
 		return
 	}
@@ -56,13 +57,26 @@ func (o *Outbox) SendOut(shard *core.Replica, c *route.Call, e *route.Errand) {
 		running.calls = append(slices.DeleteFunc(running.calls, func(old *route.Call) bool { return old.Entry == c.Entry }), c)
 		return
 	}
-	inFlight[sender] = &errand{e.Request.Key, []*route.Call{c}}
+	inFlight[sender] = &errand{e.Request.Key, e.Retry, []*route.Call{c}}
 	o.runErrand(shard, e, func(a *route.Answer) {
 		for _, c := range inFlight[sender].calls {
 			o.Router.Answer(c, new(*a))
 		}
 		delete(inFlight, sender)
 	})
+}
+
+// placesTaken counts as deliveries.roomAt does.
+func placesTaken(inFlight map[string]*errand, forRetry bool) int {
+	taken := len(inFlight)
+	if forRetry {
+		for _, e := range inFlight {
+			if e.retry {
+				taken++
+			}
+		}
+	}
+	return taken
 }
 
 // checkErrand gives the answer to one that the catalog doesn't let go.
@@ -80,6 +94,8 @@ func (o *Outbox) checkErrand(e *route.Errand) *route.Answer {
 	case e.Catalog < max(o.Catalog.EndpointsVersion(), o.Catalog.Barrier()) && !mutant.On("a request leaves for an owner that is behind"):
 		// The change may have undone this request, or mended earlier ones that must go first.
 		return route.Refusal(call.Stale, "the request's sender has yet to hear the latest of endpoints and restores")
+	case !o.Time.Known():
+		return route.NotNow(call.Timeout, "%s doesn't know the time, by which requests are signed", o.Links.Name(o.Self))
 	case !named:
 		return unsent(fmt.Sprintf("there is no endpoint %q: `tagalong endpoints set` names one", e.Name()))
 	case table.Held(o.Catalog.Barrier()) && !mutant.On("a request leaves a restored cluster"):
@@ -95,9 +111,9 @@ func (o *Outbox) runErrand(shard *core.Replica, e *route.Errand, answer func(*ro
 			return
 		}
 		to := o.Catalog.Endpoints().Endpoints[e.Name()]
-		request := wire.Encode(&e.Request)
+		request, date := wire.Encode(&e.Request), o.Time.Latest() // since this machine's own may be wrong
 		o.AtHub(func() {
-			o.Outbound.Send(to.Sealed, request, func(response []byte) {
+			o.Outbound.Send(to.Sealed, request, date, func(response []byte) {
 				o.Post(func() {
 					if response == nil {
 						answer(tooMany(e))

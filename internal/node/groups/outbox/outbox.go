@@ -17,6 +17,7 @@ type Outbox struct {
 	failures *failures.List
 
 	deliveries     deliveries
+	lines          lines
 	searches       []*Group      // for messages, that go on in later ticks
 	rootFreshUntil time.Duration // see rootIsFresh
 	readingRoot    bool
@@ -37,6 +38,8 @@ type Owner interface {
 	Busy(r *core.Replica) bool
 	// WhenIdle does work as soon as no slow write is running.
 	WhenIdle(r *core.Replica, work func())
+	// Sending gives what is kept for a replica here.
+	Sending(r *core.Replica) *Group
 }
 
 // Group is what an Outbox keeps for a resident replica.
@@ -48,9 +51,13 @@ type Group struct {
 	searching    bool        // it is among the searches
 	tidying      bool
 	charged      map[state.Group]*allowance // for receivers that may yet turn out to exist
+	untried      map[string]bool            // the keys of the requests that await a response, and were made in this term and not yet posted
 }
 
 // New makes an outbox.
 func New(node *parts.Node, owner Owner, failed *failures.List) *Outbox {
-	return &Outbox{Node: node, owner: owner, failures: failed, deliveries: newDeliveries(node.Lanes), waiting: map[state.Group]count{}, errands: errands{}}
+	return &Outbox{
+		Node: node, owner: owner, failures: failed, deliveries: newDeliveries(node.Lanes), waiting: map[state.Group]count{}, errands: errands{},
+		lines: lines{of: map[want]*line{}, joined: map[standing]bool{}},
+	}
 }

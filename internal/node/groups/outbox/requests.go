@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/outbound"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -25,9 +27,9 @@ func awaitsResponses(g *Group, l *state.OutboxMessage) bool {
 }
 
 // requestAlone begins attempts at one endpoint's tickets, from the first. One that is overdue needs no place, since it won't leave.
-// Retries are the oldest, and may all hang, so they get only half the places.
-func (o *Outbox) requestAlone(g *Group, first state.Group) {
-	endpoint, open, retries, passed := first.Common(), 0, 0, 0
+// Retries are the oldest, and may all hang, so they get only half the places. It passes over up to most of them, and gives how many.
+func (o *Outbox) requestAlone(g *Group, first state.Group, most int) (passed int) {
+	endpoint, open, retries := first.Common(), 0, 0
 	sameEndpoint := func(to state.Group) bool { return to != endpoint && to.Common() == endpoint }
 	for _, to := range g.delivering {
 		if sameEndpoint(to) {
@@ -36,20 +38,23 @@ func (o *Outbox) requestAlone(g *Group, first state.Group) {
 			}
 		}
 	}
-	for to := first; sameEndpoint(to) && open < 2*state.MostAlone && passed < maxLooks; to = state.NextReceiver(g.Keys(), to) {
+	for to := first; sameEndpoint(to) && open < 2*state.MostAlone; to = state.NextReceiver(g.Keys(), to) {
 		if slices.Contains(g.delivering, to) {
 			continue
 		}
 		overdue := o.timeLeft(to) <= 0
-		if !overdue && (open >= state.MostAlone || !o.deliveries.roomAt(endpoint, o.Now())) {
-			return
+		if !overdue && (open >= state.MostAlone || !o.placeFor(g, want{to: endpoint})) {
+			break
 		}
 		switch batch := state.NextBatch(g.Keys(), to); {
 		case batch == nil:
 		case !overdue && awaitsResponses(g, batch[0].OutboxMessage):
-			return
-		case !overdue && batch[0].Repeats() && retries >= state.MostAlone/2 && !mutant.On("retries take all of an endpoint's places"):
-			passed++
+			return passed
+		case !overdue && batch[0].Repeats() && (retries >= state.MostAlone/2 && !mutant.On("retries take all of an endpoint's places") || !o.placeFor(g, want{endpoint, true})):
+			if passed++; passed == most {
+				g.lastReceiver = to // where the search goes on
+				return passed
+			}
 		default:
 			if open++; batch[0].Repeats() {
 				retries++
@@ -57,6 +62,7 @@ func (o *Outbox) requestAlone(g *Group, first state.Group) {
 			o.attempt(g, batch)
 		}
 	}
+	return passed
 }
 
 // timeLeft is how long an attempt may take. A node that doesn't know the time gives up no request.
@@ -101,8 +107,8 @@ func (o *Outbox) request(p *posting) {
 			p.finish(nil)
 		case r.Failure != "":
 			p.bounce(state.Bounce{Cause: r.Failure, Version: version, Missing: r.Unsent, Overran: r.TimedOut})
-		case !outward.Final(int(r.Status), reply != ""):
-			p.bounce(state.Bounce{Cause: fmt.Sprintf("the endpoint answered %d", r.Status), Version: version, Wait: r.RetryAfter.Milliseconds()})
+		case !outward.Final(int(r.Status), reply != "") || r.Status == http.StatusConflict && p.mayMeetItself(a):
+			p.bounce(state.Bounce{Cause: outbound.Answered(int(r.Status)), Version: version, Wait: r.RetryAfter.Milliseconds()})
 		default:
 			if reply != "" {
 				p.reply(reply, outward.Response(int(r.Status), r.Body, r.Truncated, context))
@@ -130,5 +136,8 @@ func (p *posting) giveUp(context []byte) {
 
 // errandFor leaves the request to be filled in.
 func (o *Outbox) errandFor(p *posting) route.Errand {
-	return route.Errand{Endpoint: p.to.Public().Name, Catalog: max(o.Links.CatalogVersion(), p.barrier.Version), From: p.from, Attempt: p.batch[0].Number}
+	return route.Errand{
+		Endpoint: p.to.Public().Name, Catalog: max(o.Links.CatalogVersion(), p.barrier.Version), From: p.from, Attempt: p.batch[0].Number,
+		Retry: p.retry && o.Links.Version() >= version.Fifth,
+	}
 }

@@ -21,11 +21,19 @@ func (o *Outbox) Deliver(g *Group) {
 	o.search(g)
 }
 
-// Tick lets one group go on that has more receivers than it could look at.
+// RoleChanged has a new owner go on with the messages whose wake the last one had put off.
+func (o *Outbox) RoleChanged(g *Group) {
+	if g.untried = nil; g.Owns() && g.Header.Wake != 0 && !g.Header.Busy {
+		o.Deliver(g)
+	}
+}
+
+// Tick sees to the lines, and lets one group go on that has more receivers than it could look at.
 func (o *Outbox) Tick() {
 	if len(o.waiting) > 0 {
 		o.forgetCounts()
 	}
+	o.tickLines()
 	if len(o.searches) == 0 {
 		return
 	}
@@ -41,10 +49,7 @@ func (o *Outbox) search(g *Group) {
 		return
 	}
 	var first state.Group
-	for looks := range maxLooks {
-		if !o.deliveries.roomFor(g.delivering, o.Now()) {
-			return
-		}
+	for looks := 0; looks < maxLooks; looks++ {
 		to := state.NextReceiver(g.Keys(), g.lastReceiver)
 		if to == "" && g.lastReceiver != "" {
 			to, g.laps = state.NextReceiver(g.Keys(), ""), g.laps-1
@@ -52,15 +57,21 @@ func (o *Outbox) search(g *Group) {
 		if to == "" {
 			g.lastReceiver = ""
 		}
-		if to == first || looks == 0 && state.MessagesHeld(g.Keys(), o.Time.Now().UnixMilli()) {
+		if to == first || g.laps <= 0 || looks == 0 && state.MessagesHeld(g.Keys(), o.Time.Now().UnixMilli()) {
+			return
+		}
+		if !o.deliveries.roomFor(g.delivering, o.Now()) {
+			if len(g.delivering) == 0 { // or its own outcomes go on with the search
+				o.lines.join(want{to: to.Common()}, g.Group)
+			}
 			return
 		}
 		if g.lastReceiver = to.LastTicket(); looks == 0 {
 			first = to
 		}
 		if to.Ticket() != "" {
-			o.requestAlone(g, to)
-		} else if !slices.Contains(g.delivering, to) && o.deliveries.roomAt(to, o.Now()) {
+			looks += o.requestAlone(g, to, maxLooks-looks)
+		} else if !slices.Contains(g.delivering, to) && o.placeFor(g, want{to: to}) {
 			if batch := state.NextBatch(g.Keys(), to); batch != nil && !awaitsResponses(g, batch[0].OutboxMessage) {
 				o.attempt(g, batch)
 			}
@@ -81,6 +92,8 @@ type posting struct {
 	senderMiB uint8                 // as route.OutboxMessage has it
 	replies   []state.OutboxMessage // that the sender sends itself as it takes in the outcome
 	givenUp   string                // why a request has met its deadline
+	first     bool                  // no earlier attempt at its request can have left
+	retry     bool                  // as its want has it
 	cleared   bool                  // its unposted messages may leave, once that has committed
 	finish    func(*state.Progress) // with nil if no outcome has come
 }
@@ -108,7 +121,7 @@ func (p *posting) giveBack(unrun []state.Attempt, bounce state.Bounce) {
 	}
 }
 
-// attempt posts a batch once it is committed. If no outcome comes, the group's next wake makes the same attempts again.
+// attempt posts a batch once it is committed. If no outcome comes, the group waits in line to make the same attempts again.
 func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 	to, epoch, bytes := batch[0].OutboxMessage.To, g.Header.Epoch, 0
 	// It begins before the read, which shows that no restore has held the group since.
@@ -121,18 +134,25 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 	for _, a := range batch {
 		bytes += len(a.OutboxMessage.Argument)
 	}
-	end := o.deliveries.begin(to.Common(), bytes, o.Now())
+	place := want{to.Common(), to.Ticket() != "" && batch[0].Repeats()}
+	end := o.deliveries.begin(place, bytes, o.Now())
+	p.first, p.retry = g.takeUntried(batch[0]), place.retry
 	p.finish = func(progress *state.Progress) {
-		end()
+		if end(); progress != nil {
+			o.passOn(place.to)
+		}
 		o.owner.WhenIdle(g.Replica, func() {
 			g.Pins--
 			g.delivering = slices.DeleteFunc(g.delivering, func(other state.Group) bool { return other == to })
 			switch {
-			case progress == nil && !p.cleared || !g.Owns() || g.Header.Epoch != epoch:
+			case !g.Owns():
+			case progress == nil && !p.cleared || g.Header.Epoch != epoch:
+				o.lines.join(place, g.Group).restUntil = o.Now() + restAfterSilence
 			case state.BarrierOf(g.Keys()) != p.barrier && !mutant.On("sender drops a message under a restore's hold"):
 				o.Deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the message
 			case p.cleared:
 				o.owner.Change(g.Replica, func(d *state.Draft) { d.MarkPosted(batch) })
+				o.lines.join(place, g.Group) // in case it couldn't be written
 			default:
 				o.conclude(g, p, *progress)
 			}

@@ -29,6 +29,12 @@ func atMoodyStore(play func(*moodyStore)) func(*stage.Stage) {
 				if !s.mended {
 					return outbound.Response{Failure: "no answer", TimedOut: true}, outbound.Timeout
 				}
+			case "/once": // and then it hangs
+				if s.attempts[r.Key]++; s.attempts[r.Key] == 1 {
+					return outbound.Response{Status: 500}, ms
+				} else if !s.mended {
+					return outbound.Response{Failure: "no answer", TimedOut: true}, outbound.Timeout
+				}
 			case "/fail":
 				return outbound.Response{Status: 500}, ms
 			case "/later":
