@@ -174,7 +174,7 @@ func (s *Server) enrol(x *exchange) *call.Error {
 	if err := s.needs(x, version.Fourth, "enrolling an edge"); err != nil { // an earlier seed would refuse the token
 		return err
 	}
-	token, err := s.cfg.Host.Enrol(x.Context(), x.names[0])
+	token, err := s.cfg.Host.Enrol(x.Context(), x.names[0], x.who.token)
 	return x.send(schema.Token{Token: token}, err)
 }
 

@@ -1370,6 +1370,7 @@ components:
         - type: object
           properties:
             error: {type: string, description: Why the node gave no status.}
+            revoked: {type: boolean, description: Its name is shut out for good.}
             outdated: {$ref: "#/components/schemas/Names"}
             sent: {$ref: "#/components/schemas/Tally"}
             received: {$ref: "#/components/schemas/Tally"}

@@ -165,7 +165,7 @@ func (s *Server) status(x *exchange) *call.Error {
 	answers := s.gather(x.Context(), present(members), func(string) question { return question{Report: &q} }, statusWait)
 	for i, m := range members {
 		node := &status.Nodes[i]
-		node.Member = m
+		node.Member, node.Revoked = m, s.cfg.Host.Revoked(m.Name)
 		if m.Standing == member.Removed {
 			node.Error = "it was removed"
 		} else if err := answers[m.Name].decode(&node.NodeReport); err != nil {

@@ -70,7 +70,7 @@ type Host interface {
 	// Withdraw leaves a credential with no token.
 	Withdraw(ctx context.Context, credential, adminToken string) *call.Error
 	// Enrol gives an edge's name a join token that is good once.
-	Enrol(ctx context.Context, node string) (string, *call.Error)
+	Enrol(ctx context.Context, node, adminToken string) (string, *call.Error)
 	// Revoke bans a node's name for good, and removes the node.
 	Revoke(ctx context.Context, node, adminToken string) *call.Error
 }

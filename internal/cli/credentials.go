@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -212,8 +213,9 @@ func revokeCommand() *cobra.Command {
 		return nil
 	}
 	cmd.RunE = t.run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
-		if err := cluster.Change(cmd.Context(), func(a *client.Admin) error { return a.Revoke(cmd.Context(), args[0]) }); err != nil {
-			return err
+		failure := cluster.Change(cmd.Context(), func(a *client.Admin) error { return a.Revoke(cmd.Context(), args[0]) })
+		if refusal, ok := errors.AsType[*client.Error](failure); ok && !refusal.MaybeApplied { // otherwise the name may be revoked all the same
+			return failure
 		}
 		all, err := listCredentials(cmd.Context(), cluster)
 		for _, c := range all {
@@ -221,7 +223,7 @@ func revokeCommand() *cobra.Command {
 				printf(cmd, "%s may have seen this token: tagalong rotate %s\n", printable(args[0]), c.Name)
 			}
 		}
-		return err
+		return cmp.Or(failure, err)
 	})
 	return cmd
 }

@@ -19,6 +19,8 @@ type enrolment struct {
 	Hash pki.TokenHash `json:"hash"`
 	// Under is the serial of the token that all edges share, whose rotation ends this one too.
 	Under uint64 `json:"under"`
+	// By is the serial of the admin token that asked for it, with which it ends too.
+	By uint64 `json:"by,omitempty"`
 	// UsedBy may ask again, since its answer may have been lost.
 	UsedBy ed25519.PublicKey `json:"used_by,omitempty"`
 }
@@ -32,17 +34,20 @@ var (
 )
 
 // Enrol gives an edge's name a join token, in place of any that it had.
-func (l *life) Enrol(ctx context.Context, name string) (string, *call.Error) {
+func (l *life) Enrol(ctx context.Context, name, adminToken string) (string, *call.Error) {
 	members, failure := l.members(ctx)
 	if failure != nil {
 		return "", failure
 	}
 	own := l.keys.get()
+	if !own.Trust.Accepts(pki.Admin, adminToken) {
+		return "", call.Errorf(call.Unauthenticated, "the admin token has been rotated")
+	}
 	if err := mayTakeName(own, pki.Holder{Name: name, Kind: member.Edge, Serial: own.Trust.Serial}, members); err != nil {
 		return "", call.Errorf(call.Conflict, "%v", err)
 	}
 	token := pki.NewToken(pki.EdgeJoin, own.Identity.Root)
-	record, _ := json.Marshal(enrolment{Hash: pki.HashToken(token), Under: own.Trust.Tokens[pki.EdgeJoin].Serial})
+	record, _ := json.Marshal(enrolment{Hash: pki.HashToken(token), Under: own.Trust.Tokens[pki.EdgeJoin].Serial, By: own.Trust.Tokens[pki.Admin].Serial})
 	return token, l.api.Order(ctx, func(n service.Node, done func(*call.Error)) { n.SetSetting(enrolmentSetting(name), record, done) })
 }
 
@@ -57,10 +62,11 @@ func (l *life) spendEnrolment(r joinRequest) error {
 	setting := enrolmentSetting(r.Name)
 	stored, failure := api.Look(l.ctx, l.api, func(n service.Node) []byte { return n.Setting(setting) })
 	var e enrolment
+	tokens := l.keys.get().Trust.Tokens
 	switch {
 	case failure != nil:
 		return errCantJudge
-	case json.Unmarshal(stored, &e) != nil || !e.Hash.Matches(r.Token) || e.Under != l.keys.get().Trust.Tokens[pki.EdgeJoin].Serial:
+	case json.Unmarshal(stored, &e) != nil || !e.Hash.Matches(r.Token) || e.Under != tokens[pki.EdgeJoin].Serial || e.By != tokens[pki.Admin].Serial:
 		return errWrongJoinToken
 	case r.Key.Equal(e.UsedBy):
 		return nil

@@ -75,4 +75,9 @@ func TestAnEnrolledEdgeJoinsUnderItsNameOnce(t *testing.T) {
 			t.Errorf("enrolling %q gives %v", name, err)
 		}
 	}
+
+	token = enrol("e6")
+	admin = c.e1.admin(must(admin.Rotate(t.Context(), "admin")))
+	with("e6", token).refuses("rotated")
+	with("e6", enrol("e6")).start().awaitReady()
 }

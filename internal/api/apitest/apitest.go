@@ -234,7 +234,7 @@ func (n *Node) KnowsTokens() bool   { return true }
 func (n *Node) Revoked(string) bool { return false }
 func (n *Node) Spared() []string    { return nil }
 
-func (n *Node) Enrol(context.Context, string) (string, *call.Error) {
+func (n *Node) Enrol(context.Context, string, string) (string, *call.Error) {
 	return "edge-join_" + rand.Text(), nil
 }
 

@@ -98,7 +98,8 @@ type ClusterStatus struct {
 // NodeStatus has either an Error, which says why the node didn't answer, or a Status.
 type NodeStatus struct {
 	member.Member
-	Error string `json:"error,omitempty"`
+	Error   string `json:"error,omitempty"`
+	Revoked bool   `json:"revoked,omitempty"`
 	NodeReport
 }
 

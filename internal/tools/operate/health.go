@@ -102,6 +102,10 @@ func Diagnose(status client.ClusterStatus, remedy Remedy) Health {
 		if n.Standing == member.Removed {
 			continue
 		}
+		if n.Revoked {
+			h.note("revoked, but still a member", "it can't come back; remove it, which names any groups that must be given up: tagalong remove --dead NODE", n.Name)
+			continue
+		}
 		if slices.Contains(upgrade.Barred, n.Name) {
 			h.note("barred: its release can't work at the cluster's version", "start it with the release that the others run", n.Name)
 			continue
