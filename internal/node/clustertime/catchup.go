@@ -16,7 +16,7 @@ import (
 // That would end what has been set since. Tokens go by the clocks meanwhile, since those are safer early than late.
 
 const (
-	// catchUpLasts is enough for the longest lag. Later, clocks that are ahead have jumped.
+	// catchUpLasts is enough for the lag of one stop. Once that and any known lag have passed, clocks that are ahead have jumped.
 	catchUpLasts = 24 * time.Hour
 	// edgesAwaited is how long the regionals wait for edges that may have run through the stop, before they take on a lag.
 	edgesAwaited = 30 * time.Second
@@ -31,9 +31,28 @@ func (k *Keeper) lagsAfterFreeze(heard sample) bool {
 	return written && k.links.Version >= version.Fourth && !mutant.On("regionals that were frozen leap when their dates are set")
 }
 
-// mayLag is true for a day after a stop that no monotonic clock has measured.
+// mayLag is true for a day after a stop that no monotonic clock has measured, or for longer after several.
 func (k *Keeper) mayLag() bool {
-	return k.resumedAt != 0 && k.sinceResumed() < catchUpLasts
+	return k.resumedAt != 0 && (k.sinceResumed() < catchUpLasts || k.date < k.lagsUntil-k.turns.Now())
+}
+
+// noteLag takes in a lag that the cluster has had. The bound is on each stop, and not on their sum.
+func (k *Keeper) noteLag(lag time.Duration, unixMs int64) {
+	if lag > 0 && !mutant.On("two stops share one bound") {
+		k.mostLag = max(k.mostLag, lag+spread)
+		k.lagsUntil = max(k.lagsUntil, told(unixMs)+service.CatchUpAfter+lag*service.CatchUpPace)
+	}
+}
+
+// ClocksLead is how far a right clock may be ahead of this node's time.
+func (k *Keeper) ClocksLead() time.Duration {
+	switch {
+	case !k.sure && !mutant.On("a node that has started knows of no time beyond its floor"):
+		return max(k.Lag(), min(k.wall()-k.date, k.mostLag), k.countedOn()+k.stored.lag-k.date)
+	case k.polls.clocksUnset && k.mayLag():
+		return k.mostLag
+	}
+	return k.Lag()
 }
 
 func (k *Keeper) sinceResumed() time.Duration {
@@ -56,7 +75,7 @@ func (k *Keeper) Lag() time.Duration {
 }
 
 func (k *Keeper) lagBehind(clocks date) time.Duration {
-	if lag := clocks - k.date; k.mayLag() && lag > nudge && lag <= shortStop+spread {
+	if lag := clocks - k.date; k.mayLag() && lag > nudge && lag <= k.mostLag {
 		return lag
 	}
 	return 0
@@ -77,7 +96,7 @@ func (k *Keeper) hearOfStop(t Telling, regional bool) {
 	switch at := min(t.resumedAt, t.time); {
 	case t.generation != k.generation || at <= k.resumedAt:
 	case !k.sure:
-		k.resumedAt = at
+		k.resumedAt, k.counted = at, false
 	case !regional:
 		k.polls.urgent = true
 	default:
@@ -92,7 +111,7 @@ func (k *Keeper) passedOver() date {
 	switch {
 	case !k.mayLag() || mutant.On("a time that lags leaps to that of edges which return"):
 	case k.polls.clocksUnset:
-		return k.date + shortStop
+		return k.date + k.mostLag
 	case k.polls.allClocks != 0:
 		return k.polls.allClocks + spread
 	case k.Lag() > 0:

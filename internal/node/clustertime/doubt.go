@@ -36,10 +36,10 @@ func (k *Keeper) Doubt() Doubt {
 	return ""
 }
 
-// DoubtAlone is Doubt for a site that is cut off. A short pause has left it no further out of touch than running would have.
+// DoubtAlone is Doubt for a site that is cut off. It goes by what its machine has counted, until a step of the date or a peer speaks against that.
 func (k *Keeper) DoubtAlone() Doubt {
 	ranThrough := !k.stepped() && !k.standsStill() && k.turns.Now()-k.tickedAt <= longPause
-	if ranThrough && (k.doubt == "" || k.doubt == Unchecked && k.onlyPaused) && !mutant.On("a short pause stops a cut-off site") {
+	if ranThrough && (k.doubt == "" || k.doubt == Unchecked && k.counted) && !mutant.On("a short pause stops a cut-off site") {
 		return ""
 	}
 	return k.Doubt()
@@ -71,14 +71,23 @@ func (k *Keeper) stepped() bool {
 // BackInTouch hears that the node is no longer cut off, and for how long it was.
 func (k *Keeper) BackInTouch(after time.Duration) {
 	if after > driftsIn && !mutant.On("a node that was cut off trusts its time") {
-		k.checkTime()
+		if k.recheckTime(); mutant.On("a site that hears a peer forgets its time") {
+			k.counted = false
+		}
 	}
+}
+
+// recheckTime is checkTime when nobody has disagreed.
+func (k *Keeper) recheckTime() {
+	counted := k.DoubtAlone() == ""
+	k.checkTime()
+	k.counted = counted
 }
 
 // checkTime puts the node in doubt until a new poll has ended.
 func (k *Keeper) checkTime() {
-	if k.polls.urgent = true; k.sure {
-		k.doubt, k.doubtedAt, k.onlyPaused = Unchecked, k.turns.Now(), false
+	if k.polls.urgent, k.counted = true, false; k.sure {
+		k.doubt, k.doubtedAt = Unchecked, k.turns.Now()
 	}
 }
 
@@ -141,5 +150,5 @@ func (v *View) NoLaterThan() int64 {
 
 func (v *View) byAnyClock() int64 {
 	k := v.keeper
-	return max(v.Now().UnixMilli(), k.timeAt(max(k.wall(), k.carried, k.polls.clocks, k.polls.last.latest)).UnixMilli())
+	return max(v.Now().UnixMilli(), k.timeAt(max(k.wall(), k.countedOn(), k.carried, k.polls.clocks, k.polls.last.latest)).UnixMilli())
 }

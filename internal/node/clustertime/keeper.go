@@ -63,17 +63,19 @@ type Keeper struct {
 
 	date date
 	// sure is false from a start, a long pause or an accepted jump until the node has the cluster's time. After a start it counts from its floor meanwhile.
-	sure       bool
-	doubt      Doubt // never empty unless it is sure
-	doubtedAt  time.Duration
-	onlyPaused bool // is the cause of that doubt, and the monotonic clock has run through it
+	sure      bool
+	doubt     Doubt // never empty unless it is sure
+	doubtedAt time.Duration
+	counted   bool // its machine has counted the time on since it had no doubt, and nothing has spoken against that
 	// generation counts the jumps that operators have accepted. Times and floors of an earlier one mean nothing.
 	generation uint64
-	floor      date  // that the time had reached when the node was last sure of it, or zero
-	carried    date  // through a long pause, or zero. It takes the wall clock's place until the node is sure again
-	byUptime   date  // as the last run had it, if the machine hasn't booted since; or zero
-	ceiling    date  // beyond which the wall clock is known to be ahead, or zero. See JudgeClock
-	resumedAt  int64 // when it last went on from a floor, in Unix milliseconds; or zero. See mayLag
+	floor      date          // that the time had reached when the node was last sure of it, or zero
+	carried    date          // through a long pause, or zero. It takes the wall clock's place until the node is sure again
+	byUptime   date          // as the last run had it, if the machine hasn't booted since; or zero
+	ceiling    date          // beyond which the wall clock is known to be ahead, or zero. See JudgeClock
+	resumedAt  int64         // when it last went on from a floor, in Unix milliseconds; or zero. See mayLag
+	mostLag    time.Duration // that the stops can have left. Clocks that are further ahead have jumped
+	lagsUntil  time.Duration // since 1970, by the lags that it has known
 	unset      unsetClock
 
 	furthest      date // since it took the time
@@ -97,6 +99,8 @@ type highWater struct {
 func New(t *turn.Turns, links *frames.Links) *Keeper {
 	k := &Keeper{turns: t, links: links, self: links.Self, OnCorroboration: func() {}, Draining: func(member.ID) bool { return false }}
 	k.loadFloor()
+	k.noteLag(k.stored.lag, k.stored.time)
+	k.mostLag += shortStop + spread
 	k.tickedAt, k.tickedWall = k.turns.Now(), k.wall()
 	k.date = k.tickedWall
 	k.loseTime(k.floor, 0)
@@ -169,7 +173,7 @@ func (k *Keeper) wake(wall date) {
 
 func (k *Keeper) loseTime(floor, carried date) {
 	k.sure, k.doubt, k.doubtedAt = false, Unchecked, k.turns.Now()
-	k.onlyPaused, k.couldChooseAt = false, 0
+	k.counted, k.couldChooseAt = false, 0
 	k.date, k.floor, k.carried, k.polls = cmp.Or(carried, floor, k.date), floor, carried, polls{}
 }
 
@@ -177,9 +181,7 @@ func (k *Keeper) loseTime(floor, carried date) {
 func (k *Keeper) Tick() {
 	now, wall := k.turns.Clock.Now(), k.turns.Clock.Wall() // in this order, so that a stall between the two can't pass for a step later
 	if k.timeBy(wall); k.mayHaveMissedTime() {
-		onlyPaused := k.DoubtAlone() == ""
-		k.checkTime()
-		k.onlyPaused = onlyPaused
+		k.recheckTime()
 	}
 	k.tickedAt, k.tickedWall = k.turns.Now(), date(wall.UnixNano())-now
 	k.tickPoll()
@@ -193,6 +195,7 @@ func (k *Keeper) Generation() uint64 { return k.generation }
 func (k *Keeper) BeginGeneration(generation uint64) {
 	if generation > k.generation {
 		k.generation, k.resumedAt, k.unset = generation, 0, unsetClock{}
+		k.mostLag, k.lagsUntil = shortStop+spread, 0
 		k.loseTime(0, 0)
 	}
 }

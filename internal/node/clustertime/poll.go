@@ -130,7 +130,7 @@ func told(millis int64) time.Duration {
 // Overhear takes a word that wasn't asked for. It may be old, so it counts only if it is ahead.
 func (k *Keeper) Overhear(from member.ID, t Telling) {
 	k.hearOfStop(t, k.links.IsRegional(from))
-	if at := told(t.time) - k.turns.Now(); t.sure && k.sure && t.generation == k.generation && at-k.date > spread {
+	if at := told(t.time) - k.turns.Now(); t.sure && (k.sure || k.counted) && t.generation == k.generation && at-k.date > spread {
 		k.hearDissent(reading{time: at, regional: k.links.IsRegional(from)})
 	}
 }
@@ -152,6 +152,9 @@ func (k *Keeper) Hear(from member.ID, t Telling, askedAt time.Duration) {
 	if r.regional {
 		k.BeginGeneration(t.generation)
 		k.regionalClock, r.unset, r.lag = r.clock, t.unset, t.lag
+	}
+	if r.regional && t.sure && t.generation == k.generation {
+		k.noteLag(t.lag, t.time)
 	}
 	k.hearOfStop(t, r.regional)
 	if t.time != 0 && (t.generation == k.generation || !t.sure && mutant.On("floors outlast an accepted jump")) {

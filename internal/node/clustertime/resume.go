@@ -23,6 +23,10 @@ func (k *Keeper) JudgeClock(byUptime time.Time, uptime time.Duration) {
 	if !byUptime.IsZero() && k.dateOf(byUptime) >= k.floor-spread {
 		k.byUptime = k.dateOf(byUptime)
 	}
+	// A clock that is far from the count may show that the machine was frozen.
+	if off := k.wall() - k.byUptime; !k.Regional && k.countedOn() != 0 && -spread <= off && off <= k.stored.lag+spread && !mutant.On("a restarted site forgets its time") {
+		k.date, k.counted = max(k.byUptime, k.floor), true
+	}
 	k.judgeBoot(uptime)
 	ahead := k.stored.clockAhead
 	switch {
@@ -33,6 +37,14 @@ func (k *Keeper) JudgeClock(byUptime time.Time, uptime time.Duration) {
 	case ahead > spread && k.wall()-ahead >= k.floor-spread && !mutant.On("a clock that was ahead before a stop dates it"):
 		k.ceiling = k.wall() - ahead + spread
 	}
+}
+
+// countedOn is byUptime, until the node has had the cluster's time.
+func (k *Keeper) countedOn() date {
+	if k.furthest != 0 || k.floor == 0 {
+		return 0
+	}
+	return k.byUptime
 }
 
 // LastRunsTime is what the time would be if the node's last run had gone on, or zero if that isn't known.
@@ -97,7 +109,7 @@ func (k *Keeper) clockAfterStop(heard sample, floor date) (_ date, ok bool) {
 	}
 	// The time may have been on its way back to right clocks.
 	least := floor - spread - mutant.Zero("clocks that the time was following have no vote", service.ClockReach)
-	most := max(floor+shortStop, k.carried+service.ClockReach)
+	most := max(floor+mutant.Zero("two stops share one bound", k.stored.lag)+shortStop, k.carried+service.ClockReach)
 	all := len(clocks) == heard.regionals
 	clocks = heard.only(func(r reading) bool { return least <= r.clock && r.clock <= most && !r.fast }).clocks()
 	if all { // then every regional comes to the same end

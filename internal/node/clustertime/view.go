@@ -11,6 +11,7 @@ import (
 type opinions interface {
 	Generation() uint64
 	Lag() time.Duration
+	ClocksLead() time.Duration
 	Known() bool
 	Doubt() Doubt
 	DoubtAlone() Doubt

@@ -34,10 +34,18 @@ func (iv *Invoker) RequestOf(c *route.Call, job *Job) state.Request {
 	if prefix == "" {
 		return state.Request{}
 	}
-	return state.Request{Prefix: prefix, ID: c.ID, Digest: state.Digest(job.Method, job.Argument), Player: c.Player(), Raise: c.Causal.Raise, GivenUp: c.Order.GivenUp}
+	r := state.Request{
+		Prefix: prefix, ID: c.ID, Digest: state.Digest(job.Method, job.Argument), Player: c.Player(),
+		Raise: c.Causal.Raise, GivenUp: c.Order.GivenUp, Ordered: c.Order.Nonce != 0,
+	}
+	now := job.Now.UnixMilli()
+	if date, _ := r.Date(); max(date-now, now-date) > state.DatesAgree && iv.timeDoubt(job) == "" {
+		r.Now, r.Lags = now, iv.Time.ClocksLead() > 0
+	}
+	return r
 }
 
-// LatestID is the latest date that an ID may have now, if it is to stamp a key. While the time lags, a caller may go by the clocks.
+// LatestID is the latest date that an ID may have now, if it is to stamp a key. A caller may go by a right clock.
 func (iv *Invoker) LatestID() int64 {
-	return iv.Time.Now().Add(mutant.Zero("a right clock's ID is too far ahead of a time that lags", iv.Time.Lag())).UnixMilli() + state.MaxStampLead
+	return iv.Time.Now().Add(mutant.Zero("a right clock's ID is too far ahead of a time that lags", iv.Time.ClocksLead())).UnixMilli() + state.MaxStampLead
 }

@@ -255,7 +255,7 @@ func (d *Draft) MergeSheet(s *Sheet) {
 // MergeWrite keeps the higher stamp. It records even a write that has lost, so that a repeat gets its result.
 func (d *Draft) MergeWrite(s *Sheet, w *SheetWrite) {
 	own, h := stampOf(w.ID, w.Digest), &d.Header
-	if last, _ := stampOfKey(d, w.Effect.Key); own.above(last) || mutant.On("the last merge wins") {
+	if last, _ := stampOfKey(d, w.Effect.Key); own.above(last) || last == own && w.Effect.At < endUnder(d, w.Effect.Key, own) || mutant.On("the last merge wins") {
 		effects := []function.Effect{w.Effect}
 		effects[0].Stamp = own
 		d.Apply(effects, 0)

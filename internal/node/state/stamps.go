@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -26,6 +27,8 @@ const (
 	StampLasts = 15 * 60_000
 	// MaxStampLead keeps a false ID from locking a key for long.
 	MaxStampLead = 10_000
+	// DatesAgree is how far an ID's date may be from the cluster's time, and still be taken for it.
+	DatesAgree = 2000
 )
 
 // stamp is a UUIDv7 and then a digest, compared as bytes. Its first six are a date.
@@ -90,6 +93,11 @@ type Request struct {
 	Player  string
 	Raise   bool
 	GivenUp bool
+	Ordered bool // so its client dates IDs by the cluster's time
+
+	// These bear only on when a portable put ends.
+	Now  int64 // the cluster's time, or zero if this node doubts it, or the ID agrees with it
+	Lags bool  // that is behind right clocks
 }
 
 // Dated reports whether the ID is a UUIDv7 that a caller has given.
@@ -143,6 +151,27 @@ func endFrom(put *function.Effect, date int64) int64 {
 	return date + min(put.N, endOfTime)
 }
 
+// lifeBegins gives the start of a portable put's lifetime. That is its ID's date, unless this may be by another clock than the cluster's.
+func (r *Request) lifeBegins(date int64) int64 {
+	switch {
+	case r.Now == 0:
+	case r.Lags && date > r.Now && !mutant.On("a lag stretches a lifetime"):
+		return min(date, r.Now+DatesAgree)
+	case !r.Ordered && !mutant.On("a slow clock shortens a lifetime"):
+		return max(date, r.Now-DatesAgree)
+	}
+	return date
+}
+
+// endUnder gives the end of a key that is present and has a stamp, or zero. Two runs of one put may differ in that, and the earlier stands.
+func endUnder(keys Keys, key string, s stamp) int64 {
+	stored, _ := keys.Get(valueKeys + key)
+	if it, _ := decodeItem(stored); it.stamp == s && !mutant.On("the later end of one put stands") {
+		return it.Expires
+	}
+	return 0
+}
+
 // Admit holds a portable run's effect against a state's stamps, and gives it its stamp and its final end. Latest is the highest date that an ID may have now.
 // A write that was given up is never stale: it may be on a sheet, so it does now what a merge of that would do later, which may be nothing.
 func (r *Request) Admit(keys Keys, effect *function.Effect, latest int64) (wins bool, _ *call.Error) {
@@ -150,14 +179,22 @@ func (r *Request) Admit(keys Keys, effect *function.Effect, latest int64) (wins 
 	if own.date() > latest && !mutant.On("an ID may be far ahead") {
 		return false, call.Errorf(call.BadRequest, "the request ID would stamp a key, and is over %d s ahead of the cluster's clock", MaxStampLead/1000)
 	}
-	// An equal stamp is left of a request that an import has undone.
-	if last, _ := stampOfKey(keys, effect.Key); last.above(own) && !mutant.On("a stale write wins") {
+	// An equal stamp is left of an earlier run, which an import may have undone.
+	last, _ := stampOfKey(keys, effect.Key)
+	if last.above(own) && !mutant.On("a stale write wins") {
 		if r.GivenUp || mutant.On("a stale write just loses") {
 			return false, nil
 		}
 		return false, staleID(effect.Key, last)
 	}
-	effect.At, effect.Stamp = endFrom(effect, own.date()), own
+	byID, end := endFrom(effect, own.date()), endFrom(effect, r.lifeBegins(own.date()))
+	if isBrief(effect.Op, byID, own.date()) {
+		end = min(end, own.date()+StampLasts)
+	}
+	if last == own { // so that no key which has ended comes back
+		end = min(end, cmp.Or(endUnder(keys, effect.Key, own), byID))
+	}
+	effect.At, effect.Stamp = end, own
 	return true, nil
 }
 
