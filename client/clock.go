@@ -9,7 +9,7 @@ import (
 
 const (
 	clockJitter = time.Second
-	// timeKeeps is how soon after its Ping a Pong must come for its time to count. A later one may be as old as its entry's pause.
+	// timeKeeps is how soon after it was asked for a Pong or a Welcome must come for its time to count. A later one may be as old as a pause of either side.
 	timeKeeps = 5 * time.Second
 	// leadLasts is the longest bound that a function may have.
 	leadLasts = time.Hour

@@ -26,8 +26,9 @@ const (
 type connection struct {
 	ws      *websocket.Conn
 	drop    context.CancelFunc
-	dead    atomic.Bool // it was dropped though its entry answers
-	lookout bool        // as the entry was last told; under the link's lock
+	dead    atomic.Bool  // it was dropped though its entry answers
+	authAt  atomic.Int64 // the uptime, when it last sent a token
+	lookout bool         // as the entry was last told; under the link's lock
 	heard   func(bytes int)
 	reader  io.Reader    // of the message that is coming
 	buffer  bytes.Buffer // the reader's
@@ -92,6 +93,7 @@ func (l *link) converse() *Error {
 	context.AfterFunc(ctx, func() { _ = ws.CloseNow() })
 	ws.SetReadLimit(-1) // the entry bounds what it holds for a client
 	c := &connection{ws: ws, drop: drop, heard: l.noteHeard}
+	c.authAt.Store(int64(web.clock.uptime()))
 	if err := c.write((&record.Record{Type: record.Auth, Token: token, WantsProgress: true, TakesDeltas: true}).Append(nil)); err != nil {
 		return unavailable(err)
 	}
@@ -216,10 +218,14 @@ func (l *link) hear(r *record.Record, c *connection) {
 		l.publish(l.node(), func(n *news) { n.diverted = r.Diverted })
 	case record.Welcome, record.Pong:
 		l.restFor(r.RestMs)
-		if r.Type == record.Pong && web.clock.uptime()-time.Duration(r.Tag)*time.Millisecond > timeKeeps {
-			return
+		askedAt := time.Duration(r.Tag) * time.Millisecond
+		if r.Type == record.Welcome {
+			askedAt = time.Duration(c.authAt.Load())
 		}
-		if web.clock.hear(l.node(), r.Time); r.Expires != 0 {
+		if web.clock.uptime()-askedAt <= timeKeeps {
+			web.clock.hear(l.node(), r.Time)
+		}
+		if r.Expires != 0 {
 			web.tokens.expiresAt(time.UnixMilli(r.Expires), time.UnixMilli(r.Time))
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	maxIDLead = 10 * time.Second
 	// counterBits follow a UUIDv7's milliseconds and its version.
 	counterBits = 12
-	// awaitTime is how long a write waits for its entry to tell the time, when no ID could pass its key's stamp.
+	// awaitTime is how long a write waits for its entry to tell the time, when its key's stamp is far ahead.
 	awaitTime = 100 * time.Millisecond
 )
 
@@ -31,16 +31,22 @@ func (t tick) id() string {
 }
 
 // risingIDs makes a group's request IDs. They must rise, since the ID of a write may be its stamp.
-type risingIDs struct{ last tick }
+type risingIDs struct {
+	last  tick
+	stamp tick // above the highest that a node has named. While the cluster's time lags, that may be far ahead of it
+}
 
 // outOfReach reports whether a date is too far ahead for an ID, unless this clock is behind.
-func outOfReach(t tick, now time.Time) bool { return t > tickAt(now.Add(maxIDLead+clockJitter)) }
+func outOfReach(t, now tick) bool {
+	return t > now+tick((maxIDLead+clockJitter).Milliseconds())<<counterBits
+}
 
 func (r *risingIDs) next(now time.Time) string {
-	if outOfReach(r.last, now) { // from a clock that has since been put right
+	least := max(tickAt(now), r.stamp)
+	if outOfReach(r.last, least) { // from a clock that has since been put right
 		r.last = 0
 	}
-	r.last = max(r.last+1, tickAt(now))
+	r.last = max(r.last+1, least)
 	return r.last.id()
 }
 
@@ -53,7 +59,7 @@ func (r *risingIDs) passID(id string, now time.Time) {
 }
 
 // passStamp has later IDs dated after a stamp.
-func (r *risingIDs) passStamp(unixMs int64) { r.last = max(r.last, tickAt(time.UnixMilli(unixMs+1))) }
+func (r *risingIDs) passStamp(unixMs int64) { r.stamp = max(r.stamp, tickAt(time.UnixMilli(unixMs+1))) }
 
 func (op *operation) mintID() {
 	clock := &op.client.pool.web.clock
@@ -75,9 +81,22 @@ func (op *operation) outbids(stampMs int64) bool {
 	return true
 }
 
-// tryAboveStamp follows outbids. If no ID can pass the stamp, the client's clock may be behind, so it first asks for the time.
+// dropsStamp takes in that a request is bad. If that may be for an ID far ahead, it reports whether the call can go on under another.
+func (op *operation) dropsStamp() bool {
+	made, _ := schema.TimeOfID(op.request.ID)
+	if op.mintedAt == 0 || !outOfReach(tickAt(made), tickAt(op.client.pool.web.clock.now())) {
+		return false
+	}
+	if op.group.ids.stamp = 0; op.doubtful() || op.request.Once {
+		return false
+	}
+	op.mintID()
+	return true
+}
+
+// tryAboveStamp follows outbids. If the stamp is far ahead, the client's clock may be behind, so it first asks for the time.
 func (op *operation) tryAboveStamp(entry *link, stampMs int64) {
-	if op.raise || !outOfReach(tickAt(time.UnixMilli(stampMs+1)), op.client.pool.web.clock.now()) {
+	if op.raise || !outOfReach(tickAt(time.UnixMilli(stampMs+1)), tickAt(op.client.pool.web.clock.now())) {
 		op.try()
 		return
 	}

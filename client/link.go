@@ -194,6 +194,9 @@ func (l *link) approach(groups []call.Request, arriving bool) {
 func (l *link) authenticate(token string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if c := l.news.connection; c != nil {
+		c.authAt.Store(int64(l.pool.web.clock.uptime()))
+	}
 	l.queue(&record.Record{Type: record.Auth, Token: token})
 }
 

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"tagalong/internal/call"
 	"tagalong/internal/session"
 )
@@ -16,6 +18,14 @@ func (c *Client) GiveUpWhenBehind(function, name string) {
 
 // unsaved reports whether the session has made or seen a write that only a cut-off site may hold.
 func (g *group) unsaved() bool { return session.NamesSheet(g.session) }
+
+// leastTimeout leaves an attempt time to be refused, if a write in doubt would stop all others until a cut heals.
+func (g *group) leastTimeout() time.Duration {
+	if g.unsaved() {
+		return grace / 2
+	}
+	return time.Millisecond
+}
 
 // leaveSites follows a change of cell.
 func (c *Client) leaveSites() {

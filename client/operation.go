@@ -170,7 +170,7 @@ func (op *operation) send(r *route) {
 		a.session, a.request.Session = "", "" // it changes nothing, so no past need hold it up
 	}
 	if !a.watching {
-		a.request.Timeout = min(max(op.deadline.Sub(now), time.Millisecond), call.MaxTimeout)
+		a.request.Timeout = min(max(op.deadline.Sub(now), g.leastTimeout()), call.MaxTimeout)
 	}
 	if order := &a.request.Order; order.Nonce != 0 {
 		op.sentInLine, op.sentAsWrite = true, op.sentAsWrite || !order.Unsure
@@ -321,6 +321,9 @@ func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 	c, now := op.client, time.Now()
 	reply := Reply{Reply: got, ID: a.request.ID, Entry: a.link.label(), Attempts: op.attempts}
 	strands := op.group.strands(a, &got)
+	if strands && op.callOff { // it has no session, so it could be stranded for good. Its answer settles it all the same
+		strands, reply.Session = false, ""
+	}
 	if c.onAttempt != nil && !op.calledOff(&got) {
 		report := Attempt{Request: op.request, Session: a.request.Session, Entry: reply.Entry, Began: op.began, Sent: a.sent, Received: now, Late: op.finished || strands, Resend: op.givenUp, Raise: a.request.Raise, GiveUps: int(a.giveUps), Reply: reply, Err: got.Err}
 		report.Request.ID = a.request.ID
@@ -397,7 +400,7 @@ func (op *operation) refused(a *attempt, reply *Reply) {
 		op.rejoin()
 	case err.Code == OutOfTurn:
 		op.park(a)
-	case err.Code == SessionLost && op.recoverSession(a, reply.Session), op.leavesIfBehind(err):
+	case err.Code == SessionLost && op.recoverSession(a, reply.Session), op.leavesIfBehind(err), err.Code == BadRequest && op.dropsStamp():
 		op.try()
 	case err.Code == StaleID && op.outbids(err.StampMs):
 		op.lastError = err

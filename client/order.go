@@ -77,7 +77,8 @@ func (op *operation) order() (order call.Order, complete bool) {
 	order = call.Order{Read: op.asRead, Nonce: op.nonce, GivenUp: op.givenUp, CallOff: op.callOff}
 	order.Firm = op.givenUp || op.before != nil || op.behind != nil
 	if writes, _ := op.client.pool.methods.writes(&op.request); op.nonce != 0 {
-		order.Unsure, order.Stops = !writes, op.group.line.stops.ids()
+		order.Unsure, order.Stops = !writes, op.group.line.stops.ids(op.mayBeAtCutOffSite())
+		order.NeverSure = op.givenUp && !writes && !op.sentAsWrite && !op.reused && !op.borrows
 	}
 	complete = true
 	for earlier := op.before; earlier != nil; earlier = earlier.before {

@@ -1,6 +1,9 @@
 package client
 
-import "tagalong/internal/call"
+import (
+	"tagalong/internal/api/schema"
+	"tagalong/internal/call"
+)
 
 // maxKeptStops is how many IDs a line gathers before it stops all of its caller's, which costs that caller's other Clients a round trip.
 const maxKeptStops = 512
@@ -10,8 +13,17 @@ const maxStopBytes = 256
 
 // stops are the program's own IDs of writes that have failed. Each may have been the repeat of another Client's write,
 // which may still be on its way. Later writes carry them, until the group says that it has stopped those attempts.
-// An ID's value is the line's count of attempts when it failed.
-type stops map[string]uint64
+type stops map[string]stop
+
+type stop struct {
+	failedAt uint64 // the line's count of attempts then
+	recent   bool   // its ID was made after the Client took the group over, so it is no predecessor's
+}
+
+// mayBeAtCutOffSite reports whether stops might keep a write from being answered as local.
+func (op *operation) mayBeAtCutOffSite() bool {
+	return op.group.unsaved() || op.group.level == Causal && op.lastError != nil && op.lastError.Code == NoQuorum
+}
 
 // noteFailure is for a write that won't be sent, or won't be again.
 func (op *operation) noteFailure(err *Error) {
@@ -27,12 +39,16 @@ func (op *operation) noteFailure(err *Error) {
 	if l.stops == nil {
 		l.stops = stops{}
 	}
-	l.stops[id] = l.sendings
+	made, dated := schema.TimeOfID(id)
+	l.stops[id] = stop{l.sendings, dated && made.UnixMilli() > op.group.takenOverMs}
 }
 
-// ids gives as many as one attempt can carry.
-func (s stops) ids() (some []string) {
-	for id := range s {
+// ids gives as many as one attempt can carry. A site takes no write that has any, so in a cut the recent ones wait.
+func (s stops) ids(inCut bool) (some []string) {
+	for id, stop := range s {
+		if inCut && stop.recent {
+			continue
+		}
 		if some = append(some, id); len(some) == call.MaxStops {
 			break
 		}
@@ -45,7 +61,7 @@ func (s stops) noteAnswer(a *attempt, reply *call.Reply) {
 		return
 	}
 	for _, id := range a.request.Order.Stops {
-		if s[id] < a.sending {
+		if s[id].failedAt < a.sending {
 			delete(s, id)
 		}
 	}

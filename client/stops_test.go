@@ -12,7 +12,7 @@ func TestAnIdleGroupKeepsItsStops(t *testing.T) {
 	c := pool.NewClient(Options{})
 	stopping := call.Group{Function: "f", Name: "stopping"}
 	c.mu.Lock()
-	c.group(stopping).line.stops = stops{"repeat": 0}
+	c.group(stopping).line.stops = stops{"repeat": {}}
 	c.group(call.Group{Function: "f", Name: "settled"})
 	c.unlock()
 	c.remind()

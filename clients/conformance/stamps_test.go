@@ -100,10 +100,33 @@ func clockBehindAStamp(s *stage) {
 	equal(s, "it took over three attempts", len(s.a.got(with("1"))) > 3, false)
 }
 
+// After a power cut, nodes take IDs by the true time as well as by the one that they tell.
+func stampAheadByTheLag(s *stage) {
+	s.locked(func() { s.a.skew = -time.Hour })
+	s.a.plays(stamped(time.Now(), new([]string)))
+	p := s.attachPlayer(s.a)
+	for _, write := range []string{"1", "2", "3"} {
+		p.startWith(g, "put", write, timeout/3, "").must()
+	}
+	equal(s, "IDs of the last write", len(s.a.got(func(a *attempt) bool { return a.is("3") && a.ID != s.a.attempts[len(s.a.attempts)-1].ID })), 0)
+}
+
 func stampOutOfReach(s *stage) {
-	s.a.plays(stamped(time.Now().Add(time.Hour), new([]string)))
-	s.attachPlayer(s.a).startWith(g, "put", "1", time.Second, "").fails("stale_id", "timeout")
+	takingIDsOfNow := func(script func(*attempt)) func(*attempt) {
+		return func(a *attempt) {
+			if time.Until(dateOf(a.ID)) > 10*time.Second {
+				a.refuse(call.BadRequest)
+			} else {
+				script(a)
+			}
+		}
+	}
+	s.a.plays(takingIDsOfNow(stamped(time.Now().Add(time.Hour), new([]string))))
+	p := s.attachPlayer(s.a)
+	p.startWith(g, "put", "1", time.Second, "").fails("stale_id", "timeout")
 	equal(s, "it made over 20 attempts in a second", len(s.a.got(with("1"))) > 20, false)
+	s.a.plays(takingIDsOfNow(save))
+	p.call(g, "put", "another key")
 }
 
 // Under a new ID, the write might count twice.
@@ -148,7 +171,8 @@ func raisedWriteIsSettledAsRaised(s *stage) {
 // cutOffSite takes writes in their turn, and nothing that only an owner can judge.
 func cutOffSite() func(*attempt) {
 	return inTurn(func(a *attempt) {
-		if len(a.Order.Stops) > 0 || a.Order.CallOff && len(a.Argument) == 0 {
+		unsettledRead := a.Method == "look" && givenUp(a) && !a.Order.NeverSure
+		if len(a.Order.Stops) > 0 || a.Order.CallOff && len(a.Argument) == 0 || unsettledRead {
 			a.refuse(call.NoQuorum)
 		} else {
 			keep(a)
@@ -190,4 +214,70 @@ func repeatOfAnEarlierClientsWrite(s *stage) {
 	equal(s, "saved", p.call(g, "put", "new").saved, "local")
 	settling := s.a.gets("the given-up write", givenUp)
 	equal(s, "it is the same write", settling.ID == id && settling.is("old") && !settling.Order.CallOff, true)
+}
+
+func unansweredFirstRead(s *stage) {
+	for _, readsAgain := range []bool{false, true} {
+		e := s.newEntry("a")
+		e.plays(keep)
+		p := s.attach(e)
+		p.call(g, "put", "start")
+		e.plays(ignore)
+		lost := giveUp(p, g, "put", "lost")
+		giveUp(p, g, "look", "lost")
+		p.startWith(g, "put", "held", 300*time.Millisecond, "").wait() // which has both sent as given up, in vain
+		e.hangUp()
+		s.locked(func() { e.attempts = nil })
+		if e.plays(cutOffSite()); readsAgain {
+			p.call(other, "look", "")
+		}
+		equal(s, "saved", p.startWith(g, "put", "next", timeout/3, "").reply().saved, "local")
+		equal(s, "a write says that it was never known for one", len(e.got(func(a *attempt) bool { return a.ID == lost.id && a.Order.NeverSure })), 0)
+	}
+}
+
+func failedRepeatInACut(s *stage) {
+	site := cutOffSite()
+	s.a.plays(func(a *attempt) {
+		if a.is("old") && !givenUp(a) {
+			a.refuse(call.Forbidden)
+		} else {
+			site(a)
+		}
+	})
+	p := s.attach(s.a)
+	p.call(g, "put", "start")
+	id := lastIDOf(time.Now().Add(2 * time.Second))
+	p.startWith(g, "put", "old", timeout, id).fails("forbidden")
+	equal(s, "saved", p.startWith(g, "put", "next", timeout/3, "").reply().saved, "local")
+	s.a.plays(save)
+	p.do("flush")
+	p.call(g, "put", "healed")
+	equal(s, "it is stopped", slices.Contains(s.a.stopsOf("healed"), id), true)
+}
+
+// An entry that has passed a write on, and runs out of time, leaves it in doubt. No site can settle that.
+func timeToRefuse(s *stage) {
+	p := atCutOffSite(s)
+	s.a.plays(refuse(call.NoQuorum))
+	p.startWith(g, "put", "2", 300*time.Millisecond, "").fails("no_quorum", "timeout")
+	equal(s, "attempts with under 100 ms", len(s.a.got(func(a *attempt) bool { return a.Timeout < 100*time.Millisecond })), 0)
+}
+
+// The cut has healed, and the site has gone. A call-off has no session, and the writes that would bring a new one wait for it.
+func callOffBeyondTheCut(s *stage) {
+	p := atCutOffSite(s)
+	s.a.plays(ignore)
+	old := giveUp(p, g, "mine", "old")
+	s.a.stop()
+	s.b.plays(inTurn(func(a *attempt) {
+		if a.Method == "mine" {
+			a.refuse(call.NotFound)
+		} else {
+			save(a)
+		}
+	}))
+	s.moveTo(p, s.b)
+	equal(s, "saved", p.startWith(g, "put", "next", timeout/3, "").reply().saved, "yes")
+	s.b.gets("the call-off", func(a *attempt) bool { return a.ID == old.id && a.Order.CallOff })
 }

@@ -48,6 +48,20 @@ func latePong(s *stage) {
 	equal(s, after+" is above "+before, after > before, true)
 }
 
+// An app may be suspended between its Auth and the Welcome.
+func lateWelcome(s *stage) {
+	s.a.plays(save)
+	p := s.attach(s.a)
+	before := p.call(g, "put", "first").id
+	time.Sleep(5500 * time.Millisecond)
+	s.locked(func() {
+		s.a.send(s.a.attempts[0].socket, record.Record{Type: record.Welcome, Node: "a", Time: s.a.now() - 20_000})
+	})
+	p.call(g, "put", "answered behind the Welcome")
+	after := p.call(other, "put", "last").id
+	equal(s, after+" is above "+before, after > before, true)
+}
+
 // timeSent gives the time that a new read brings to entry a, or zero if it has none.
 func (s *stage) timeSent(p *phone) time.Time {
 	argument := fmt.Sprint(len(s.a.got(anything)))

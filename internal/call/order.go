@@ -30,6 +30,9 @@ type Order struct {
 	// Unsure says that the client doesn't know whether the method writes. It is out of turn if a deploy has turned that from
 	// a read into a write, since another attempt may have been answered as the read.
 	Unsure bool
+	// NeverSure, with GivenUp, says that the call's ID was made for it, and that each attempt was Unsure and had this method.
+	// If that is a read and has never been a write, no attempt can write under any version, so the entry settles the call.
+	NeverSure bool
 	// Read, with no Nonce, says that the client takes the call for a read, and has given it no place. If it is a write, it is out of turn.
 	Read bool
 }

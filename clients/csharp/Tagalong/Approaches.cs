@@ -46,7 +46,7 @@ namespace Tagalong
             remindedAt = context.Loop.Now;
             foreach (var past in context.Pasts.Values.ToList())
             {
-                if (!past.Causal && !past.GivesUp && past.Line.Last == null && past.Line.Stops.Ids.Count == 0 && IdleMs(past) > 2 * RecentUseMs) context.Pasts.Remove(past.Name);
+                if (!past.Causal && !past.GivesUp && past.Line.Last == null && past.Line.Stops.Ids(inCut: false).Count == 0 && IdleMs(past) > 2 * RecentUseMs) context.Pasts.Remove(past.Name);
             }
             foreach (var past in context.Pasts.Values.Where(past => IdleMs(past) < RecentUseMs).OrderBy(IdleMs).Take(MaxGroups)) Approach(past, arriving);
         }

@@ -23,7 +23,7 @@ namespace Tagalong
         /// <summary>A call that has waited this long is hedged whatever else its entries answer, and whatever is said of the others.</summary>
         private const double OverdueAfterMs = 1000;
         private const double ClockPollMs = 5;
-        /// <summary>How long a write waits for its entry to tell the time, when no ID could pass its key's stamp.</summary>
+        /// <summary>How long a write waits for its entry to tell the time, when its key's stamp is far ahead.</summary>
         private const double AwaitTimeMs = 100;
         private const double ClockJumpMs = 10_000;
         /// <summary>A group remembers a request ID for at least this long.</summary>
@@ -51,8 +51,6 @@ namespace Tagalong
         private bool asRead;
         /// <summary>An attempt has gone with its place, and so could write.</summary>
         private bool sentInLine;
-        /// <summary>An attempt has said that the client knows it for a write.</summary>
-        private bool sentAsWrite;
         /// <summary>Of a call-off's method.</summary>
         private Call? lender;
 
@@ -96,6 +94,9 @@ namespace Tagalong
 
         /// <summary>A site may hold an earlier client's run under this call's ID, which no stop would reach.</summary>
         private bool MayRepeatLocalWrite => !Fresh && Past.Causal && !Past.OwnerRunsWrites && RisingIds.TimeOf(id) <= Past.TakenOverAt;
+
+        /// <summary>Stops might keep it from being answered as local.</summary>
+        private bool MayBeAtCutOffSite => Past.Unsaved || (Past.HasSites && LastError?.Code == ErrorCode.NoQuorum);
 
         public async Task<T> Run<T>(Func<Delivery, T> wrap, CancellationToken token)
         {
@@ -258,7 +259,7 @@ namespace Tagalong
             // A write that may have run ends after any loss, since it would run again without what it had seen.
             var orphaned = losses < Past.Losses && place != null && (GivenUp || doubtful > 0);
             if ((Past.LossesFailed < Past.Losses || orphaned) && place?.CallOff != true) return FailForLoss(new(ErrorCode.SessionLost, "a write that this session made or saw is gone"));
-            var (sending, order) = place?.Send() ?? default;
+            var (sending, order) = place?.Send(MayBeAtCutOffSite) ?? default;
             // A call-off changes nothing, so no past need hold it up.
             var session = place?.CallOff == true && !Past.OwnerRunsWrites ? "" : Past.Seen;
             var sent = Past.Depart(link, connection, session);
@@ -271,17 +272,19 @@ namespace Tagalong
                 Raise = raise,
                 SentMs = SentAt(link),
                 AsRead = asRead || (place != null && order == null),
-                TimeoutMs = Math.Clamp(Deadline - Now, 1, LongestAttemptMs),
+                // A write in doubt would stop all others until the cut heals, so the attempt gets time to be refused.
+                TimeoutMs = Math.Clamp(Deadline - Now, Past.Unsaved ? GraceMs / 2 : 1, LongestAttemptMs),
             };
             sentInLine |= order != null;
-            sentAsWrite |= order?.Unsure == false;
             attempts++;
             doubtful++;
             var answer = await connection.Call(request);
             if (Finished) return answer;
-            answer = Past.Screen(sent, answer);
+            var screened = Past.Screen(sent, answer);
+            // A call-off has no session, so it could be stranded for good. Its answer settles it all the same.
+            if (place?.CallOff != true) answer = screened;
             if (!Flushes) Past.Judge(link, answer);
-            Past.Absorb(sent, answer, byCall: true);
+            Past.Absorb(sent, screened, byCall: true);
             if (order != null) Past.Line.Stops.NoteAnswer(sending, order, answer);
             if (answer.Error is not { } error) return answer;
             if (ChangedNothing(error)) doubtful--;
@@ -343,7 +346,7 @@ namespace Tagalong
             if (wrote || !GivenUp) Writes = wrote;
             Finish();
             // This attempt has met code that reads, and another may have met code that writes.
-            if (!wrote && !GivenUp && doubtful > 1 && sentAsWrite) GiveUp();
+            if (!wrote && !GivenUp && doubtful > 1 && place?.SentAsWrite == true) GiveUp();
             else place?.Leave();
             outcome.SetResult((new Delivery(result, id, link.Label, attempts), null));
             var now = Now;
@@ -368,12 +371,14 @@ namespace Tagalong
         private bool ChangedNothing(TagalongException error) =>
             error.Code == ErrorCode.RequestExpired ? Fresh && Now - began < RememberedMs : !error.MaybeApplied;
 
-        /// <summary>If the clock was wrong, so is the ID's date. While it has had no effect, another can replace it.</summary>
+        /// <summary>The ID has a wrong date if the clock was wrong, or a stamp was too far ahead. While it has had no effect, another can replace it.</summary>
         private async Task<bool> DropMisdatedId(TagalongException refusal, Connection connection)
         {
             if (mintedAtOffset is not { } offset || refusal.Code is not (ErrorCode.BadRequest or ErrorCode.RequestExpired)) return false;
             await connection.Ping();
-            if (Math.Abs(Context.Clock.OffsetMs - offset) <= ClockJumpMs || Finished || doubtful > 0) return false;
+            var ahead = RisingIds.OutOfReach(RisingIds.TimeOf(id) ?? 0, Context.Clock.Now);
+            if (ahead) Past.Ids.DropStamp();
+            if ((!ahead && Math.Abs(Context.Clock.OffsetMs - offset) <= ClockJumpMs) || Finished || doubtful > 0) return false;
             id = "";
             return true;
         }
@@ -388,20 +393,20 @@ namespace Tagalong
         private void NoteFailure(TagalongException error)
         {
             var stopped = error.Code is ErrorCode.Conflict or ErrorCode.StaleId || (error.Code == ErrorCode.FunctionError && Past.OwnerRunsWrites);
-            if (!Fresh && !unordered && Writes != false && !stopped) Past.Line.Stops.Add(id, Past.Line.Sendings);
+            if (!Fresh && !unordered && Writes != false && !stopped) Past.Line.Stops.Add(id, Past.Line.Sendings, RisingIds.TimeOf(id) > Past.TakenOverAt);
         }
 
         private bool CouldLandLater(TagalongException error)
         {
             if (GivenUp) return Context.Tokens.Curable(error);
             var tooOld = error.Code == ErrorCode.RequestExpired && Past.OwnerRunsWrites;
-            return IsUnsettled(error) && !tooOld && (sentAsWrite || Writes != false);
+            return IsUnsettled(error) && !tooOld && (place?.SentAsWrite == true || Writes != false);
         }
 
         private void GiveUp(TagalongException? error = null)
         {
             if (place is not { } held) return;
-            held.Borrows |= Past.OwnerRunsWrites || Writes == false;
+            held.Borrows |= Past.OwnerRunsWrites || (held.SentAsWrite && Writes == false);
             held.CallOff |= held.Borrows;
             if (error != null && held.CallOff) NoteFailure(error);
             held.GiveUp(() => Settle(held));

@@ -76,6 +76,8 @@ namespace Tagalong
         /// <summary>Whether it is known to have no site that could take a write.</summary>
         public bool OwnerRunsWrites => level is Consistency.Strict or Consistency.Bounded;
 
+        public bool HasSites => level == Consistency.Causal;
+
         /// <summary>Whether the session has made or seen a write that only a cut-off site may hold.</summary>
         public bool Unsaved => Session.NamesSheet(Seen);
 

@@ -42,6 +42,9 @@ namespace Tagalong
         /// <summary>It is called off with no argument, under a later write's method.</summary>
         public bool Borrows { get; set; }
 
+        /// <summary>An attempt has said that the client knows it for a write.</summary>
+        public bool SentAsWrite { get; private set; }
+
         /// <summary>Whether a later write has been refused for want of this one.</summary>
         public bool Overtaken => behind != null && sending <= line.BrokenAt;
 
@@ -75,13 +78,15 @@ namespace Tagalong
         }
 
         /// <summary>Numbers an attempt, and gives what it says of its place: nothing, if it must go as a read.</summary>
-        public (long Sending, Order? Order) Send()
+        public (long Sending, Order? Order) Send(bool inCut)
         {
             sending = ++line.Sendings;
             behind?.Release();
             var after = Named().Select(place => (place.Holder.Id, place.nonce)).ToList();
             var firm = GivenUp || before != null || behind != null;
-            return (sending, GoesAsRead ? null : new Order(nonce, firm, Holder.Writes != true, GivenUp, CallOff, after, line.Stops.Ids));
+            SentAsWrite |= Holder.Writes == true;
+            var neverSure = GivenUp && !SentAsWrite && !Borrows && Holder.Fresh;
+            return (sending, GoesAsRead ? null : new Order(nonce, firm, Holder.Writes != true, neverSure, GivenUp, CallOff, after, line.Stops.Ids(inCut)));
         }
 
         /// <summary>Takes in that an attempt was a write and has not run.</summary>

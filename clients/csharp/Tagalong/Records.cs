@@ -8,8 +8,8 @@ namespace Tagalong
 {
     internal sealed record GroupName(string Function, string Group);
 
-    /// <summary>A write's place among the client's writes to its group. Unsure says that its method may be a read.</summary>
-    internal sealed record Order(ulong Nonce, bool Firm, bool Unsure, bool GivenUp, bool CallOff, IReadOnlyList<(string Id, ulong Nonce)> After, IReadOnlyList<string> Stops);
+    /// <summary>A write's place among the client's writes to its group. Unsure says that its method may be a read, and NeverSure that all attempts have said so.</summary>
+    internal sealed record Order(ulong Nonce, bool Firm, bool Unsure, bool NeverSure, bool GivenUp, bool CallOff, IReadOnlyList<(string Id, ulong Nonce)> After, IReadOnlyList<string> Stops);
 
     /// <summary>A Call or a Watch record.</summary>
     internal sealed record Request(GroupName Name, string Method, byte[] Argument, string Session)
@@ -136,7 +136,7 @@ namespace Tagalong
 
         private static void WriteOrder(RecordWriter w, Order order)
         {
-            w.Number(order.Nonce).Number((order.Firm ? 1u : 0) + (order.Unsure ? 2u : 0)).Number(order.CallOff ? 2u : order.GivenUp ? 1u : 0);
+            w.Number(order.Nonce).Number((order.Firm ? 1u : 0) + (order.Unsure ? 2u : 0) + (order.NeverSure ? 4u : 0)).Number(order.CallOff ? 2u : order.GivenUp ? 1u : 0);
             w.Number((ulong)order.After.Count);
             foreach (var (id, nonce) in order.After) w.Text(id).Number(nonce);
         }

@@ -13,6 +13,8 @@ namespace Tagalong
 
         /// <summary>The last ID's milliseconds and counter.</summary>
         private long last;
+        /// <summary>After the highest that a node has named. While the cluster's time lags, that may be far ahead of it.</summary>
+        private double stampMs;
 
         /// <summary>Gives nothing for any ID but a UUIDv7.</summary>
         public static double? TimeOf(string id) =>
@@ -25,9 +27,10 @@ namespace Tagalong
 
         public string Next(double now)
         {
+            var least = Math.Max(now, stampMs);
             // It is from a clock that has since been put right.
-            if (OutOfReach(last >> CounterBits, now)) last = 0;
-            last = Math.Max(last + 1, TickAt(now));
+            if (OutOfReach(last >> CounterBits, least)) last = 0;
+            last = Math.Max(last + 1, TickAt(least));
             var random = Chance.Bytes(8);
             random[0] = (byte)(random[0] & 0x3f | 0x80);
             return Guid.ParseExact($"{last >> CounterBits:x12}7{last & 0xfff:x3}{BitConverter.ToString(random).Replace("-", "")}", "N").ToString();
@@ -40,7 +43,10 @@ namespace Tagalong
         }
 
         /// <summary>Has later IDs dated after a stamp.</summary>
-        public void PassStamp(double ms) => last = Math.Max(last, TickAt(ms + 1));
+        public void PassStamp(double ms) => stampMs = Math.Max(stampMs, ms + 1);
+
+        /// <summary>Takes in that a node may have refused an ID as too far ahead.</summary>
+        public void DropStamp() => stampMs = 0;
 
         private static long TickAt(double ms) => (long)ms << CounterBits;
     }

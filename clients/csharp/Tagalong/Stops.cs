@@ -18,23 +18,23 @@ namespace Tagalong
         /// <summary>Stands for all of the caller's request IDs.</summary>
         private const string AnyId = "";
 
-        /// <summary>With the line's count of attempts when each failed.</summary>
-        private readonly Dictionary<string, long> failedAt = new();
+        private readonly Dictionary<string, (long FailedAt, bool Recent)> all = new();
 
-        /// <summary>As many as one attempt can carry.</summary>
-        public List<string> Ids => failedAt.Keys.Take(MaxStops).ToList();
+        /// <summary>As many as one attempt can carry. A site takes no write that has any, so in a cut the recent ones wait.</summary>
+        public List<string> Ids(bool inCut) => all.Where(stop => !(inCut && stop.Value.Recent)).Select(stop => stop.Key).Take(MaxStops).ToList();
 
-        public void Add(string id, long sendings)
+        /// <summary>Takes the line's count of attempts. A recent ID was made after the client took the group over, so it is no predecessor's.</summary>
+        public void Add(string id, long failedAt, bool recent)
         {
-            var full = failedAt.Count == MaxKept || id.Length > MaxLength;
-            if (full) failedAt.Clear();
-            failedAt[full ? AnyId : id] = sendings;
+            var full = all.Count == MaxKept || id.Length > MaxLength;
+            if (full) all.Clear();
+            all[full ? AnyId : id] = (failedAt, recent && !full);
         }
 
         public void NoteAnswer(long sending, Order order, Answer answer)
         {
             if (!answer.Path.HasFlag(Detours.Stopped) || (answer.Saved != Saved.Yes && answer.Error?.Code != ErrorCode.OutOfTurn)) return;
-            foreach (var id in order.Stops.Where(id => failedAt.TryGetValue(id, out var at) && at < sending)) failedAt.Remove(id);
+            foreach (var id in order.Stops.Where(id => all.TryGetValue(id, out var stop) && stop.FailedAt < sending)) all.Remove(id);
         }
     }
 }

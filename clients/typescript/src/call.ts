@@ -35,7 +35,7 @@ const maxOpen = 3;
 const overdueAfterMs = 1000;
 /** How often a call looks whether an entry has told the time. */
 const clockPollMs = 5;
-/** How long a write waits for its entry to tell the time, when no ID could pass its key's stamp. */
+/** How long a write waits for its entry to tell the time, when its key's stamp is far ahead. */
 const awaitTimeMs = 100;
 const clockJumpMs = 10_000;
 /** A group remembers a request ID for at least this long. */
@@ -74,8 +74,6 @@ export class Call<T> extends Operation implements Holder {
   #asRead = false;
   /** An attempt has gone with its place, and so could write. */
   #sentInLine = false;
-  /** An attempt has said that the client knows it for a write. */
-  #sentAsWrite = false;
   /** Attempts that may have changed state, or yet may. */
   #doubtful = 0;
   /** Of a call-off's method. */
@@ -129,6 +127,11 @@ export class Call<T> extends Operation implements Holder {
   get #mayRepeatLocalWrite(): boolean {
     const { causal, ownerRunsWrites, takenOverAt } = this.past;
     return !this.fresh && causal && !ownerRunsWrites && (timeOfId(this.#id) ?? Infinity) <= takenOverAt;
+  }
+
+  /** Stops might keep it from being answered as local. */
+  get #mayBeAtCutOffSite(): boolean {
+    return this.past.unsaved || (this.past.hasSites && this.lastError?.code === "no_quorum");
   }
 
   /** Not at the call's start, since earlier calls may have yet to make their IDs. */
@@ -278,7 +281,7 @@ export class Call<T> extends Operation implements Holder {
     if (answer.saved || !this.#place?.givenUp) this.context.writes.set(this.#kind, !!answer.saved);
     this.finish();
     // This attempt has met code that reads, and another may have met code that writes.
-    if (!answer.saved && !this.#place?.givenUp && this.#doubtful > 1 && this.#sentAsWrite) this.#giveUp();
+    if (!answer.saved && !this.#place?.givenUp && this.#doubtful > 1 && this.#place?.sentAsWrite) this.#giveUp();
     else this.#place?.leave();
     this.resolve(replyOf(answer, this.#id, link.label, this.#attempts));
     const { routes } = this.context;
@@ -300,7 +303,10 @@ export class Call<T> extends Operation implements Holder {
     }
     // A call-off changes nothing, so no past need hold it up.
     const session = this.#place?.callOff && !this.past.ownerRunsWrites ? "" : this.past.session;
-    const [sending, sent] = [this.#place?.send(), this.past.depart(link, connection, session)];
+    const sending = this.#place?.send(this.#mayBeAtCutOffSite);
+    const sent = this.past.depart(link, connection, session);
+    // A write in doubt would stop all others until the cut heals, so the attempt gets time to be refused.
+    const leastMs = this.past.unsaved ? graceMs / 2 : 1;
     const request = {
       ...this.past.name,
       method: this.method,
@@ -312,19 +318,18 @@ export class Call<T> extends Operation implements Holder {
       session,
       raise: this.#raise,
       sentMs: this.sentAt(link),
-      timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), 1), longestAttemptMs)),
+      timeoutMs: Math.ceil(Math.min(Math.max(this.deadline - performance.now(), leastMs), longestAttemptMs)),
     };
-    if (typeof request.order === "object") {
-      this.#sentInLine = true;
-      this.#sentAsWrite ||= !request.order.unsure;
-    }
+    if (typeof request.order === "object") this.#sentInLine = true;
     this.#attempts++;
     this.#doubtful++;
     const got = await connection.call(request);
     if (this.finished) return got;
-    const answer = this.past.screen(sent, got);
+    const screened = this.past.screen(sent, got);
+    // A call-off has no session, so it could be stranded for good. Its answer settles it all the same.
+    const answer = this.#place?.callOff ? got : screened;
     if (!this.flushes) this.past.judge(link, answer);
-    this.past.absorb(sent, answer, "call");
+    this.past.absorb(sent, screened, "call");
     sending?.noteAnswer(answer);
     if (!(answer instanceof TagalongError)) return answer;
     if (this.#changedNothing(answer)) this.#doubtful--;
@@ -378,12 +383,15 @@ export class Call<T> extends Operation implements Holder {
     return this.fresh && performance.now() - this.#began < rememberedMs;
   }
 
-  /** If the device's clock was changed, the ID has a wrong date. While it has had no effect, another can replace it. */
+  /** The ID has a wrong date if the device's clock was changed, or a stamp was too far ahead. While it has had no effect, another can replace it. */
   async #dropMisdatedId(refusal: TagalongError, connection: Connection): Promise<boolean> {
     const offset = this.#mintedAtOffset;
     if (offset === undefined || (refusal.code !== "bad_request" && refusal.code !== "request_expired")) return false;
     await connection.ping();
-    const misdated = Math.abs(this.context.clock.offsetMs - offset) > clockJumpMs;
+    const { clock } = this.context;
+    const ahead = outOfReach(timeOfId(this.#id) ?? 0, clock.now());
+    if (ahead) this.past.ids.dropStamp();
+    const misdated = ahead || Math.abs(clock.offsetMs - offset) > clockJumpMs;
     if (!misdated || this.finished || this.#doubtful > 0) return false;
     this.#id = "";
     return true;
@@ -418,10 +426,10 @@ export class Call<T> extends Operation implements Holder {
 
   /** For a write that won't be sent, or won't be again. */
   #noteFailure({ code }: TagalongError): void {
-    const { line, ownerRunsWrites } = this.past;
+    const { line, ownerRunsWrites, takenOverAt } = this.past;
     const stopped = code === "conflict" || code === "stale_id" || (code === "function_error" && ownerRunsWrites);
     if (this.fresh || this.#unordered || this.context.writes.get(this.#kind) === false || stopped) return;
-    line.stops.add(this.#id, line.sendings);
+    line.stops.add(this.#id, line.sendings, (timeOfId(this.#id) ?? 0) > takenOverAt);
   }
 
   #couldLandLater(error: TagalongError): boolean {
@@ -431,13 +439,13 @@ export class Call<T> extends Operation implements Holder {
     const repeats = this.#mayRepeatLocalWrite || (!this.fresh && error.code === "stale_id");
     const unsettled = (this.#doubtful > 0 && this.#sentInLine) || (repeats && !neverRan);
     const tooOld = error.code === "request_expired" && this.past.ownerRunsWrites;
-    return unsettled && !tooOld && (this.#sentAsWrite || writes.get(this.#kind) !== false);
+    return unsettled && !tooOld && (this.#place?.sentAsWrite || writes.get(this.#kind) !== false);
   }
 
   #giveUp(error?: TagalongError): void {
     const place = this.#place;
     if (!place) return;
-    place.borrows ||= this.past.ownerRunsWrites || this.context.writes.get(this.#kind) === false;
+    place.borrows ||= this.past.ownerRunsWrites || (place.sentAsWrite && this.context.writes.get(this.#kind) === false);
     place.callOff ||= place.borrows;
     if (error && place.callOff) this.#noteFailure(error);
     place.giveUp(() => this.#settle(place));

@@ -287,7 +287,7 @@ export class Client {
     this.#remindedAt = now;
     const idle = (past: Past) => (past.followed || past.users > 0 ? 0 : now - past.usedAt);
     for (const [key, past] of this.#pasts) {
-      const needed = past.causal || past.givesUp || past.line.last || past.line.stops.ids.length > 0;
+      const needed = past.causal || past.givesUp || past.line.last || past.line.stops.ids(false).length > 0;
       if (!needed && idle(past) > 2 * recentUseMs) this.#pasts.delete(key);
     }
     const recent = [...this.#pasts.values()].filter((past) => idle(past) < recentUseMs);

@@ -1,4 +1,5 @@
 const stepMs = 1000;
+const answerWithinMs = 5000;
 /** The longest bound that a function may have. */
 const leadLastsMs = 3_600_000;
 
@@ -24,7 +25,9 @@ export class Clock {
     return Math.abs(bootedAt() - this.#bootedAt) > stepMs;
   }
 
-  set(node: string, clusterTime: number): void {
+  /** Ignores a late answer, which may be as old as a pause of either side. */
+  set(node: string, clusterTime: number, askedOn: number): void {
+    if (Date.now() - askedOn > answerWithinMs) return;
     this.#teller ||= node;
     this.witnessed ||= node !== this.#teller;
     [this.offsetMs, this.#bootedAt] = [clusterTime - Date.now(), bootedAt()];

@@ -82,7 +82,7 @@ export class Connection {
   readonly #socket: WebSocket;
   readonly #inbox = new Inbox();
   readonly #pending = new Map<number, Pending>();
-  readonly #pongs = new Map<number, { askedAt: number; resolve: () => void }>();
+  readonly #pongs = new Map<number, { askedOn: number; resolve: () => void }>();
   readonly #observed = new Set<string>();
   #lookout = false;
   #lastTag = 0;
@@ -93,6 +93,7 @@ export class Connection {
   /** Bytes since it last sent any. */
   #received = 0;
   #beatAt = 0;
+  #authenticatedOn = 0;
   /** Of the sounding that nothing has followed. */
   #soundedAt: number | undefined;
   /** When its entry was last known to be out. */
@@ -120,6 +121,7 @@ export class Connection {
   }
 
   authenticate(token: string): void {
+    this.#authenticatedOn = Date.now();
     this.send(outgoing.auth(token));
   }
 
@@ -177,7 +179,7 @@ export class Connection {
   #sendPing(): Promise<void> {
     const tag = ++this.#lastTag;
     this.send(outgoing.ping(tag));
-    return new Promise((resolve) => this.#pongs.set(tag, { askedAt: performance.now(), resolve }));
+    return new Promise((resolve) => this.#pongs.set(tag, { askedOn: Date.now(), resolve }));
   }
 
   keepAlive(): void {
@@ -323,15 +325,14 @@ export class Connection {
     this.#lastHeard = record.type;
     switch (record.type) {
       case "welcome":
-        clock.set(record.node, record.time);
+        clock.set(record.node, record.time, this.#authenticatedOn);
         if (record.expires) tokens.expiresAt(record.expires, record.time);
         this.node = record.node;
         this.changed();
         break;
       case "pong": {
         const ping = this.#pongs.get(record.tag);
-        // A late one may be as old as its entry's pause.
-        if (ping && performance.now() - ping.askedAt <= answerWithinMs) clock.set(this.node, record.time);
+        if (ping) clock.set(this.node, record.time, ping.askedOn);
         this.#restMs = Math.min(record.restMs, maxRestMs);
         ping?.resolve();
         this.#pongs.delete(record.tag);

@@ -21,12 +21,15 @@ export function timeOfId(id: string): number | undefined {
 /** Makes a group's request IDs. They must rise, since the ID of a write may be its stamp. */
 export class RisingIds {
   #last = 0n;
+  /** After the highest that a node has named. While the cluster's time lags, that may be far ahead of it. */
+  #stampMs = 0;
 
   next(now: number): string {
+    const least = Math.max(now, this.#stampMs);
     // It is from a clock that has since been put right.
-    if (outOfReach(Number(this.#last / ticksPerMs), now)) this.#last = 0n;
+    if (outOfReach(Number(this.#last / ticksPerMs), least)) this.#last = 0n;
     this.#last++;
-    this.#reach(tickAt(now));
+    this.#reach(tickAt(least));
     const seq = Math.floor((Number(this.#last % ticksPerMs) + Math.random()) * 2 ** randomBits);
     return v7({ msecs: Number(this.#last / ticksPerMs), seq });
   }
@@ -39,7 +42,12 @@ export class RisingIds {
 
   /** Has later IDs dated after a stamp. */
   passStamp(ms: number): void {
-    this.#reach(tickAt(ms + 1));
+    this.#stampMs = Math.max(this.#stampMs, ms + 1);
+  }
+
+  /** Takes in that a node may have refused an ID as too far ahead. */
+  dropStamp(): void {
+    this.#stampMs = 0;
   }
 
   #reach(tick: bigint): void {

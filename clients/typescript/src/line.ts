@@ -75,6 +75,8 @@ export class Place {
   callOff = false;
   /** It is called off with no argument, under a later write's method. */
   borrows = false;
+  /** An attempt has said that the client knows it for a write. */
+  sentAsWrite = false;
   readonly #nonce: number;
   #before: Place | undefined;
   #behind: Place | undefined;
@@ -132,21 +134,23 @@ export class Place {
   }
 
   /** Gives what an attempt says of its place, and ways to tell that it was answered, or was a write and has not run. */
-  send(): { order: Order | "read"; noteAnswer(answer: Answer): void; park(): void } {
+  send(inCut: boolean): { order: Order | "read"; noteAnswer(answer: Answer): void; park(): void } {
     const { line, givenUp, callOff } = this;
     const sending = ++line.sendings;
     this.#sending = sending;
     this.#behind?.release();
     const after = this.#named().map((place): Earlier => ({ id: place.holder.id, nonce: place.#nonce }));
     const firm = givenUp || !!(this.#before ?? this.#behind);
+    this.sentAsWrite ||= this.holder.writes;
     const order = {
       nonce: this.#nonce,
       firm,
       unsure: !this.holder.writes,
+      neverSure: givenUp && !this.sentAsWrite && !this.borrows && this.holder.fresh,
       givenUp,
       callOff,
       after,
-      stops: line.stops.ids,
+      stops: line.stops.ids(inCut),
     };
     return {
       order: this.#goesAsRead ? "read" : order,

@@ -83,6 +83,10 @@ export class Past {
     return this.#consistency === "strict" || this.#consistency === "bounded";
   }
 
+  get hasSites(): boolean {
+    return this.#consistency === "causal";
+  }
+
   /** Whether the session has made or seen a write that only a cut-off site may hold. */
   get unsaved(): boolean {
     return namesSheet(this.session);

@@ -26,6 +26,8 @@ export interface Order {
   readonly firm: boolean;
   /** The client doesn't know the method for a write. */
   readonly unsure: boolean;
+  /** It is given up, its ID was made for it, and each of its attempts was unsure. */
+  readonly neverSure: boolean;
   readonly givenUp: boolean;
   /** It is given up, and asks only to be fenced off. */
   readonly callOff: boolean;
@@ -119,10 +121,10 @@ export function join(chunks: Uint8Array[]): Uint8Array {
 
 function orderFields(order: Request["order"]): Field[] {
   if (!order || order === "read") return [0, order ? 1 : 0];
-  const { nonce, firm, unsure, givenUp, callOff, after } = order;
+  const { nonce, firm, unsure, neverSure, givenUp, callOff, after } = order;
   return [
     nonce,
-    Number(firm) + 2 * Number(unsure),
+    Number(firm) + 2 * Number(unsure) + 4 * Number(neverSure),
     callOff ? 2 : Number(givenUp),
     after.length,
     ...after.flatMap(({ id, nonce }) => [id, nonce]),

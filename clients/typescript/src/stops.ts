@@ -15,18 +15,18 @@ const anyId = "";
  * on its way. Later writes carry them, until the group says that it has stopped those attempts.
  */
 export class Stops {
-  /** With the line's count of attempts when each failed. */
-  readonly #failedAt = new Map<string, number>();
+  readonly #all = new Map<string, { failedAt: number; recent: boolean }>();
 
-  /** As many as one attempt can carry. */
-  get ids(): string[] {
-    return [...this.#failedAt.keys()].slice(0, maxStops);
+  /** As many as one attempt can carry. A site takes no write that has any, so in a cut the recent ones wait. */
+  ids(inCut: boolean): string[] {
+    return [...this.#all].flatMap(([id, { recent }]) => (inCut && recent ? [] : id)).slice(0, maxStops);
   }
 
-  add(id: string, sendings: number): void {
-    const full = this.#failedAt.size === maxKept || id.length > maxLength;
-    if (full) this.#failedAt.clear();
-    this.#failedAt.set(full ? anyId : id, sendings);
+  /** Takes the line's count of attempts. A recent ID was made after the client took the group over, so it is no predecessor's. */
+  add(id: string, failedAt: number, recent: boolean): void {
+    const full = this.#all.size === maxKept || id.length > maxLength;
+    if (full) this.#all.clear();
+    this.#all.set(full ? anyId : id, { failedAt, recent: recent && !full });
   }
 
   noteAnswer(sending: number, carried: readonly string[], answer: Answer): void {
@@ -34,6 +34,6 @@ export class Stops {
       answer instanceof TagalongError
         ? answer instanceof Refusal && answer.stopped && answer.code === "out_of_turn"
         : answer.saved === "yes" && answer.path.includes("stopped");
-    for (const id of stored ? carried : []) if ((this.#failedAt.get(id) ?? 0) < sending) this.#failedAt.delete(id);
+    for (const id of stored ? carried : []) if ((this.#all.get(id)?.failedAt ?? 0) < sending) this.#all.delete(id);
   }
 }

@@ -153,7 +153,7 @@ function readAttempt(f: Fields, tag: number, node: string, send: (answer: Uint8A
     ...{ group, method, id, session, argument, timeoutMs, givenUp, after },
     fresh: fresh === 1,
     asRead: nonce === 0 && flag === 1,
-    unsure: flag >= 2,
+    unsure: (flag & 2) !== 0,
     answer: (level, saved, token = "", result = node) =>
       send(
         record(

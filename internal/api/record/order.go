@@ -41,16 +41,16 @@ func length[T any](c *codec, list *[]T, limit uint64) int {
 	return len(*list)
 }
 
-// firm has a bit for Firm, and the next for Unsure.
+// firm has a bit for Firm, the next for Unsure, and the third for NeverSure.
 func (c *codec) firm(o *call.Order) {
 	var n uint64
-	for i, set := range [...]bool{o.Firm, o.Unsure} {
+	for i, set := range [...]bool{o.Firm, o.Unsure, o.NeverSure} {
 		if set {
 			n |= 1 << i
 		}
 	}
 	if number(c, &n); c.reading {
-		o.Firm, o.Unsure = n&1 != 0, n&2 != 0
+		o.Firm, o.Unsure, o.NeverSure = n&1 != 0, n&2 != 0, n&4 != 0
 	}
 }
 

@@ -13,7 +13,7 @@ var examples = []Record{
 	{Type: Auth, Token: "token"},
 	{Type: Call, Tag: 300, Request: call.Request{Group: call.Group{Function: "f", Name: "é/"}, Method: "m", ID: "i", Session: "s", Timeout: time.Second, Argument: bytes.Repeat([]byte("x"), 20000)}},
 	{Type: Call, Tag: 1, Request: call.Request{Argument: []byte("a"), Sent: time.UnixMilli(1800000000000), Order: call.Order{Nonce: 7, Firm: true, After: []call.Earlier{{ID: "i", Nonce: 1}}}}},
-	{Type: Call, Tag: 1, Request: call.Request{Argument: []byte("a"), Sent: time.UnixMilli(1800000000000), Order: call.Order{Nonce: 7, GivenUp: true, CallOff: true, Unsure: true}}},
+	{Type: Call, Tag: 1, Request: call.Request{Argument: []byte("a"), Sent: time.UnixMilli(1800000000000), Order: call.Order{Nonce: 7, GivenUp: true, CallOff: true, Unsure: true, NeverSure: true}}},
 	{Type: Call, Tag: 1, Request: call.Request{Argument: []byte("a"), Order: call.Order{Nonce: 7, Stops: []string{call.AnyID, "i"}}}},
 	{Type: Watch, Tag: 1, Request: call.Request{Argument: []byte("a"), Resumed: true}},
 	{Type: Cancel, Tag: 1<<64 - 1},

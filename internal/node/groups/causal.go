@@ -69,6 +69,10 @@ func (s *Server) awaitPast(g *group, c *route.Call) verdict {
 			"go on with the token of this reply", g.Group)
 		s.replyAfterRead(g, c, core.Linearizable, a)
 	case state.Behind:
+		if s.awaitsSheetInVain(g, c) {
+			s.Router.Answer(c, route.Refusal(call.SessionBehind, "this session has seen writes to %q at a cut-off site, which are yet to be saved", g.Group))
+			return stop
+		}
 		if now := s.Now(); now >= g.confirmAt || !c.Held {
 			g.confirmAt = now + urgeEvery
 			s.flushStreams(g, true)
@@ -78,6 +82,16 @@ func (s *Server) awaitPast(g *group, c *route.Call) verdict {
 		s.wait(g, c, forSession)
 	}
 	return stop
+}
+
+// awaitsSheetInVain reports whether to refuse a write while its entry can still hear that. If the entry gave up first,
+// the write would be in doubt, and its client's later ones would wait for the cut to heal.
+func (s *Server) awaitsSheetInVain(g *group, c *route.Call) bool {
+	if c.Op != route.Invoke || !c.MayWrite || mutant.On("a write waits for a sheet until it is in doubt") {
+		return false
+	}
+	standing, missing := g.Header.JudgeSheets(c.Causal.Past.Sheets, g.Group, g.Keys(), nil)
+	return standing == state.Behind && (!s.Health.Up(missing.Node) || s.Now()-c.Arrived > min(c.Timeout, maxWait)/2)
 }
 
 // ridesBid reports whether a causal call can be served at once.

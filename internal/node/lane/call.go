@@ -79,6 +79,12 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	}
 	d := l.catalog.Current(req.Group.Function)
 	readOnly := req.Watch || req.ReadOnly
+	// Code that has the method as a write is later, knows that it was a read, and so refuses each attempt. No fence is needed.
+	if req.Order.GivenUp && req.Order.NeverSure && !readOnly && !mutant.On("only an owner settles a read") &&
+		(!l.Invoker.WasWrite(req.Group, req.Method, req.Caller) || mutant.On("an entry settles what may have been a write")) {
+		done(call.Reply{Result: []byte("{}"), Node: l.Links.Name(l.Self)})
+		return
+	}
 	writes := d.Manifest.Methods[req.Method].Write || req.Order.GivenUp && !readOnly
 	c := route.Call{
 		Group: state.GroupOf(req.Group), Method: req.Method, Argument: req.Argument,
