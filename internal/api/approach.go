@@ -24,7 +24,7 @@ func (s *Server) approach(who *identity, req *call.Request, arriving bool) func(
 	if checkGroup(req.Group) != nil || len(req.Session) > schema.MaxSessionBytes || s.cfg.Host.Backlog() > maxBacklog/4 {
 		return nil
 	}
-	if who.Kind == call.Player && (who.player.Spend(time.Now()) != nil || !s.known.Load().manifests[req.Group.Function].Opens(who.Caller, req.Group.Name)) {
+	if who.Kind == call.Player && (!s.mayHint(who) || !s.known.Load().manifests[req.Group.Function].Opens(who.Caller, req.Group.Name)) {
 		return nil
 	}
 	return s.newHint(hint{group: req.Group, session: req.Session, caller: who.Caller, arriving: arriving})
@@ -32,10 +32,15 @@ func (s *Server) approach(who *identity, req *call.Request, arriving bool) func(
 
 // summon is approach for all the groups that are named for a player.
 func (s *Server) summon(who *identity, player string) func(service.Node) {
-	if len(player) > call.MaxNameBytes || s.cfg.Host.Backlog() > maxBacklog/4 || who.Kind == call.Player && who.player.Spend(time.Now()) != nil {
+	if len(player) > call.MaxNameBytes || s.cfg.Host.Backlog() > maxBacklog/4 || who.Kind == call.Player && !s.mayHint(who) {
 		return nil
 	}
 	return s.newHint(hint{group: call.Group{Name: player}, caller: who.Caller, arriving: true})
+}
+
+// mayHint charges a player for a hint, as for a call.
+func (s *Server) mayHint(who *identity) bool {
+	return who.player.Spend(time.Now()) == nil && s.lockout(who.Caller) == nil
 }
 
 // A hint is an approach that waits for its turn. It is used again, with its bound method.

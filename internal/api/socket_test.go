@@ -10,6 +10,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"tagalong/client"
 	"tagalong/internal/api/apitest"
 	"tagalong/internal/api/record"
 	"tagalong/internal/call"
@@ -187,6 +188,24 @@ func TestRemindersAreMerged(t *testing.T) {
 		}
 		if want := []string{"tile", "tile", "alice"}; !slices.Equal(got, want) {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	})
+}
+
+func TestABannedPlayerDrawsNoGroup(t *testing.T) {
+	n := apitest.Start(t, "a").Nodes[0]
+	eve, admin := login(t, n, mint(t, n, "eve")), client.NewAdmin(n.URL, client.Config{Token: apitest.AdminToken})
+	if _, err := admin.ChangeLockouts(t.Context(), client.LockoutChange{Ban: []client.Ban{{Player: "eve"}}}); err != nil {
+		t.Fatal(err)
+	}
+	approach, summons := onGroup(record.Approach, 0, "eve", ""), onGroup(record.Approach, 0, "eve", "")
+	summons.Request.Group.Function = ""
+	eve.send(approach, summons)
+	eve.settle()
+	n.Flush()
+	n.Turn(func() {
+		if len(n.Approaches) > 0 {
+			t.Errorf("the node is told of %+v", n.Approaches)
 		}
 	})
 }
