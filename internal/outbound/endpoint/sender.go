@@ -6,13 +6,9 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/base64"
-	"errors"
-	"fmt"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
@@ -108,7 +104,7 @@ func (s *Sender) exchange(sealed, encoded []byte) outbound.Response {
 func (s *Sender) roundTrip(by http.RoundTripper, request *http.Request) outbound.Response {
 	answer, err := by.RoundTrip(request)
 	if err != nil {
-		return failure(request.Host, err)
+		return failure(err)
 	}
 	defer func() { _ = answer.Body.Close() }()
 	if answer.StatusCode < http.StatusOK { // after a 101 the body is the bare connection, which no context ends
@@ -116,25 +112,12 @@ func (s *Sender) roundTrip(by http.RoundTripper, request *http.Request) outbound
 	}
 	body, err := io.ReadAll(io.LimitReader(answer.Body, outbound.MaxBodyBytes+1))
 	if err != nil {
-		return failure(request.Host, err)
+		return failure(err)
 	}
 	return outbound.Response{
 		Status: uint32(answer.StatusCode), RetryAfter: retryAfter(answer, s.now()),
 		Body: body[:min(len(body), outbound.MaxBodyBytes)], Truncated: len(body) > outbound.MaxBodyBytes,
 	}
-}
-
-// failure repeats only the errors that can't quote the request. A server that echoes it would put its secrets into others.
-func failure(host string, err error) outbound.Response {
-	cause, late := "its answer broke off, or was not HTTP", errors.Is(err, context.DeadlineExceeded)
-	if late {
-		cause = fmt.Sprintf("no answer within %v", outbound.Timeout)
-	} else if network, ok := errors.AsType[*net.OpError](err); ok {
-		cause = network.Error()
-	} else if certificate, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		cause = certificate.Error()
-	}
-	return outbound.Response{Failure: host + ": " + cause, TimedOut: late}
 }
 
 func compose(ctx context.Context, s schema.EndpointSettings, r *outbound.Request, now time.Time) (*http.Request, error) {

@@ -86,7 +86,7 @@ func TestAFailureNamesItsCauseAndNoSecret(t *testing.T) {
 		_ = conn.Close()
 	})
 	for address, cause := range map[string]string{untrusted.URL: "certificate", echo: "not HTTP"} {
-		if got := send(t, address, outbound.Request{Method: "GET"}).Failure; !strings.Contains(got, cause) || strings.Contains(got, hidden) {
+		if got := send(t, address, outbound.Request{Method: "GET"}).Failure; !strings.Contains(got, cause) || strings.Contains(got, hidden) || strings.Contains(got, "127.0.0.1") {
 			t.Errorf("got %q, want %q", got, cause)
 		}
 	}
