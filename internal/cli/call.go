@@ -58,6 +58,9 @@ ARGUMENT is {} if left out, and standard input if "-". A call that meets a fault
 			}
 			return reply, err
 		})
+		if failure, ok := errors.AsType[*client.Error](err); ok { // it may quote a player, whose lines must not pass for the command's
+			failure.Detail = strings.ReplaceAll(failure.Detail, "\n", "\n  ")
+		}
 		switch {
 		case err != nil && maybeApplied:
 			return fmt.Errorf("%w\nThe call may have been applied. Repeating it with --id %s is safe", err, req.ID)
@@ -66,7 +69,11 @@ ARGUMENT is {} if left out, and standard input if "-". A call that meets a fault
 		case *asJSON:
 			return printJSON(cmd, describeReply(reply))
 		}
-		printf(cmd, "%s\n", strings.TrimSuffix(string(reply.Result), "\n"))
+		result := strings.TrimSuffix(string(reply.Result), "\n")
+		if onTerminal(cmd) { // a program gets the bytes as they are
+			result = inert(strings.ToValidUTF8(result, "\ufffd"))
+		}
+		printf(cmd, "%s\n", result)
 		if reply.Saved == call.SavedLocal {
 			cmd.PrintErrf("Only %s holds this write so far. Repeat it with --id %s to make sure of it.\n", reply.Node, req.ID)
 		}

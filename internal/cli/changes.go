@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -61,8 +60,7 @@ func printChanges(cmd *cobra.Command, page client.ChangePage) error {
 		printf(cmd, "{\"gap\":true}\n")
 	}
 	out := bufio.NewWriter(cmd.OutOrStdout())
-	lines := json.NewEncoder(out)
-	lines.SetEscapeHTML(false)
+	lines := jsonTo(out)
 	for i, change := range page.Changes {
 		l := line{Change: change}
 		if i == len(page.Changes)-1 {

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -102,7 +101,7 @@ func logsCommand() *cobra.Command {
 			case len(line.Silent) > 0:
 				cmd.PrintErr(formatLogLine(line))
 			case *asJSON:
-				unprinted = json.NewEncoder(cmd.OutOrStdout()).Encode(line)
+				unprinted = jsonTo(cmd.OutOrStdout()).Encode(line)
 			default:
 				_, unprinted = io.WriteString(cmd.OutOrStdout(), formatLogLine(line))
 			}

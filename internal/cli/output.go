@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 )
 
 // jsonFlag adds --json to a command that reports.
@@ -20,10 +23,54 @@ func jsonFlag(cmd *cobra.Command) *bool {
 }
 
 func printJSON(cmd *cobra.Command, value any) error {
-	out := json.NewEncoder(cmd.OutOrStdout())
+	out := jsonTo(cmd.OutOrStdout())
 	out.SetIndent("", "  ")
-	out.SetEscapeHTML(false)
 	return out.Encode(value)
+}
+
+// jsonTo writes JSON that can't steer a terminal, and means what it did.
+func jsonTo(to io.Writer) *json.Encoder {
+	out := json.NewEncoder(inertWriter{to})
+	out.SetEscapeHTML(false)
+	return out
+}
+
+// An inertWriter must be given whole characters.
+type inertWriter struct{ to io.Writer }
+
+func (w inertWriter) Write(text []byte) (int, error) {
+	if _, err := io.WriteString(w.to, inert(string(text))); err != nil {
+		return 0, err
+	}
+	return len(text), nil
+}
+
+// steers reports whether a character does something to a terminal, or to the order of the text around it.
+func steers(r rune) bool {
+	return unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+}
+
+// inert escapes, as JSON does, the characters of some lines that steer.
+func inert(lines string) string {
+	var out strings.Builder
+	copied := 0
+	for i, r := range lines {
+		if r != '\n' && r != '\t' && steers(r) {
+			fmt.Fprintf(&out, `%s\u%04x`, lines[copied:i], r)
+			copied = i + utf8.RuneLen(r)
+		}
+	}
+	return out.String() + lines[copied:]
+}
+
+// onTerminal reports whether the command's output goes to one.
+func onTerminal(cmd *cobra.Command) bool {
+	out, ok := cmd.OutOrStdout().(*output)
+	if !ok {
+		return false
+	}
+	file, ok := out.to.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
 }
 
 // output keeps its first failure, which fails the command when it ends. Nothing is written after one, so a list has no gaps.
@@ -79,7 +126,7 @@ func printTable(cmd *cobra.Command, rows [][]any) error {
 
 // printable quotes a user's text if it could forge a line, steer the terminal, or pass for another that was quoted.
 func printable(text string) string {
-	if _, quoted := unquoted(text); quoted || strings.ContainsFunc(strings.ToValidUTF8(text, "\x00"), unicode.IsControl) {
+	if _, quoted := unquoted(text); quoted || strings.ContainsFunc(strings.ToValidUTF8(text, "\x00"), steers) {
 		return strconv.Quote(text)
 	}
 	return text

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"bytes"
+	"encoding/json"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -25,4 +28,23 @@ func TestQuotesThatNoCommandPrintsArePartOfAName(t *testing.T) {
 	if g, _ := parseGroup(`inventory/"ann"`); g.Name != `"ann"` {
 		t.Errorf("got %s", g.Name)
 	}
+}
+
+func FuzzNoTextSteersTheTerminal(f *testing.F) {
+	f.Add("a\x1b[2J\r\u009b2J\u202e\u2066\x7f\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		text = strings.ToValidUTF8(text, "?")
+		var printed bytes.Buffer
+		var read []string
+		raw, _ := json.Marshal(text)
+		_ = jsonTo(&printed).Encode([]any{text, json.RawMessage(raw)})
+		if err := json.Unmarshal(printed.Bytes(), &read); err != nil || read[0] != text || read[1] != text {
+			t.Errorf("%q reads back as %q: %v", text, read, err)
+		}
+		for _, shown := range []string{printed.String(), printable(text), inert(text)} {
+			if strings.ContainsAny(shown, "\x1b\r\u009b\u202e\u2066\x7f") {
+				t.Errorf("%q is shown as %q", text, shown)
+			}
+		}
+	})
 }

@@ -34,7 +34,7 @@ func Main() int {
 	root.SetOut(out)
 	err, code := root.ExecuteContext(ctx), 0
 	if err = out.addFailure(err); err != nil {
-		root.PrintErrln("tagalong:", err)
+		root.PrintErrln("tagalong:", inert(err.Error()))
 		code = 1
 	}
 	flushStderr(root)
