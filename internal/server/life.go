@@ -117,7 +117,7 @@ func (p *process) newLife() (_ *life, err error) {
 	}
 	network := transport.Config{
 		Name: p.cfg.Self.Name, Credentials: p.keys, History: rollback.History(p.keys.get().Stamp), Loop: l.loop, QueueBytes: shares.queue, Conditions: p.cfg.Conditions, Log: p.cfg.Log,
-		Receive: func(from string, frame []byte) { l.node.Receive(from, frame) },
+		Receive: func(from string, frame []byte) { l.node.Receive(from, frame) }, OnRefusal: l.onRefusal,
 	}
 	if p.keys.get().Authority != nil {
 		network.ServeJoiner, network.ServeRequest, network.ServeSalvage = l.serveJoiner, p.passed.add, l.serveSalvage

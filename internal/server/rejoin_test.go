@@ -3,7 +3,9 @@ package server
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
+	"tagalong/client"
 	"tagalong/internal/member"
 	"tagalong/internal/server/transport"
 )
@@ -18,6 +20,17 @@ func TestANodeThatIsLockedOutSaysSo(t *testing.T) {
 	edge.cfg.JoinToken = ""
 	edge.start().awaitLog("start it with a join token")
 	if err := edge.admin(c.AdminToken).Ready(t.Context()); err == nil {
+		t.Error("it says that it is ready")
+	}
+}
+
+func TestAnEdgeTakesNoCallOnceARegionalHasRefusedIt(t *testing.T) {
+	c := newCluster(t)
+	c.add(c.e1, "team", 1)
+	must(0, c.r2.admin(c.AdminToken).Revoke(t.Context(), "e1"))
+	_, _ = c.e1.admin(c.AdminToken).Call(t.Context(), client.Request{Function: "score", Group: "team", Method: "get", Timeout: time.Second}) // for which it dials
+	c.e1.awaitLog("a peer ended its connection")
+	if err := c.e1.admin(c.AdminToken).Ready(t.Context()); err == nil {
 		t.Error("it says that it is ready")
 	}
 }
