@@ -10,6 +10,20 @@ import (
 	"tagalong/internal/tools/localtest"
 )
 
+func TestAPatchCantTakeAnEmptiedGroupAheadOfItsCode(t *testing.T) {
+	t.Parallel()
+	c, backup := localtest.Up(t, ""), filepath.Join(t.TempDir(), "backup")
+	c.Must("deploy", "--name", "bag", hookedBag(t, "gold", `consistency: "strict",`))
+	c.Must("backup", backup)
+	c.Must("deploy", "--name", "bag", hookedBag(t, "gold", `consistency: "strict", migrations: [{ name: "gems", step() {} }],`))
+	c.MustCall("r1", "bag/ann", "add", "")
+	migrated := localtest.WriteFile(t, "ann.json", c.Must("dump", "bag/ann"))
+	c.Must("restore", "--overwrite", backup)
+	emptied := decode[struct{ Version uint64 }](t, c.Must("dump", "bag/ann"))
+	wantFailure(t, c.Run("patch", "bag/ann", migrated, "--if-version", fmt.Sprint(emptied.Version)), "its function now lacks")
+	wantJSON(t, c.MustCall("r1", "bag/ann", "show", ""), "0")
+}
+
 func TestMigrationsAreAListThatOnlyGrows(t *testing.T) {
 	stories(t, up(t),
 		story{"each step runs once, and none is rolled back", stepsRunOnce},

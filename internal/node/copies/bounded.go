@@ -60,7 +60,7 @@ func (r *replica) serveBounded(q *Request) {
 		return
 	}
 	r.answer(q, &r.Header, job)
-	job.Now = k.Time.Now()
+	job.Now = k.timeOf(&r.Header)
 	if now := job.Now.UnixMilli(); r.Header.Wake != 0 && r.Header.Wake <= now && !mutant.On("copy ends a key that may have been renewed") {
 		r.serveBesideEnds(q, job, &state.EndWatch{Keys: r, Now: now})
 	} else if outcome, finished := k.invoker.Try(job, r); finished {

@@ -85,6 +85,10 @@ func (s *Server) checkForm(g *group, p *state.Patch) *call.Error {
 		return call.Errorf(call.Conflict, `the keys have had the migrations %.100q, and %q has had the migrations %q: `+
 			`bring them into the group's form, and set "migrations" to the group's`, []string(p.Migrations), g.Group, []string(own))
 	}
+	if after.IsAhead(versions) && !g.Header.IsAhead(versions) {
+		return call.Errorf(call.Conflict, `the keys have had a migration, and %q could take no call, since its function now lacks that: `+
+			`bring them into the present form, and set "function_version" to %d`, g.Group, len(versions))
+	}
 	if hook := function.HookBetween(versions, p.FunctionVersion, after.FunctionVersion); hook != 0 && len(p.Migrations) == 0 && (p.FunctionVersion != 0 || p.Foreign) {
 		return call.Errorf(call.Conflict, `the keys are those of version %d of the function, %q has those of version %d, and version %d has a migration: `+
 			`bring them into the group's form, and set "function_version" to %[3]d`, p.FunctionVersion, g.Group, after.FunctionVersion, hook)

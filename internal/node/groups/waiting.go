@@ -65,6 +65,10 @@ func (w waiter) countsAsStalled() bool {
 
 // wait keeps a call until the group's situation changes, and at most for a while.
 func (s *Server) wait(g *group, c *route.Call, why *reason) {
+	if why.code == call.SessionBehind && !s.behind.admit(c, s.Now()) {
+		s.Router.Answer(c, route.Refusal(why.code, "too many of this player's calls are waiting for %s", why.what))
+		return
+	}
 	if why.holds {
 		s.hold(c, maxWait)
 	}

@@ -36,20 +36,33 @@ func (r *restore) restoreSwitches(ctx context.Context) error {
 	if len(saved.Config)+len(saved.Bans) == 0 || r.Overwrite && len(r.held) > 0 {
 		return nil
 	}
+	for tries := 1; ; tries++ {
+		// A value or a ban that ends on its way is refused.
+		if err := r.setSwitches(ctx, saved); client.CodeOf(err) != client.BadRequest || tries == 5 {
+			return err
+		}
+	}
+}
+
+// lackedValues gives those of a backup's that may yet hold, for the names that a cluster lacks.
+func lackedValues(saved, own function.Config, now time.Time) (set []client.NamedValue) {
+	saved.DropEnded(now)
+	for _, name := range slices.Sorted(maps.Keys(saved)) {
+		for _, v := range saved[name] {
+			if own[name] == nil {
+				set = append(set, client.NamedValue{Name: name, ConfigValue: v})
+			}
+		}
+	}
+	return set
+}
+
+func (r *restore) setSwitches(ctx context.Context, saved switches) error {
 	own, now, err := r.readSwitches(ctx)
 	if err != nil {
 		return err
 	}
-	now = now.Add(time.Minute) // what ends before the cluster hears of it would be refused
-	saved.Config.DropEnded(now)
-	var config client.ConfigChange
-	for _, name := range slices.Sorted(maps.Keys(saved.Config)) {
-		for _, v := range saved.Config[name] {
-			if own.Config[name] == nil {
-				config.Set = append(config.Set, client.NamedValue{Name: name, ConfigValue: v})
-			}
-		}
-	}
+	config := client.ConfigChange{Set: lackedValues(saved.Config, own.Config, now)}
 	if len(config.Set) > 0 {
 		if _, err := Get(ctx, r.Cluster, func(a *client.Admin) (client.GameConfig, error) { return a.ChangeGameConfig(ctx, config) }); err != nil {
 			return fmt.Errorf("restore the config: %w", err)
@@ -59,7 +72,7 @@ func (r *restore) restoreSwitches(ctx context.Context) error {
 	for _, ban := range own.Bans {
 		banned[ban.Player] = true
 	}
-	lacking := slices.DeleteFunc(saved.Bans, func(ban client.Ban) bool { return banned[ban.Player] || !ban.Until.IsZero() && ban.Until.Before(now) })
+	lacking := slices.DeleteFunc(slices.Clone(saved.Bans), func(ban client.Ban) bool { return banned[ban.Player] || !ban.Until.IsZero() && ban.Until.Before(now) })
 	if len(lacking) > 0 {
 		if _, err := Get(ctx, r.Cluster, func(a *client.Admin) (client.Lockouts, error) {
 			return a.ChangeLockouts(ctx, client.LockoutChange{Ban: lacking})
