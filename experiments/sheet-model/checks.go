@@ -68,9 +68,6 @@ func (m *model) checkCovers(w *world, view *group, wanted effects, fault string)
 // precedes reports whether call i's write of a key must not replace call j's.
 func (m *model) precedes(w *world, i, key, j int) bool {
 	sameClient := i < j && m.calls[i].client == m.calls[j].client && !m.lies(m.calls[i].client)
-	if m.calls[i].kind == turning && w.group.era > 0 && m.flaw != turningWriteKeepsItsPlace {
-		sameClient = w.requests[j].follows.has(i) // the promise's one exception
-	}
 	return sameClient || w.requests[j].causes&effect(i, key) != 0
 }
 
@@ -111,7 +108,8 @@ func (m *model) checkHealing(w world) {
 		}
 	}
 	spent := w.left.disks < m.left.disks || w.left.restarts < m.left.restarts || w.left.counts < m.left.counts
-	if spent || w.group.era > 0 || w.group.floor > 0 && m.hasLastingPut() {
+	clash := w.met[0]&w.met[1] != 0 || w.known.horizon > 0 || w.left.lists < m.left.lists
+	if spent || w.group.era > 0 && clash || w.group.floor > 0 && m.hasLastingPut() {
 		return
 	}
 	at := w.node(owner)

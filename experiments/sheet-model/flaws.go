@@ -21,9 +21,8 @@ const (
 	endedSessionCallsNothingOff
 	siteCallsOffAnyWrite
 
-	// Promises that are too strong.
+	// A promise that is too strong.
 	orderOutlastsSession
-	turningWriteKeepsItsPlace
 
 	// Eras.
 	expiredWriteAlwaysRuns
@@ -32,6 +31,13 @@ const (
 	sheetOmitsSettledID
 	sheetPassesBarrier
 	siteKeepsUnfitSheet
+	sheetPassesHorizon
+	mergeNotesNothing
+	mergeLeavesMark
+	fenceIsNoClash
+	unlistedSheetFollowsOtherCode
+	listedSheetFollowsUnlisted
+	turningWriteIsRaised
 
 	// Stamps.
 	staleWriteIsAnswered
@@ -80,13 +86,19 @@ var flaws = []struct {
 	{endedSessionCallsNothingOff, "given-up write is forgotten with its session", "own-cas"},
 	{siteCallsOffAnyWrite, "site calls off a write that only the owner runs", "own-cas"},
 	{orderOutlastsSession, "order is promised beyond a session", "session"},
-	{turningWriteKeepsItsPlace, "a key's order is promised beyond a session, whatever a deploy makes of a write", "turning-session"},
 	{expiredWriteAlwaysRuns, "expired write runs though an earlier era may have run it", "expiry"},
 	{siteIgnoresMark, "site takes an ID from before its era", "deploy"},
-	{barrierExpiresNothing, "barrier leaves the IDs of sheets unexpired", "deploy"},
+	{barrierExpiresNothing, "barrier leaves the IDs of sheets with no list unexpired", "long-sheet"},
 	{sheetOmitsSettledID, "sheet omits an ID that it settled as stale", "stale-deploy"},
-	{sheetPassesBarrier, "sheet passes a barrier", "deploy"},
+	{sheetPassesBarrier, "sheet passes a clash", "deploy"},
 	{siteKeepsUnfitSheet, "site keeps a sheet that does not fit", "deploy"},
+	{sheetPassesHorizon, "sheet passes other code though its IDs have expired", "expiry"},
+	{mergeNotesNothing, "merge notes no ID of a replaced write", "deploy"},
+	{mergeLeavesMark, "merge of other code's sheet leaves the mark", "expiry"},
+	{fenceIsNoClash, "other code's fence is no clash", "turning-order"},
+	{unlistedSheetFollowsOtherCode, "sheet with no list follows one of other code", "long-sheet"},
+	{listedSheetFollowsUnlisted, "sheet follows one of other code that had no list", "long-sheet"},
+	{turningWriteIsRaised, "write that a deploy makes read is raised unasked", "turning-session"},
 	{staleWriteIsAnswered, "stale write is answered as a success", "rivals"},
 	{staleWriteIsRaised, "stale write is raised", "rivals"},
 	{lastMergeWins, "last merge wins", "rivals"},

@@ -20,11 +20,39 @@ func (m *model) stamp(g *group, key int) uint8 {
 	return g.keys[key].stamp
 }
 
-// fits reports whether a sheet may be laid over a group.
-func (m *model) fits(g *group, s *sheet) bool {
-	if s.era != g.era && m.flaw != sheetPassesBarrier {
+// clashes reports whether other code may have decided a request that a sheet has answered, and the group has yet to take.
+func (m *model) clashes(w *world, s *sheet) bool {
+	g, known := &w.group, &w.known
+	if s.unlisted {
+		return s.era != g.era || s.turns != g.turns && m.flaw != unlistedSheetFollowsOtherCode
+	}
+	unknown := known.horizon
+	if m.flaw != listedSheetFollowsUnlisted {
+		unknown = max(unknown, known.handed)
+	}
+	for i, count := range s.listed {
+		id := w.requests[i].id
+		if count <= g.counts[s.name] || s.era == g.era && id > g.mark {
+			continue
+		}
+		if known.decided[1-s.era].has(i) || id <= unknown && m.flaw != sheetPassesHorizon {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) decide(i int, era uint8) {
+	w.known.decided[era] |= only(i)
+	w.met[era] |= only(i)
+}
+
+// fits reports whether a sheet may be laid over the owner's group.
+func (m *model) fits(w *world, s *sheet) bool {
+	if m.clashes(w, s) && m.flaw != sheetPassesBarrier {
 		return false
 	}
+	g := &w.group
 	for key, e := range s.keys {
 		lasting := e.end == forever || e.end != 0 && m.flaw == briefPutMustFit
 		if lasting && g.keys[key].stamp == 0 && e.stamp <= m.stamp(g, key) && m.flaw != oldPutDroppedAlone {
@@ -54,7 +82,7 @@ func (m *model) holds(n *node, t token) bool {
 
 // handIn is the owner's one commit of a sheet.
 func (m *model) handIn(w *world, s sheet) {
-	if w.group.counts.include(s.counts) || !m.fits(&w.group, &s) {
+	if w.group.counts.include(s.counts) || !m.fits(w, &s) {
 		return
 	}
 	if m.flaw == sheetInParts && s.keys[0].stamp > m.stamp(&w.group, 0) && s.keys[1].stamp > m.stamp(&w.group, 1) {
@@ -66,11 +94,25 @@ func (m *model) handIn(w *world, s sheet) {
 		w.group.counts[name] = max(w.group.counts[name], count)
 	}
 	for _, e := range s.keys {
-		if e.stamp != 0 && !m.bareSheets {
+		if e.stamp != 0 && !m.bareSheets && w.requests[e.call()].id > w.known.horizon {
 			w.known.recorded |= only(e.call())
+			w.decide(e.call(), s.era)
 		}
 	}
-	w.known.handed = max(w.known.handed, s.top)
+	for i, count := range s.listed {
+		if count > 0 && w.requests[i].id > w.known.horizon && !w.known.recorded.has(i) && m.flaw != mergeNotesNothing {
+			w.known.noted |= only(i)
+			w.decide(i, s.era)
+		}
+	}
+	if s.unlisted {
+		w.known.handed = max(w.known.handed, s.top)
+	}
+	if s.era != w.group.era {
+		if w.group.turns++; m.flaw != mergeLeavesMark {
+			w.group.mark = max(w.group.mark, s.top)
+		}
+	}
 	w.known.newest = max(w.known.newest, s.top)
 }
 
@@ -78,7 +120,7 @@ func (m *model) handIn(w *world, s sheet) {
 func (m *model) update(w *world, n int) {
 	s := &w.sites[n]
 	s.group = w.group
-	unfit := !m.fits(&s.group, &s.sheet) && m.flaw != siteKeepsUnfitSheet
+	unfit := !m.fits(w, &s.sheet) && m.flaw != siteKeepsUnfitSheet
 	if unfit || s.group.counts.include(s.sheet.counts) {
 		s.sheet = sheet{}
 	}
@@ -86,6 +128,7 @@ func (m *model) update(w *world, n int) {
 
 func (m *model) barrier(w *world) {
 	w.group.era++
+	w.group.turns++
 	w.group.version++
 	w.group.mark = w.known.newest
 	if m.flaw != barrierExpiresNothing {
@@ -133,9 +176,17 @@ func (m *model) attemptAtOwner(w *world, i int, givenUp bool) outcome {
 	switch {
 	case known.recorded.has(i):
 		return repeated
+	case known.noted.has(i) && known.decided[1-w.group.era].has(i):
+		if givenUp {
+			return settled
+		}
+		return refused
 	case !givenUp && (expired || known.fenced.has(i)):
 		return refused
 	case givenUp && (known.fenced.has(i) || !portable || m.flaw == ownerFencesPortableWrite):
+		if !known.fenced.has(i) && m.flaw != fenceIsNoClash {
+			w.decide(i, w.group.era)
+		}
 		return m.fence(w, i)
 	case expired && m.flaw == expiredWriteIsSettled:
 		return settled
@@ -143,12 +194,14 @@ func (m *model) attemptAtOwner(w *world, i int, givenUp bool) outcome {
 		return settled
 	}
 	result := m.run(w, i, &w.group, !portable && m.raises(c), givenUp)
-	if result == stale && givenUp {
+	if result == stale && givenUp { // which is recorded, with no effect
+		w.decide(i, w.group.era)
 		return m.fence(w, i)
 	}
 	if result == written {
 		w.group.version++
 		known.recorded |= only(i)
+		w.decide(i, w.group.era)
 		known.newest = max(known.newest, id)
 	}
 	return result
@@ -164,7 +217,10 @@ func (m *model) fence(w *world, i int) outcome {
 
 // takes reports whether a cut-off site may decide on a call.
 func (m *model) takes(w *world, i, n int) bool {
-	g := &w.sites[n].group
+	g, s := &w.sites[n].group, &w.sites[n].sheet
+	if s.name != 0 && s.era != g.era {
+		return false
+	}
 	return m.portable(m.calls[i], g.era) && (w.requests[i].id > g.mark || m.flaw == siteIgnoresMark)
 }
 
@@ -184,7 +240,7 @@ func (m *model) attemptAtSite(w *world, i, n int, givenUp bool) outcome {
 	result := m.run(w, i, &after, false, givenUp)
 	noted := false
 	if result == stale && givenUp {
-		result, noted = settled, id > s.sheet.top && m.flaw != sheetOmitsSettledID
+		result, noted = settled, (id > s.sheet.top || !s.sheet.unlisted && s.sheet.listed[i] == 0) && m.flaw != sheetOmitsSettledID
 	}
 	if after.keys == before.keys && !noted {
 		return result
@@ -201,7 +257,10 @@ func (m *model) attemptAtSite(w *world, i, n int, givenUp bool) outcome {
 			s.sheet.merged |= effect(i, key)
 		}
 	}
-	s.sheet.top = max(s.sheet.top, id)
+	if s.sheet.top = max(s.sheet.top, id); !s.sheet.unlisted && m.left.deploys > 0 {
+		s.sheet.listed[i] = s.sheet.counts[s.sheet.name]
+		w.met[s.sheet.era] |= only(i)
+	}
 	return result
 }
 
@@ -215,7 +274,7 @@ func (m *model) countWrite(w *world, s *site) bool {
 			return false
 		}
 		w.names++
-		s.sheet.name, s.sheet.era, s.sheet.sealed = w.names, s.group.era, false
+		s.sheet.name, s.sheet.era, s.sheet.turns, s.sheet.sealed = w.names, s.group.era, s.group.turns, false
 	}
 	s.sheet.counts[s.sheet.name]++
 	return true

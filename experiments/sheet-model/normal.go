@@ -38,6 +38,9 @@ func (m *model) dropSpentGhosts(w *world) {
 			cl.saved = 0
 		}
 	}
+	if m.left.deploys == 0 {
+		w.met, w.known.decided = [2]calls{}, [2]calls{}
+	}
 	if m.left.sessions == 0 {
 		w.answered = 0
 	}

@@ -25,6 +25,7 @@ type call struct {
 type faults struct {
 	sessions, successors    uint8 // a session ends; a client ends, and another repeats its call
 	disks, restarts, delays uint8 // at sites
+	lists                   uint8 // a sheet outgrows its list of IDs
 	deploys                 uint8 // the new code writes the other key
 	ticks, records, counts  uint8 // stamps grow old, so that they may be forgotten; records expire; a sheet's count is forgotten
 }
@@ -59,6 +60,10 @@ var scenes = []scene{
 	{name: "deploy-session", calls: []call{{0, put, 0}, {0, put, 1}}, left: faults{sessions: 1, deploys: 1}},
 	{name: "turning-session", calls: []call{{0, turning, 0}, {0, put, 0}}, left: faults{sessions: 1, deploys: 1}},
 	{name: "turned-session", calls: []call{{0, turned, 0}, {0, put, 0}}, left: faults{sessions: 1, deploys: 1}},
+	{name: "turning-twice", calls: []call{{0, turning, 0}, {0, put, 0}}, left: faults{sessions: 2, deploys: 1}},
+	{name: "turning-order", calls: []call{{0, turning, 0}, {0, put, 1}}, left: faults{deploys: 1}},
+	{name: "long-sheet", calls: []call{{0, put, 0}, {0, put, 0}}, left: faults{deploys: 1, lists: 1}},
+	{name: "long-sheets", calls: []call{{0, put, 0}, {0, put, 1}}, left: faults{deploys: 1, lists: 2, records: 1}},
 	{name: "heir", calls: []call{{0, put, 0}, {0, put, 1}}, left: faults{successors: 1, deploys: 1}},
 	{name: "counts", calls: []call{{0, put, 0}, {0, remove, 0}}, left: faults{counts: 1, delays: 1, ticks: 1}},
 	{name: "forgery", calls: []call{{0, brief, 0}, {1, brief, 1}}, players: true},
@@ -83,8 +88,10 @@ func (s *scene) clientCount() int {
 func (s *scene) lies(client int) bool { return s.players && client == 1 }
 func (s *scene) foreign(c call) bool  { return s.players && c.key != c.client }
 
-// raises reports whether a write that only the owner runs may be stamped above its ID.
-func (s *scene) raises(c call) bool { return !s.devices && (!s.players || s.foreign(c)) }
+// raises reports whether a write that only the owner runs may be stamped above its ID. A server's must say so, and is then never portable.
+func (m *model) raises(c call) bool {
+	return !m.devices && (!m.players || m.foreign(c)) && (c.kind != turning && c.kind != turned || m.flaw == turningWriteIsRaised)
+}
 
 func (s *scene) reads(c call, era uint8) bool {
 	return c.kind == reading || c.kind == turning && era > 0 || c.kind == turned && era == 0

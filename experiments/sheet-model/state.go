@@ -48,28 +48,34 @@ type group struct {
 	keys    [keyCount]entry
 	counts  counts
 	version uint8
-	floor   uint8 // the highest stamp that was forgotten
-	era     uint8
-	mark    uint8   // the highest ID that an earlier era knew
+	floor   uint8   // the highest stamp that was forgotten
+	era     uint8   // which version of the code has last written it
+	mark    uint8   // the highest ID that other code has decided
+	turns   uint8   // how often it has taken a decision of other code
 	merged  effects // ghost: all that came in, whether it won or not
 }
 
 // requests is what only the owner knows of request IDs.
 type requests struct {
 	recorded, fenced calls
-	horizon          uint8 // an ID up to this has expired, unless it is recorded
-	newest           uint8 // the highest ID that was recorded, fenced, expired or in a sheet
-	handed           uint8 // the highest ID that a sheet has brought
+	noted            calls    // a sheet has listed them, and brought no record
+	decided          [2]calls // by era: recorded, noted, or fenced off and not called off
+	horizon          uint8    // an ID up to this has expired, unless it is recorded
+	newest           uint8    // the highest ID that was recorded, fenced, expired or in a sheet
+	handed           uint8    // the highest ID that a sheet with no list has brought
 }
 
 type sheet struct {
-	keys   [keyCount]entry
-	counts counts // under its name, and under those that it had before restarts
-	name   uint8
-	era    uint8
-	top    uint8   // the highest ID that it has answered
-	sealed bool    // its site has restarted, so the next write renames it
-	merged effects // ghost
+	keys     [keyCount]entry
+	counts   counts // under its name, and under those that it had before restarts
+	name     uint8
+	era      uint8
+	top      uint8           // the highest ID that it has answered
+	listed   [maxCalls]uint8 // its count when it last answered each call
+	unlisted bool            // it has outgrown its list
+	turns    uint8           // of its copy, when it began
+	sealed   bool            // its site has restarted, so the next write renames it
+	merged   effects         // ghost
 }
 
 type token struct{ version, sheet, count uint8 }
@@ -128,9 +134,10 @@ type world struct {
 	clients  [3]client
 	requests [maxCalls]request
 	begun    calls
-	answered calls // ghost
-	names    uint8 // how many names of sheets are in use
-	old      uint8 // the time: stamps up to this are 15 minutes old
+	answered calls    // ghost
+	met      [2]calls // ghost: by era, the calls that any node has decided
+	names    uint8    // how many names of sheets are in use
+	old      uint8    // the time: stamps up to this are 15 minutes old
 	left     faults
 }
 

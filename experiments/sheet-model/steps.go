@@ -246,6 +246,13 @@ func (m *mover) siteSteps(n int) {
 	if left.delays > 0 {
 		m.try(func(w *world) bool { w.left.delays--; w.delayed = was.sheet; return true }, "a hand-in of site %d is delayed", n)
 	}
+	if left.lists > 0 && !was.sheet.unlisted {
+		m.try(func(w *world) bool {
+			w.left.lists--
+			w.sites[n].sheet.unlisted, w.sites[n].sheet.listed = true, [maxCalls]uint8{}
+			return true
+		}, "the sheet of site %d outgrows its list", n)
+	}
 	if left.disks > 0 {
 		m.try(func(w *world) bool {
 			w.left.disks--
@@ -278,7 +285,7 @@ func (m *mover) ownerSteps() {
 		m.try(func(w *world) bool { m.handIn(w, w.delayed); w.delayed = sheet{}; return true }, "the delayed hand-in arrives")
 	}
 	if from.left.deploys > 0 {
-		m.try(func(w *world) bool { w.left.deploys--; m.barrier(w); return true }, "a deploy begins an era")
+		m.try(func(w *world) bool { w.left.deploys--; m.barrier(w); return true }, "new code writes the group")
 	}
 	for i, r := range from.requests {
 		if from.left.ticks > 0 && from.begun.has(i) && r.id > from.old && r.id < highestID {
@@ -315,6 +322,9 @@ func (w *world) expire(id uint8) {
 		if r.id <= id {
 			w.known.recorded &^= only(i)
 			w.known.fenced &^= only(i)
+			w.known.noted &^= only(i)
+			w.known.decided[0] &^= only(i)
+			w.known.decided[1] &^= only(i)
 		}
 	}
 }
