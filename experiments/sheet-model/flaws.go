@@ -95,7 +95,7 @@ var flaws = []struct {
 	{sheetPassesHorizon, "sheet passes other code though its IDs have expired", "expiry"},
 	{mergeNotesNothing, "merge notes no ID of a replaced write", "deploy"},
 	{mergeLeavesMark, "merge of other code's sheet leaves the mark", "expiry"},
-	{fenceIsNoClash, "other code's fence is no clash", "turning-order"},
+	{fenceIsNoClash, "other code's fence is no clash", "turning"},
 	{unlistedSheetFollowsOtherCode, "sheet with no list follows one of other code", "long-sheet"},
 	{listedSheetFollowsUnlisted, "sheet follows one of other code that had no list", "long-sheet"},
 	{turningWriteIsRaised, "write that a deploy makes read is raised unasked", "turning-session"},

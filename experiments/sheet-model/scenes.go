@@ -61,7 +61,6 @@ var scenes = []scene{
 	{name: "turning-session", calls: []call{{0, turning, 0}, {0, put, 0}}, left: faults{sessions: 1, deploys: 1}},
 	{name: "turned-session", calls: []call{{0, turned, 0}, {0, put, 0}}, left: faults{sessions: 1, deploys: 1}},
 	{name: "turning-twice", calls: []call{{0, turning, 0}, {0, put, 0}}, left: faults{sessions: 2, deploys: 1}},
-	{name: "turning-order", calls: []call{{0, turning, 0}, {0, put, 1}}, left: faults{deploys: 1}},
 	{name: "long-sheet", calls: []call{{0, put, 0}, {0, put, 0}}, left: faults{deploys: 1, lists: 1}},
 	{name: "long-sheets", calls: []call{{0, put, 0}, {0, put, 1}}, left: faults{deploys: 1, lists: 2, records: 1}},
 	{name: "heir", calls: []call{{0, put, 0}, {0, put, 1}}, left: faults{successors: 1, deploys: 1}},

@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/index"
 	"tagalong/internal/node/lane"
 	"tagalong/internal/node/placement"
+	"tagalong/internal/node/state"
 )
 
 // Config is what a node is told.
@@ -21,6 +22,8 @@ type Config struct {
 	MemoryBytes int64
 	// LeastIndexed is how many keys a prefix needs to be given an index. Zero means the usual number.
 	LeastIndexed int
+	// MostListed is how many request IDs a sheet may list. Zero means the usual number.
+	MostListed int
 	// FeedShardBytes is the most that a feed's shard holds itself. Zero means the usual number.
 	FeedShardBytes uint64
 	// AcceptsJumps has the cluster's time follow any jump of the regionals' clocks. It spares a cluster on one machine the operator's command
@@ -60,6 +63,6 @@ func (c *Config) laneLimits() lane.Limits {
 	return lane.Limits{
 		Routes: c.routes(), InFlight: c.inFlight(), LeastIndexed: cmp.Or(c.LeastIndexed, index.UsualLeastKeys),
 		IntakeBytes: c.intakeBytes(), WaitingBytes: c.waitingBytes(), ResidentBytes: c.residentBytes(), IndexBytes: c.indexBytes(),
-		Copies: copies.Limits{Copies: c.copies(), SheetBytes: c.sheetBytes()},
+		Copies: copies.Limits{Copies: c.copies(), SheetBytes: c.sheetBytes(), Listed: cmp.Or(c.MostListed, state.MaxListed)},
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// A site that has lost its owner goes on reading its copy, with its sheet laid over that. So does one whose sheet is yet to be saved.
+// A site that has lost its owner goes on reading its copy, with its sheet laid over that. So does one whose sheet the owner has yet to judge.
 
 func (r *replica) serveAlone(q *Request) {
 	k := r.keeper
@@ -26,7 +26,10 @@ func (r *replica) serveAlone(q *Request) {
 		r.await(q)
 		return
 	}
-	switch job, notYet := r.prepare(q, &r.Header); {
+	if mutant.On("a site prepares a call by its bare copy") {
+		header = &r.Header
+	}
+	switch job, notYet := r.prepare(q, header); {
 	case (notYet || k.Time.Awaited()) && !k.outwaited(q):
 		r.enqueue(q)
 	case q.Writes && job != nil && job.Write:
@@ -48,6 +51,8 @@ func (r *replica) answerAlone(q *Request, job *invoke.Job) *route.Answer {
 	a := r.answer(q, header, job)
 	if now := r.keeper.Date(); header.MayShowEnded(keys, now.Milli) && r.keeper.Time.DoubtAlone() == "" {
 		a.Token.Past.SeeEnds(now) // since no commit can
+	} else if seen := q.Call.Causal.Past.EndsSeen(); seen.Milli != 0 && header.MayShowEnded(keys, seen.Milli) {
+		a.Token.Past.SeeEnds(seen)
 	}
 	return a
 }

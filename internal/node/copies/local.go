@@ -98,7 +98,8 @@ func (r *replica) takesWritesOf(functionVersion uint64) bool {
 	if s := r.keeper.sheets[r.group]; s != nil && (s.sealed() || s != r.shownSheet() || s.FunctionVersion != functionVersion) {
 		return false
 	}
-	return r.Header.TakesWritesOf(functionVersion)
+	empty := state.Sheet{SheetMark: state.SheetMark{SheetName: state.SheetName{Born: r.Header.Born, Seq: r.Header.Position.Seq}}, FunctionVersion: functionVersion}
+	return r.Header.TakesWritesOf(functionVersion) && empty.Fits(&r.Header, r)
 }
 
 // addToSheet reports false if there is no room. A given-up write that has won nothing still counts, so that its ID is handed in.
@@ -106,7 +107,7 @@ func (r *replica) addToSheet(id state.RequestID, digest uint64, job *invoke.Job,
 	var w *state.SheetWrite
 	if wins {
 		w = &state.SheetWrite{ID: id, Digest: digest, Cause: state.Cause{Method: job.Method, Caller: job.Caller}, Result: run.Result, Effect: run.Effects[0]}
-		if !r.hasRoomFor(w) {
+		if !r.hasRoomFor(w) || w.MaySoonBeFloored(r.keeper.Time.Now().UnixMilli()) {
 			return false
 		}
 	}
@@ -117,7 +118,7 @@ func (r *replica) addToSheet(id state.RequestID, digest uint64, job *invoke.Job,
 	if s == nil {
 		s = r.beginSheet(job.Version)
 	}
-	s.Answer(id, job.Method)
+	s.answer(id, job.Method)
 	if w != nil {
 		s.take(w)
 	}

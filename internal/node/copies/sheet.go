@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -36,7 +37,12 @@ type sheet struct {
 	replaced int          // bytes of the writes whose records only the view still has
 	offerAt  time.Duration
 	offering bool
+	judged   uint64 // the Count that the owner has last taken or refused
+	saved    uint64 // the last that it has taken
 }
+
+// listed is added to a write's number, for the key of its ID.
+const listed = 1 << 63
 
 // Code is for the sheet's head. On disk that has the number zero, and each write has its own.
 func (s *sheet) Code(c *wire.Coder) {
@@ -51,6 +57,11 @@ func (k *Keeper) openSheets() {
 		number, group := keyspace.Split(key)
 		if number == 0 {
 			wire.MustDecode(value, k.addSheet(state.Group(group)))
+			return true
+		}
+		if s := k.sheets[state.Group(group)]; number >= listed {
+			s.IDs = append(s.IDs, value...)
+			k.listBytes.Add(len(value))
 			return true
 		}
 		var w state.SheetWrite
@@ -73,8 +84,8 @@ func (k *Keeper) addSheet(group state.Group) *sheet {
 func (r *replica) beginSheet(functionVersion uint64) *sheet {
 	k := r.keeper
 	s := k.addSheet(r.group)
-	s.FunctionVersion, s.lineage = functionVersion, k.Guard.Lineage()
-	s.SheetName = state.SheetName{Born: r.Header.Born, Seq: r.Header.Position.Seq, Node: k.Self, Incarnation: k.Guard.Incarnation(), Nonce: k.Rand.Uint64()}
+	s.FunctionVersion, s.lineage, k.lastNonce = functionVersion, k.Guard.Lineage(), state.NextNonce(k.lastNonce, k.Rand)
+	s.SheetName = state.SheetName{Born: r.Header.Born, Seq: r.Header.Position.Seq, Node: k.Self, Incarnation: k.Guard.Incarnation(), Nonce: k.lastNonce}
 	return s
 }
 
@@ -85,6 +96,24 @@ func (s *sheet) sealed() bool {
 func (s *sheet) storeHead() {
 	s.keeper.Disk.Set(s.keyOf(0), wire.Encode(s))
 	s.synced = s.keeper.Dirty()
+}
+
+// answer counts a write. A sheet whose list finds no room goes on without one, and then passes no change of code.
+func (s *sheet) answer(id state.RequestID, method string) {
+	k, before := s.keeper, len(s.IDs)
+	mayList := k.Links.Version() >= version.Fifth && s.Count < uint64(k.limits.Listed) && k.listBytes.Total() < k.limits.SheetBytes
+	if s.Answer(id, method, mayList); s.Listed() {
+		k.Disk.Set(s.keyOf(listed+s.Count), []byte(id.UUID()))
+	} else if before > 0 {
+		s.deleteIDs(s.Count - 1)
+	}
+	k.listBytes.Add(len(s.IDs) - before)
+}
+
+func (s *sheet) deleteIDs(count uint64) {
+	for number := range count {
+		s.keeper.Disk.Delete(s.keyOf(listed + number + 1))
+	}
 }
 
 func (s *sheet) append(w *state.SheetWrite) {
@@ -208,20 +237,30 @@ func (s *sheet) end(saved bool) {
 	for i := range s.Writes {
 		k.Disk.Delete(s.keyOf(s.Writes[i].Number))
 	}
+	if s.Listed() {
+		s.deleteIDs(s.Count)
+	}
 	k.Disk.Delete(s.keyOf(0))
 	s.resize(-s.bytes)
+	k.listBytes.Add(-len(s.IDs))
 	if delete(k.sheets, s.group); !saved {
+		if !mutant.On("a site's next sheet vouches for one that it has dropped") {
+			k.lastNonce = 0
+		}
 		k.SheetsDropped++
-		k.Log.Warn("writes that this node took in a cut can't be saved: their group or its code was replaced, or the cut outlasted them", "group", string(s.group), "keys", len(s.Writes))
+		k.Log.Warn("writes that this node took in a cut can't be saved: their group was replaced or migrated, other code has decided one of them, or the cut outlasted them", "group", string(s.group), "keys", len(s.Writes))
 	}
 }
 
 func (s *sheet) ended() bool { return s.keeper.sheets[s.group] != s }
 
+// awaitsCopy reports whether the owner has all of the sheet.
+func (s *sheet) awaitsCopy() bool { return s.saved == s.Count }
+
 func (s *sheet) tick() (more bool) {
 	k := s.keeper
 	r := k.copies[s.group]
-	if s.ended() || s.offering || k.Now() < s.offerAt || k.Health.Isolated() || r != nil && r.ownerOutOfReach() {
+	if s.ended() || s.offering || k.Now() < s.offerAt || k.Health.Isolated() || r != nil && (r.ownerOutOfReach() || s.awaitsCopy() && r.unfed()) {
 		return !s.ended()
 	}
 	s.offering = true
@@ -232,13 +271,16 @@ func (s *sheet) tick() (more bool) {
 	return true
 }
 
-// offered leaves it to a copy to end the sheet, or its callers would miss the writes meanwhile.
+// offered leaves it to a copy to end the sheet, or its callers would miss the writes if the site were cut off again meanwhile.
 func (s *sheet) offered(count uint64, a *route.Answer) {
 	s.offering, s.offerAt = false, s.keeper.Now()+offerEvery
 	refused := a.Err != nil && (a.Err.Code == call.Conflict || a.Err.Code == call.NotFound)
 	switch r := s.keeper.copies[s.group]; {
 	case s.ended() || a.Err != nil && !refused:
 	case r != nil && r.Header.Exists():
+		if s.judged = count; !refused {
+			s.saved = count
+		}
 		r.renew(false)
 	case refused || count == s.Count:
 		s.end(!refused)

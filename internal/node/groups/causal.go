@@ -25,7 +25,7 @@ func (s causalTrigger) screen(g *group, c *route.Call, now time.Time) verdict {
 
 func (s causalTrigger) checkSpent(g *group, c *route.Call, job *invoke.Job) verdict {
 	requests, keys := s.asOfItsEra(g, job)
-	if requests.MayHaveRunOnSheet(keys, c.ID, job.Method, c.Player(), s.Invoker.EveryLocalKeys(g.Group)) {
+	if requests.MayHaveRunOnSheet(keys, c.ID, job.Version, job.Method, c.Player(), s.Invoker.EveryLocalKeys(g.Group)) {
 		a := s.answer(g)
 		a.Err = &call.Error{Code: call.RequestExpired, MaybeApplied: true, Detail: "this request may have run at a cut-off site under earlier code, and a later write has replaced it there"}
 		s.replyFromRecords(g, c, a)

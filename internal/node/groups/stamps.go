@@ -1,8 +1,6 @@
 package groups
 
 import (
-	"slices"
-
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/invoke"
@@ -59,7 +57,7 @@ func (s *Server) settlesByRunning(g *group, c *route.Call, job *invoke.Job) bool
 		s.Invoker.LocalKeys(g.Group, job.Version) != "" && !mutant.On("a given-up portable write is fenced off")
 }
 
-// asOfItsEra gives the group as an admitted write must judge its ID. The first write by other code begins an era, and already belongs to that.
+// asOfItsEra gives the group as an admitted write must judge its ID. The first write by other code is already judged as the later ones will be.
 func (s *Server) asOfItsEra(g *group, job *invoke.Job) (*state.Requests, state.Keys) {
 	if g.Header.TakesWritesOf(job.Version) || mutant.On("an era's first write is judged by the last era") {
 		return &g.Header.Requests, g.Keys()
@@ -69,13 +67,23 @@ func (s *Server) asOfItsEra(g *group, job *invoke.Job) (*state.Requests, state.K
 	return &d.Header.Requests, d.Draft
 }
 
-// noteEra begins an era with a causal group's write that replaces its keys, or is the first by other code.
+// noteEra follows a causal group's write that replaces its keys, or is the first by some code.
 func (s *Server) noteEra(g *group, d *state.Draft) {
 	was, h := &g.Header, &d.Header
-	if was.TakesWritesOf(h.FunctionVersion) && d.Cause.Method != function.MigrateMethod && d.Cause.Method != state.ImportMethod {
-		return
-	}
-	if slices.ContainsFunc(s.Catalog.Versions(g.Group.Public().Function), func(v function.Deployment) bool { return s.Invoker.LocalKeys(g.Group, v.Version) != "" }) {
+	replaces := d.Cause.Method == function.MigrateMethod || d.Cause.Method == state.ImportMethod
+	changes := !was.TakesWritesOf(h.FunctionVersion) || was.NeverWritten() && !h.NeverWritten()
+	switch {
+	case !replaces && !changes || !s.mayHaveSheets(g):
+	case replaces:
 		d.BeginEra(s.Invoker.LatestID())
+	default:
+		d.ChangeCode(was, s.Invoker.OldestAlike(g.Group, h.FunctionVersion), s.Invoker.LatestID())
 	}
+}
+
+func (s *Server) mayHaveSheets(g *group) bool {
+	for range s.Invoker.EveryLocalKeys(g.Group) {
+		return true
+	}
+	return false
 }

@@ -2,6 +2,9 @@ package invoke
 
 import (
 	"iter"
+	"slices"
+
+	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -26,6 +29,19 @@ func (iv *Invoker) EveryLocalKeys(group state.Group) iter.Seq[string] {
 			}
 		}
 	}
+}
+
+// OldestAlike gives the earliest version since which a group's function has had the local keys and the migrations of a later one.
+func (iv *Invoker) OldestAlike(group state.Group, functionVersion uint64) uint64 {
+	versions := iv.versionsOf(group)
+	for ; functionVersion > 1 && functionVersion <= uint64(len(versions)); functionVersion-- {
+		d, before := &versions[functionVersion-1], &versions[functionVersion-2]
+		sameForm := slices.Equal(d.Manifest.Migrations, before.Manifest.Migrations) && function.HookBetween(versions, before.Version, d.Version) == 0
+		if !sameForm || d.Manifest.LocalKeys != before.Manifest.LocalKeys && !mutant.On("a sheet passes another prefix") {
+			break
+		}
+	}
+	return functionVersion
 }
 
 // RequestOf describes a causal write for its stamp.

@@ -18,14 +18,19 @@ func (r *Router) Consult(method string, request *directory.Request, timeout time
 		if a.Err != nil && a.Err.Code != call.NotFound { // a shard that isn't born has no entries
 			done(nil, a.Err)
 		} else {
-			done(entryIn(a.Result), nil)
+			done(entryIn(a.Result))
 		}
 	})
 }
 
-func entryIn(result []byte) *directory.Entry {
-	if entry := new(directory.Entry); wire.Decode(result, entry) == nil {
-		return entry
+// entryIn takes only an empty result for "no such group", on which a site may drop writes that it has answered.
+func entryIn(result []byte) (*directory.Entry, *call.Error) {
+	if len(result) == 0 {
+		return nil, nil
 	}
-	return nil
+	entry := new(directory.Entry)
+	if err := wire.Decode(result, entry); err != nil {
+		return nil, call.Errorf(call.NoQuorum, "the directory's answer can't be read: %v", err)
+	}
+	return entry, nil
 }

@@ -204,11 +204,12 @@ func (r *Router) passBack(c *consulted) {
 	if r.relay.heardAt = r.Now(); c.Receipt {
 		return
 	}
-	if a := r.relay.asked[c.Number]; a != nil && c.Failed {
+	entry, unreadable := entryIn(c.Entry)
+	if a := r.relay.asked[c.Number]; a != nil && (c.Failed || unreadable != nil) {
 		a.retryAt = 0
 	} else if a != nil {
 		delete(r.relay.asked, c.Number)
-		if a.entry, r.relay.answered = entryIn(c.Entry), append(r.relay.answered, a); len(r.relay.answered) == 1 {
+		if a.entry, r.relay.answered = entry, append(r.relay.answered, a); len(r.relay.answered) == 1 {
 			r.AddChore("", r.resumeNext)
 		}
 	}

@@ -144,6 +144,9 @@ func NewArchive(header *Header) Archive {
 func (a *Archive) Part(keys Keys, from string) *Archive {
 	part, room, lastImport := *a, partRoom{}, LastImport(keys)
 	part.From, part.Next, part.Keys = from, "", nil
+	if b := barriersOf(keys); !mutant.On("an archive forgets the IDs of sheets") {
+		part.Horizon = b.horizonWithoutStamps(a.Horizon)
+	}
 	scanArchived(keys, from, EndOfKeys, func(key, value []byte) bool {
 		switch {
 		case bytes.HasPrefix(key, []byte(dueKeys)), undoneRecord(lastImport, key, value):

@@ -45,7 +45,7 @@ const (
 	openKeys      = streamKeys + "\x00" // the rest of a stream's ID, whose first byte is zero
 	endKeys       = streamKeys + "e"    // a stream's ID
 	stallKeys     = streamKeys + "f"    // the same
-	mergedKeys    = streamKeys + "h"    // a sheet's name: its Count, when it was last merged
+	mergedKeys    = streamKeys + "h"    // a site and a random part: the serial and Count that were last merged
 	recentKeys    = streamKeys + "i"    // a place in a ring: one of the mergedKeys
 	lineageKey    = streamKeys + "l"
 	postponedKey  = streamKeys + "p"
@@ -120,7 +120,7 @@ func init() {
 		{prefix: barriersKey, check: holds(func(key string, _ *barriers) bool { return key == barriersKey })},
 		{prefix: mergedKeys, check: func(_ string, value []byte) bool { return len(value) == 8 }},
 		{prefix: recentKeys, check: func(_ string, value []byte) bool {
-			return len(value) == len(mergedKey(SheetName{})) && string(value[:len(mergedKeys)]) == mergedKeys
+			return len(value) == len(rowKey(SheetName{})) && string(value[:len(mergedKeys)]) == mergedKeys
 		}},
 		{prefix: tombstoneKeys, scheduled: true,
 			check:   func(_ string, value []byte) bool { return len(value) == len(stamp{}) },

@@ -277,3 +277,13 @@ func (d *Draft) Record(id RequestID, record Record) {
 	d.change(Change{Key: string(id), Value: encodeRecord(record)}, nil, false)
 	d.unkeepApplied(id, &record)
 }
+
+// setRecord is Record for a key that may have one.
+func (d *Draft) setRecord(key RequestID, record Record) {
+	if old, existed := d.Get(string(key)); existed {
+		record.Age = d.Header.Requests.Age
+		d.change(Change{Key: string(key), Value: encodeRecord(record)}, old, true)
+	} else {
+		d.Record(key, record)
+	}
+}

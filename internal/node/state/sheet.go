@@ -3,12 +3,15 @@ package state
 import (
 	"encoding/binary"
 	"iter"
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -19,98 +22,29 @@ import (
 // and a group need remember no more of it than that number.
 
 const (
-	sheetsRemembered = 1024
+	// MaxListed bounds the IDs that a sheet lists. One that has answered more writes lists none.
+	MaxListed = 16_384
+	idBytes   = 16
+
+	// A sheet's Nonce is a random part and then a serial. Its site draws that part anew unless all its earlier sheets have been saved,
+	// so a group needs one row for each part, with the last serial and Count that it has merged.
+	serialBits, countBits = 24, 40
+	rowsRemembered        = 1024
 )
+
+// NextNonce gives a site's next, which has a new random part if last is zero.
+func NextNonce(last uint64, random *rand.Rand) uint64 {
+	if last == 0 || (last+1)>>serialBits != last>>serialBits {
+		return random.Uint64()<<serialBits | 1
+	}
+	return last + 1
+}
 
 // What a session token says of a sheet.
 type (
 	SheetName = session.SheetName
 	SheetMark = session.SheetMark
 )
-
-// barriers are what a group knows of the sheets that it can't take.
-type barriers struct {
-	era        uint64 // the Seq of the last write that no earlier sheet may follow
-	replaced   uint64 // that of the last import, which has also undone the sheets that were merged
-	floor      stamp
-	handedIn   int64     // the latest date of an ID that a merged sheet has answered
-	methods    methodSet // that those have answered
-	unrecorded int64     // handedIn, when the era began
-	earlier    int64     // the latest of an ID that may have run in an earlier era
-	sheets     uint64    // that have been merged
-}
-
-func (b *barriers) Code(c *wire.Coder) {
-	wire.Uint(c, &b.era)
-	wire.Uint(c, &b.replaced)
-	floor := b.floor[:]
-	wire.Bytes(c, &floor)
-	c.Require(func() bool { return len(floor) == len(b.floor) })
-	copy(b.floor[:], floor)
-	wire.Int(c, &b.handedIn)
-	b.methods.Code(c)
-	wire.Int(c, &b.unrecorded)
-	wire.Int(c, &b.earlier)
-	wire.Uint(c, &b.sheets)
-}
-
-func barriersOf(keys Keys) (b barriers) {
-	load(keys, barriersKey, &b)
-	return b
-}
-
-func (d *Draft) setBarriers(b *barriers) { d.set(barriersKey, wire.Encode(b)) }
-
-// BeginEra shuts out every sheet that began before this write. If it is an import, their sessions are lost too.
-func (d *Draft) BeginEra(latestID int64) {
-	b, r := barriersOf(d), &d.Header.Requests
-	if b.era = d.Seq(); d.Cause.Method == ImportMethod && !mutant.On("an import keeps the sessions of merged sheets") {
-		b.replaced = b.era
-	}
-	if !mutant.On("an era leaves the IDs of sheets unexpired") {
-		b.unrecorded, r.Newest = b.handedIn, max(r.Newest, b.handedIn)
-	}
-	if d.Cause.Method == ImportMethod { // whose keys have no stamps to go by
-		r.Horizon = max(r.Horizon, b.handedIn)
-	}
-	b.earlier = max(r.Horizon, b.unrecorded, min(r.Newest, latestID)) // a record from further ahead is kept until then
-	d.setBarriers(&b)
-}
-
-// MayHaveRunOnSheet reports whether a request that has no record may have run in an earlier era, and so must count as expired.
-// A sheet brings no record of the writes that it has replaced, and stamps make their repeats harmless only under the code of their first run.
-//
-// A player can have written only its own key there, under one of the prefixes that the function has had, and that key's stamp is then as high.
-func (r *Requests) MayHaveRunOnSheet(keys Keys, id RequestID, method, player string, prefixes iter.Seq[string]) bool {
-	date, _ := id.time()
-	if !id.Dated() || date > r.Newest {
-		return false
-	}
-	if b := barriersOf(keys); date > b.unrecorded || !slices.Contains(b.methods, method) || r.Taken(keys, id) {
-		return false
-	}
-	if player == "" {
-		return true
-	}
-	for prefix := range prefixes {
-		if own, _ := stampOfKey(keys, prefix+player); !stampOf(id, 0).above(own) {
-			return !mutant.On("a player's replaced write runs again in a later era")
-		}
-	}
-	return false
-}
-
-// OfThisEra reports whether a UUIDv7 is too new to have run in an earlier era. Only then may it run without a look at the records.
-func (id RequestID) OfThisEra(keys Keys) bool {
-	date, _ := id.time()
-	return date > barriersOf(keys).earlier || mutant.On("an ID from an earlier era runs again")
-}
-
-// LetsGivenUpRun reports whether an ID has expired, and its portable write must run all the same if it is given up.
-// That may be on a sheet however old it is, and its stamp makes a second run harmless.
-func (r *Requests) LetsGivenUpRun(keys Keys, id RequestID) bool {
-	return r.expired(id) && !r.Taken(keys, id) && id.OfThisEra(keys) && !mutant.On("a given-up write is settled by its age")
-}
 
 // Sheet is a site's writes to one group.
 type Sheet struct {
@@ -119,15 +53,34 @@ type Sheet struct {
 	Newest          int64        // the latest date of an ID that it has answered
 	Methods         methodSet    // that it has answered
 	Writes          []SheetWrite // one for each key, in the order that they were taken
+	IDs             []byte       // the UUIDs of all that it has answered, in that order, or none. Empty before version.Fifth
 }
 
 // Code implements wire.Value.
 func (s *Sheet) Code(c *wire.Coder) {
 	s.CodeHead(c)
-	wire.Slice(c, &s.Writes)
+	if wire.Slice(c, &s.Writes); wire.More(c, len(s.IDs) > 0) {
+		wire.Bytes(c, &s.IDs)
+		c.Require(s.Listed)
+	}
+	c.Require(func() bool { return s.Count < 1<<countBits })
 }
 
-// CodeHead codes all but the Writes.
+// Listed reports whether the sheet has the IDs of all that it has answered.
+func (s *Sheet) Listed() bool { return s.Count <= MaxListed && uint64(len(s.IDs)) == s.Count*idBytes }
+
+// idsAfter gives those that follow some Count.
+func (s *Sheet) idsAfter(count uint64) iter.Seq[RequestID] {
+	return func(yield func(RequestID) bool) {
+		for id := range slices.Chunk(s.IDs[min(count, uint64(len(s.IDs)/idBytes))*idBytes:], idBytes) {
+			if !yield(RequestID(timedKeys + string(id))) {
+				return
+			}
+		}
+	}
+}
+
+// CodeHead codes all but the Writes and the IDs.
 func (s *Sheet) CodeHead(c *wire.Coder) {
 	s.SheetMark.Code(c)
 	wire.Uint(c, &s.FunctionVersion)
@@ -135,8 +88,13 @@ func (s *Sheet) CodeHead(c *wire.Coder) {
 	s.Methods.Code(c)
 }
 
-// Answer counts one more write, whether or not it has won its key.
-func (s *Sheet) Answer(id RequestID, method string) {
+// Answer counts one more write, whether or not it has won its key. Unless it may list that, it gives up its list.
+func (s *Sheet) Answer(id RequestID, method string, mayList bool) {
+	if mayList && s.Listed() {
+		s.IDs = append(s.IDs, id.UUID()...)
+	} else {
+		s.IDs = nil
+	}
 	date, _ := id.time()
 	s.Count, s.Newest = s.Count+1, max(s.Newest, date)
 	s.Methods = s.Methods.with(method)
@@ -188,6 +146,13 @@ func (w *SheetWrite) Bytes() int {
 	return 48 + len(w.Cause.Method) + len(w.Cause.Caller.ID) + len(w.Result) + len(w.Effect.Key) + len(w.Effect.Value)
 }
 
+// MaySoonBeFloored reports whether the write is a lasting put under an ID so old that even a short cut could cost its whole sheet. See Fits.
+func (w *SheetWrite) MaySoonBeFloored(now int64) bool {
+	const oldID = 60_000
+	date, _ := w.ID.time()
+	return date < now-oldID && !isBrief(w.Effect.Op, w.Effect.At, date) && !mutant.On("a site takes a lasting put under an old ID")
+}
+
 // TakesWritesOf reports whether a version of the function is the last to have written the state, or may be the first.
 func (h *Header) TakesWritesOf(functionVersion uint64) bool {
 	return h.FunctionVersion == functionVersion || h.NeverWritten()
@@ -196,8 +161,8 @@ func (h *Header) TakesWritesOf(functionVersion uint64) bool {
 // Fits reports whether the sheet may be laid over a state. Owner and site ask alike.
 // A put that is at or below the floor may be older than a delete which has been forgotten, or newer, and nothing can tell.
 func (s *Sheet) Fits(h *Header, keys Keys) bool {
-	sameEra := s.Born == h.Born && !h.Deleted && !h.Importing && h.TakesWritesOf(s.FunctionVersion) && s.Seq >= barriersOf(keys).era
-	if !sameEra && !mutant.On("a sheet passes a barrier") {
+	b := barriersOf(keys)
+	if sameEra := s.Born == h.Born && !h.Deleted && !h.Importing && s.Seq >= b.era; (!sameEra || s.clashes(h, keys, &b)) && !mutant.On("a sheet passes a barrier") {
 		return false
 	}
 	return !slices.ContainsFunc(s.Writes, func(w SheetWrite) bool {
@@ -210,13 +175,27 @@ func (s *Sheet) Fits(h *Header, keys Keys) bool {
 	})
 }
 
-func mergedKey(name SheetName) string {
+// formerKey has the Count of one sheet, before version.Fifth.
+func formerKey(name SheetName) string {
 	return mergedKeys + bigEndian(name.Seq) + bigEndian(name.Nonce)
 }
 
-// MergedCount says how many of a sheet's writes a state holds.
+func rowKey(name SheetName) string {
+	return mergedKeys + bigEndian(uint64(name.Node)) + bigEndian(name.Nonce>>serialBits)
+}
+
+// MergedCount says how many of a sheet's writes a state holds, at least.
 func MergedCount(keys Keys, name SheetName) uint64 {
-	if stored, ok := keys.Get(mergedKey(name)); ok {
+	if stored, ok := keys.Get(rowKey(name)); ok {
+		// This leaves the serial above the Count, as in the row.
+		switch row, first := binary.BigEndian.Uint64(stored), name.Nonce<<countBits; {
+		case row>>countBits > first>>countBits:
+			return math.MaxUint64
+		case row >= first:
+			return row - first
+		}
+	}
+	if stored, ok := keys.Get(formerKey(name)); ok {
 		return binary.BigEndian.Uint64(stored)
 	}
 	return 0
@@ -238,18 +217,38 @@ func (d *Draft) MergeSheet(s *Sheet) {
 		s.Writes = s.Writes[1:]
 	}
 	d.LaySheet(s)
-	b, key := barriersOf(d), mergedKey(s.SheetName)
-	if MergedCount(d, s.SheetName) == 0 {
-		place := recentKeys + bigEndian(b.sheets%sheetsRemembered)
+	b, r := barriersOf(d), &d.Header.Requests
+	for id := range s.idsAfter(MergedCount(d, s.SheetName)) {
+		if !r.expired(id) && !r.Taken(d, id) && !mutant.On("a merge notes no replaced write") {
+			d.note(id, ranOnSheet, s.FunctionVersion)
+		}
+	}
+	if s.Listed() {
+		b.listed = max(b.listed, s.Newest)
+	} else {
+		b.handedIn, b.methods = max(b.handedIn, s.Newest), b.methods.with(s.Methods...)
+	}
+	if s.Listed() && s.FunctionVersion != d.Header.FunctionVersion {
+		b.takeOthers(s.Newest, d.Seq())
+	}
+	d.rememberCount(s.SheetMark, &b)
+	d.setBarriers(&b)
+}
+
+func (d *Draft) rememberCount(mark SheetMark, b *barriers) {
+	key, value := rowKey(mark.SheetName), mark.Nonce<<countBits|mark.Count
+	if d.Cluster < version.Fifth {
+		key, value = formerKey(mark.SheetName), mark.Count
+	}
+	if _, known := d.Get(key); !known {
+		place := recentKeys + bigEndian(b.sheets%rowsRemembered)
 		if oldest, ok := d.Get(place); ok {
 			d.delete(string(oldest))
 		}
 		d.set(place, []byte(key))
 		b.sheets++
 	}
-	d.set(key, []byte(bigEndian(s.Count)))
-	b.handedIn, b.methods = max(b.handedIn, s.Newest), b.methods.with(s.Methods...)
-	d.setBarriers(&b)
+	d.set(key, []byte(bigEndian(value)))
 }
 
 // MergeWrite keeps the higher stamp. It records even a write that has lost, so that a repeat gets its result.
@@ -258,8 +257,11 @@ func (d *Draft) MergeWrite(s *Sheet, w *SheetWrite) {
 	if last, _ := stampOfKey(d, w.Effect.Key); own.above(last) || last == own && w.Effect.At < endUnder(d, w.Effect.Key, own) || mutant.On("the last merge wins") {
 		effects := []function.Effect{w.Effect}
 		effects[0].Stamp = own
+		if h.NeverWritten() || mutant.On("a merge takes the code back") {
+			h.FunctionVersion = s.FunctionVersion
+		}
 		d.Apply(effects, 0)
-		h.Version, h.FunctionVersion = h.Version+1, s.FunctionVersion
+		h.Version++
 		d.endStep(w.Cause, s.FunctionVersion, effects)
 	}
 	if !h.Requests.expired(w.ID) && !h.Requests.Taken(d, w.ID) && !mutant.On("a sheet leaves no records") {

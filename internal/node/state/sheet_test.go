@@ -1,11 +1,13 @@
 package state
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -14,25 +16,47 @@ type noKeys struct{}
 func (noKeys) Get(string) ([]byte, bool)                         { return nil, false }
 func (noKeys) Scan(string, string, func(key, value []byte) bool) {}
 
-func emptyCausalDraft() *Draft { return NewDraft(Header{Level: call.Causal, Born: 2}, noKeys{}) }
+func emptyCausalDraft() *Draft {
+	d := NewDraft(Header{Level: call.Causal, Born: 2}, noKeys{})
+	d.Cluster = version.Fifth
+	return d
+}
 
 func sheetOf(nonce uint64) *Sheet {
 	s := &Sheet{SheetMark: SheetMark{SheetName: SheetName{Born: 2, Nonce: nonce}}, FunctionVersion: 1}
 	id := ParseRequestID("019b76da-a800-7000-8000-000000000001")
-	s.Answer(id, "put")
+	s.Answer(id, "put", true)
 	s.Writes = []SheetWrite{{Number: 1, ID: id, Effect: function.Effect{Op: function.Put, Key: "p/ann", Value: []byte("here")}}}
 	return s
 }
 
-func TestAGroupRemembersItsLatestSheets(t *testing.T) {
-	d := emptyCausalDraft()
-	for nonce := range uint64(sheetsRemembered + 1) {
-		d.MergeSheet(sheetOf(nonce))
+func TestAGroupRemembersAllSheetsOfASite(t *testing.T) {
+	d, random := emptyCausalDraft(), rand.New(rand.NewPCG(1, 1))
+	former := sheetOf(random.Uint64())
+	former.IDs, d.Cluster = nil, version.Fourth
+	d.MergeSheet(former)
+	d.Cluster = version.Fifth
+	first, busy := NextNonce(0, random), uint64(0)
+	d.MergeSheet(sheetOf(first))
+	for range 2 * rowsRemembered {
+		busy = NextNonce(busy, random)
+		d.MergeSheet(sheetOf(busy))
 	}
-	for nonce, want := range map[uint64]Standing{0: Behind, 1: Met, sheetsRemembered: Met} {
-		if got, _ := d.Header.JudgeSheets(session.SheetMarks{sheetOf(nonce).SheetMark}, "f/g", d, nil); got != want {
-			t.Errorf("sheet %d stands as %d, not %d", nonce, got, want)
+	longer := sheetOf(busy).SheetMark
+	longer.Count++
+	for mark, want := range map[SheetMark]Standing{
+		former.SheetMark: Met, sheetOf(first).SheetMark: Met, sheetOf(busy).SheetMark: Met, sheetOf(busy - rowsRemembered - 1).SheetMark: Met,
+		longer: Behind, sheetOf(first + 1).SheetMark: Behind, sheetOf(NextNonce(0, random)).SheetMark: Behind,
+	} {
+		if got, _ := d.Header.JudgeSheets(session.SheetMarks{mark}, "f/g", d, nil); got != want {
+			t.Errorf("%+v stands as %d, not %d", mark, got, want)
 		}
+	}
+	for range rowsRemembered {
+		d.MergeSheet(sheetOf(NextNonce(0, random)))
+	}
+	if MergedCount(d, sheetOf(first).SheetName) != 0 {
+		t.Error("its rows have no bound")
 	}
 	if d.Header.Version != 1 {
 		t.Errorf("one write, on many sheets, has made %d versions", d.Header.Version)

@@ -35,7 +35,7 @@ const (
 type stamp [24]byte
 
 func stampOf(id RequestID, digest uint64) (s stamp) {
-	copy(s[:], id[len(timedKeys):])
+	copy(s[:], id.UUID())
 	binary.BigEndian.PutUint64(s[16:], digest)
 	return s
 }
@@ -93,7 +93,7 @@ type Request struct {
 	Player  string
 	Raise   bool
 	GivenUp bool
-	Ordered bool // so its client dates IDs by the cluster's time
+	Ordered bool // so its client dates IDs by the cluster's time, and calls again if one is stale
 
 	// These bear only on when a portable put ends.
 	Now  int64 // the cluster's time, or zero if this node doubts it, or the ID agrees with it
@@ -105,6 +105,9 @@ func (id RequestID) Dated() bool {
 	_, timed := id.time()
 	return timed && !id.Minted()
 }
+
+// UUID gives the bytes of an ID that is Dated.
+func (id RequestID) UUID() string { return string(id[len(timedKeys):]) }
 
 // Date is that of the ID, if it is Dated.
 func (r *Request) Date() (_ int64, dated bool) {
@@ -218,6 +221,8 @@ func (r *Request) Stamp(keys Keys, run *function.Outcome, now, latest int64) *ca
 
 // stampRaised gives all keys one stamp, so that a sheet's write comes wholly before or wholly after. The exception is a player's own key:
 // it goes by the player's IDs alone, so that the player's next write in a cut is sure to beat it.
+//
+// A server's ordered write must ask to be raised. Otherwise it may have been portable under earlier code, and a site may have called it off with no fence.
 func (r *Request) stampRaised(keys Keys, effects []function.Effect, now, latest int64) *call.Error {
 	date, dated := r.Date()
 	own, raised := stamp{}, stampAt(now)
@@ -227,7 +232,10 @@ func (r *Request) stampRaised(keys Keys, effects []function.Effect, now, latest 
 	if dated && r.Player == "" {
 		raised = mutant.Zero("a raised write ignores its own ID", own)
 	}
-	keepsOwn := func(key string) bool { return dated && r.isOwn(key) && !mutant.On("a player's own key is raised") }
+	unasked := r.Player == "" && r.Ordered && !r.Raise && !mutant.On("a server's ordered write is raised unasked")
+	keepsOwn := func(key string) bool {
+		return dated && (unasked || r.isOwn(key) && !mutant.On("a player's own key is raised"))
+	}
 	for i := range effects {
 		e := &effects[i]
 		if (e.Op == function.Add || e.Op == function.AddFor) && strings.HasPrefix(e.Key, r.Prefix) {

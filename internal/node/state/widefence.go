@@ -34,12 +34,7 @@ func (d *Draft) Stop(ids []RequestID, player string, now int64) {
 
 // fenceWide keeps the time as the record's Version.
 func (d *Draft) fenceWide(id RequestID, player string, now int64) {
-	key, fence := wideFence(id, player), Record{Age: d.Header.Requests.Age, Digest: d.Seq(), Version: uint64(now)}
-	if old, existed := d.Get(string(key)); existed {
-		d.change(Change{Key: string(key), Value: encodeRecord(fence)}, old, true)
-	} else {
-		d.Record(key, fence)
-	}
+	d.setRecord(wideFence(id, player), Record{Digest: d.Seq(), Version: uint64(now)})
 }
 
 // CheckWideFence gives the error of a write that may have been sent before a repeat of it failed.

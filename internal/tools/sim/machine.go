@@ -24,6 +24,7 @@ type Machine struct {
 	Skew    time.Duration // of its wall clock
 	uptime  uptimeClock
 
+	MostListed  int           // of the IDs on a sheet, unless it is zero
 	CantLoad    bool          // no module can be built, as on a full disk
 	DiskLag     time.Duration // added to each sync
 	SlowLanes   time.Duration // if set, lanes take their own turns, and each takes this long unless it is parked
@@ -95,7 +96,7 @@ func (m *Machine) Boot(found bool) {
 		m.Versions = next
 	}
 	config := node.Config{Self: m.Profile, Seeds: m.Seeds, Policy: m.Policy, MemoryBytes: m.MemoryBytes, LeastIndexed: 1, TimeByUptime: m.timeByUptime(),
-		FeedShardBytes: m.FeedShardBytes}
+		FeedShardBytes: m.FeedShardBytes, MostListed: m.MostListed}
 	runner := &runner{Process: p, loaded: map[string]bool{}}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: runner, Host: p, OldDiskNote: p, Authority: p, Outbound: p.wayOut(),
 		Rand: rand.New(rand.NewPCG(m.Rand.Uint64(), m.Rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.TrustsDisks, MostSteps: 1 << 19}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -18,15 +19,19 @@ import (
 const (
 	places       = "places"
 	placesPrefix = "p/"
-	// In one release, a write goes to another key. The next migrates.
-	MovedRelease, MigratingRelease = 7, 8
+	// These releases have other local keys, read before a set, set another key, and migrate. All others are alike.
+	OtherPrefixRelease, ReadingRelease, MovedRelease, MigratingRelease = 5, 6, 7, 8
 )
 
 func init() {
 	set := func(c *Invocation, key string) Object {
-		if c.Code.Module == "release"+strconv.Itoa(MovedRelease) {
+		switch c.Code.Module {
+		case placesModule(ReadingRelease):
+			c.Text(placesPrefix + key)
+		case placesModule(MovedRelease):
 			key += "'"
 		}
+		c.noteCode()
 		e := function.Effect{Op: function.Put, Key: placesPrefix + key, Value: []byte(strconv.FormatInt(c.Arg.N, 10) + strings.Repeat(" ", c.Arg.Limit))}
 		if e.N = c.Arg.Lat; e.N > 0 {
 			e.At = c.EndOf(e.N)
@@ -45,6 +50,7 @@ func init() {
 			return set(c, c.Arg.Key)
 		}},
 		"clear": {true, func(c *Invocation) Object {
+			c.noteCode()
 			c.Emit(function.Effect{Op: function.Delete, Key: placesPrefix + c.Arg.Key})
 			return Object{}
 		}},
@@ -62,6 +68,16 @@ func init() {
 	}}
 }
 
+func placesModule(release int) string { return "release" + strconv.Itoa(release) }
+
+// noteCode finds the writes that two releases have run, be it only for a trial.
+func (c *Invocation) noteCode() {
+	if t := c.World.plazas[c.Group]; t != nil && c.Arg.N > 0 && c.Arg.N <= int64(len(t.Moves)) {
+		m := t.Moves[c.Arg.N-1]
+		t.clashed, m.ranBy = t.clashed || cmp.Or(m.ranBy, c.Code.Module) != c.Code.Module, c.Code.Module
+	}
+}
+
 func (p *Plan) PlacesDeployment(release int) func(*node.Node, func(*call.Error)) {
 	manifest := function.Manifest{Level: call.Causal, LocalKeys: placesPrefix, Feed: p.Fed, FeedReaders: p.FeedReaders, Methods: map[string]function.Method{}}
 	for name, m := range Functions[places].Methods {
@@ -70,8 +86,11 @@ func (p *Plan) PlacesDeployment(release int) func(*node.Node, func(*call.Error))
 	if manifest.Methods[function.MigrateMethod] = (function.Method{Write: true}); release != MigratingRelease {
 		delete(manifest.Methods, function.MigrateMethod)
 	}
+	if release == OtherPrefixRelease {
+		manifest.LocalKeys = "q/"
+	}
 	return func(at *node.Node, done func(*call.Error)) {
-		code := function.Code{Module: "release" + strconv.Itoa(release), Export: places}
+		code := function.Code{Module: placesModule(release), Export: places}
 		at.Deploy(places, code, manifest, func(_ function.Deployment, err *call.Error) { done(err) })
 	}
 }
@@ -84,6 +103,7 @@ type Plaza struct {
 	follows  map[trace][]trace
 	Imported bool // an operator turns it back, so its writes have no one order
 	Stamped  bool // all along, and by a time that is right
+	clashed  bool // two releases have met one of its requests
 }
 
 // A move is one write.
@@ -97,6 +117,7 @@ type Move struct {
 	saved    bool
 	refused  bool // its caller was told that it was not applied
 	seen     bool
+	ranBy    string // a module
 }
 
 // trace is what a move leaves under one key.

@@ -48,7 +48,12 @@ func (t *Plaza) NewVisitor(player string) *Visitor {
 
 func (w *World) NewPlaza(name string) *Plaza {
 	stamped := !slices.Contains(w.Faults, "upgrade") && !slices.Contains(w.Faults, "step clock") && !w.WrongClocks
-	return &Plaza{World: w, Group: call.Group{Function: places, Name: name}, follows: map[trace][]trace{}, Stamped: stamped}
+	t := &Plaza{World: w, Group: call.Group{Function: places, Name: name}, follows: map[trace][]trace{}, Stamped: stamped}
+	if w.plazas == nil {
+		w.plazas = map[call.Group]*Plaza{}
+	}
+	w.plazas[t.Group] = t
+	return t
 }
 
 // Begin makes a write with the visitor's next ID.
@@ -227,7 +232,9 @@ type outing struct {
 	*World
 	plazas   []*Plaza
 	visitors []*Visitor
-	replaced bool // an operator may have replaced a plaza, or its code
+	deploys  int
+	// What an operator may have done that drops sheets.
+	migrated, imported bool
 }
 
 func (w *World) openPlaces(feeds *Follower) *outing {
@@ -252,7 +259,7 @@ func (o *outing) begin() {
 		v.play()
 	}
 	o.After(o.UpTo(2*time.Second), func() { o.cut(edges) })
-	if o.replaced = o.Chance(0.4); o.replaced {
+	if o.Chance(0.4) {
 		o.meddle(nil)
 	}
 }
@@ -284,8 +291,12 @@ func (o *outing) meddle(saved []byte) {
 	Pick(o.Rand, o.Machines...).Operate(func(at *node.Node, done func(*call.Error)) {
 		switch {
 		case draw == 0:
-			o.PlacesDeployment(Pick(o.Rand, 0, 1, MigratingRelease))(at, done)
+			o.deploys++
+			release := Pick(o.Rand, MigratingRelease+o.deploys, MigratingRelease+o.deploys, MigratingRelease)
+			o.migrated = o.migrated || release == MigratingRelease
+			o.PlacesDeployment(release)(at, done)
 		case draw == 1 && saved != nil:
+			o.imported = true
 			at.Import(name, saved, done)
 		default:
 			at.Export(name, func(archive []byte, err *call.Error) {
@@ -300,12 +311,16 @@ func (o *outing) meddle(saved []byte) {
 // conclude demands that every sheet is saved or its sessions told, and that all nodes agree.
 func (o *outing) conclude() (groups []call.Group) {
 	o.Pass(4 * time.Second) // for the late attempts
-	harmless := !o.replaced && !slices.ContainsFunc(o.Faults, func(name string) bool {
+	// Before version.Fifth, no sheet has a list.
+	harmless := !o.migrated && (o.deploys == 0 || !slices.Contains(o.Faults, "upgrade")) && !slices.ContainsFunc(o.Faults, func(name string) bool {
 		return slices.Contains([]string{"wipe", "old disk", "damage", "remove", "unmount", "remove several", "long night", "step clock"}, name)
 	})
 	for _, v := range o.visitors {
-		if v.ComeHome(); v.Lost > 0 && harmless && !o.WrongClocks {
-			o.Failf("a session of %s was lost, though no disk was, and nothing was replaced", v.Group)
+		v.ComeHome()
+		if excused := !harmless || o.WrongClocks || v.clashed || v.Imported && o.imported; v.Lost > 0 && !excused {
+			o.Failf("a session of %s was lost, though no disk was, nothing was imported or migrated, and no request has met two releases", v.Group)
+		} else if !excused && o.deploys > 0 {
+			o.Stats["sessions that had to outlast deploys"]++
 		}
 	}
 	for _, t := range o.plazas {

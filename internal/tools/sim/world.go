@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/history"
@@ -43,7 +44,8 @@ type World struct {
 	openWrites  int // above zero while a client awaits the answer to a write, or is about to repeat one
 	Groups      []*TrackedGroup
 	Clients     []*Client
-	untraceable int            // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
+	untraceable int // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
+	plazas      map[call.Group]*Plaza
 	holders     map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
 	puts        map[int]string // for each put's tag, its value, if there is a feed
 	states      map[positionOf]summary

@@ -155,7 +155,11 @@ var _ = Stories.Tell(
 		arrive(q, q.Set(first, stage.Local), q.Owner)
 		slow.Skew = -time.Minute
 		q.Look(slow)
-		mustEndWith(q, map[string]*sim.Move{"k": q.MustWrite(slow, "swap", sim.Argument{Key: "k"}, stage.Yes)}, first, slow)
+		wantError(q, q.Try(slow, slow.Begin("swap", sim.Argument{Key: "k"})), call.StaleID)
+		raised := slow.Begin("swap", sim.Argument{Key: "k"})
+		raised.Raise = true
+		q.Want(q.Try(slow, raised), stage.Yes)
+		mustEndWith(q, map[string]*sim.Move{"k": raised}, first, slow)
 	}, "a write is not raised", "the last merge wins"),
 
 	stage.OnSquare("a write that reads beats its client's earlier one on a sheet", func(q stage.Square) {
@@ -164,7 +168,10 @@ var _ = Stories.Tell(
 		q.Set(v, stage.Local)
 		v.StartAfresh("")
 		v.Entry = q.Owner
-		mustEndWith(q, map[string]*sim.Move{"k": q.MustWrite(v, "swap", sim.Argument{Key: "k"}, stage.Yes)}, v)
+		raised := v.Begin("swap", sim.Argument{Key: "k"})
+		raised.Raise = true
+		q.Want(q.Try(v, raised), stage.Yes)
+		mustEndWith(q, map[string]*sim.Move{"k": raised}, v)
 	}, "a raised write ignores its own ID"),
 
 	stage.OnSquare("a false ID locks no other player out", func(q stage.Square) {
@@ -543,17 +550,13 @@ func settleBesideASheet(q stage.Square, meanwhile func()) {
 
 // Barriers, and forgetting.
 var _ = Stories.Tell(
-	stage.OnSquare("a deploy waits for no site, and drops its sheet", func(q stage.Square) {
-		dropSheet(q, func() { deploy(q, sim.MovedRelease) })
-	}, "a sheet passes a barrier", "a site keeps a sheet that doesn't fit"),
-
 	stage.OnSquare("a migration waits for no site, and drops its sheet", func(q stage.Square) {
 		dropSheet(q, func() {
 			q.Demand("deploy", q.PlacesDeployment(sim.MigratingRelease))
 			q.Pass(500 * ms)
 			mustSee(q, q.At(q.Owner, ""), nil)
 		})
-	}),
+	}, "a sheet passes a barrier", "a site keeps a sheet that doesn't fit"),
 
 	stage.OnSquare("an export and an import wait for no site, and the import drops its sheet", func(q stage.Square) {
 		dropSheet(q, func() { restore(q, export(q)) })
@@ -587,9 +590,20 @@ var _ = Stories.Tell(
 		mustEndWith(q, map[string]*sim.Move{"k": last}, server)
 		deploy(q, sim.MovedRelease)
 		wantError(q, arrive(q, replaced, q.Owner), call.RequestExpired)
+	}, "a merge notes no replaced write"),
+
+	stage.OnSquare("a write that a sheet with no list has replaced comes again after a deploy", func(q stage.Square) {
+		shortenLists(q, q.C)
+		cut(q, q.C)
+		server := q.At(q.C, "")
+		replaced, last := q.Set(server, stage.Local), q.Set(server, stage.Local)
+		mustEndWith(q, map[string]*sim.Move{"k": last}, server)
+		deploy(q, sim.MovedRelease)
+		wantError(q, arrive(q, replaced, q.Owner), call.RequestExpired)
 	}, "an era leaves the IDs of sheets unexpired"),
 
 	stage.OnSquare("a player's write that a sheet has replaced comes again after a deploy, beside as old ones that never ran", func(q stage.Square) {
+		shortenLists(q, q.C)
 		cut(q, q.C)
 		ann, bob, server := q.At(q.C, "ann"), q.At(q.Owner, "bob"), q.At(q.Owner, "")
 		bobs, otherMethod := bob.Begin("set", stage.OwnKey(bob)), server.Begin("clear", sim.Argument{Key: "second"})
@@ -603,6 +617,7 @@ var _ = Stories.Tell(
 	}, "a player's replaced write runs again in a later era"),
 
 	stage.OnSquare("a write that a sheet has replaced comes again as the first after a deploy", func(q stage.Square) {
+		shortenLists(q, q.C)
 		cut(q, q.C)
 		v := q.At(q.C, sim.Pick(q.Rand, "", "ann"))
 		replaced, last := q.Set(v, stage.Local), q.Set(v, stage.Local)

@@ -15,12 +15,17 @@ func (s *Stage) square() Square {
 	s.Demand("deploy", s.PlacesDeployment(0))
 	q := Square{s, s.NewPlaza("square")}
 	q.MustWrite(q.At(s.Owner, ""), "clear", sim.Argument{Key: "first"}, call.SavedYes)
-	own := s.G
-	s.G = &sim.TrackedGroup{Group: q.Plaza.Group, Level: call.Causal}
-	s.SettleOn(s.Owner, s.A, s.B)
-	s.G = own
-	q.OpenSites()
+	q.Settle()
 	return q
+}
+
+// Settle gives the plaza its voters and its sites.
+func (q Square) Settle() {
+	own := q.G
+	q.G = &sim.TrackedGroup{Group: q.Plaza.Group, Level: call.Causal}
+	q.SettleOn(q.Owner, q.A, q.B)
+	q.G = own
+	q.OpenSites()
 }
 
 func (q Square) OpenSites() {
