@@ -66,6 +66,7 @@ func (g *group) sizesFor(c *route.Call, d *state.Draft) (before, after int64) {
 func (s *Server) checkLimits(g *group, c *route.Call, job *invoke.Job, d *state.Draft, run function.Outcome) verdict {
 	effects := run.Effects
 	before, after := g.sizesFor(c, d)
+	after -= d.FreeTombstones(effects)
 	tooLarge := invoke.CheckGrowth(g.Group, before, after)
 	if tooLarge != nil && s.mayFitAfterExpiry(d, after-call.MaxGroupBytes) {
 		s.putOffForExpiry(g, c, job)

@@ -28,6 +28,7 @@ type Draft struct {
 	began     uint64 // the base's Version
 	changes   changeSet
 	merging   uint64 // the stream whose write is being applied, or zero
+	buried    int64  // bytes of the tombstones of keys that it has deleted
 	applied   bool   // a run's effects
 	revived   bool   // by an import, from which a life span counts
 	wasMortal bool   // by the word of that import's archive
@@ -43,7 +44,7 @@ func NewDraft(header Header, base Keys) *Draft {
 // Reset starts again from a state.
 func (d *Draft) Reset(header *Header, base Keys) {
 	d.Header, d.base, d.began, d.changes = *header, base, header.Version, changeSet{}
-	d.Retrying, d.returnable, d.InBid = nil, nil, false
+	d.Retrying, d.returnable, d.InBid, d.buried = nil, nil, false, 0
 	d.Cause, d.Reached, d.KeepsSteps, d.Steps, d.Leapt, d.applied, d.revived = Cause{}, false, false, nil, 0, false, false
 }
 

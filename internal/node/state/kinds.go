@@ -123,7 +123,7 @@ func init() {
 			return len(value) == len(rowKey(SheetName{})) && string(value[:len(mergedKeys)]) == mergedKeys
 		}},
 		{prefix: tombstoneKeys, scheduled: true,
-			check:   func(_ string, value []byte) bool { return len(value) == len(stamp{}) },
+			check:   func(_ string, value []byte) bool { return len(value) == len(stamp{}) || len(value) == len(stamp{})+1 },
 			fallDue: func(d *Draft, key string, _ int64) { d.forgetTombstone(key) }},
 		{prefix: lineageKey, check: holds[restored](nil)},
 

@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 )
 
 // In a causal group, each key under its function's LocalKeys has a stamp, and only a write with a higher one changes it.
@@ -292,22 +293,45 @@ func unstamped(key, stored []byte) []byte {
 
 func tombstoneOf(valueKey string) string { return tombstoneKeys + valueKey[len(valueKeys):] }
 
-// setTombstone keeps the stamp of a value that is gone, if it had one.
-func (d *Draft) setTombstone(valueKey string, s stamp) {
-	if s != (stamp{}) {
-		d.dropTombstone(valueKey)
-		d.change(Change{Key: tombstoneOf(valueKey), Value: slices.Clone(s[:])}, nil, false)
-		d.schedule(s.lastsUntil(), tombstoneOf(valueKey))
+// countedMark follows the stamp in a tombstone that the group's size includes. None is before version.Fifth.
+const countedMark = 1
+
+// tombstoneBytes is what a stored one adds to that size, with its entry in the index.
+func tombstoneBytes(key string, stored []byte) int64 {
+	if len(stored) == len(stamp{}) {
+		return 0
 	}
+	return int64(len(key) + len(stored) + len(dueKeys) + 8 + len(key))
+}
+
+// setTombstone keeps the stamp of a value that is gone, if it had one, and gives the bytes that it counts for.
+func (d *Draft) setTombstone(valueKey string, s stamp) int64 {
+	if s == (stamp{}) {
+		return 0
+	}
+	d.dropTombstone(valueKey)
+	key, stored := tombstoneOf(valueKey), slices.Clone(s[:])
+	if d.Cluster >= version.Fifth && !mutant.On("tombstones take no room") {
+		stored = append(stored, countedMark)
+	}
+	d.change(Change{Key: key, Value: stored}, nil, false)
+	d.schedule(s.lastsUntil(), key)
+	d.Header.Bytes += tombstoneBytes(key, stored)
+	return tombstoneBytes(key, stored)
 }
 
 func (d *Draft) dropTombstone(valueKey string) {
 	key := tombstoneOf(valueKey)
 	if old, ok := d.Get(key); ok {
 		until := stamp(old).lastsUntil()
-		d.change(Change{Key: key, Deleted: true}, old, true)
+		d.deleteTombstone(key, old)
 		d.unschedule(until, key)
 	}
+}
+
+func (d *Draft) deleteTombstone(key string, stored []byte) {
+	d.Header.Bytes -= tombstoneBytes(key, stored)
+	d.change(Change{Key: key, Deleted: true}, stored, true)
 }
 
 // forgetTombstone takes a key of the index whose time has come.
@@ -317,11 +341,20 @@ func (d *Draft) forgetTombstone(key string) {
 		return
 	}
 	forgotten := stamp(stored)
+	d.deleteTombstone(key, stored)
 	if b := barriersOf(d); forgotten.above(b.floor) {
 		b.floor = forgotten
 		d.setBarriers(&b)
 	}
-	d.delete(key)
+}
+
+// FreeTombstones gives the bytes that a write needs no room for: those that its deletes of present keys have left. So a full group can be emptied.
+// A write that also puts a local key has none, or it could go on for ever.
+func (d *Draft) FreeTombstones(effects []function.Effect) int64 {
+	if d.buried == 0 || slices.ContainsFunc(effects, func(e function.Effect) bool { return e.Op == function.Put && e.Stamp != stamp{} }) {
+		return 0
+	}
+	return mutant.Zero("a full group refuses a delete", d.buried)
 }
 
 // ForgiveJump takes from a run's keys the stamps that a wrong time has left far in the future, where no ID could beat them.

@@ -222,7 +222,9 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	}
 	d.remove(old.key)
 	d.reindex(old, 0)
-	d.setTombstone(old.key, e.Stamp)
+	if bytes := d.setTombstone(old.key, e.Stamp); old.existed {
+		d.buried += bytes
+	}
 }
 
 // add applies an add. Its At is the end of the counter that its call added to, which may have passed since.
