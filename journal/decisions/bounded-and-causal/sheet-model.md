@@ -51,7 +51,7 @@ So it calls the write off. The owner fences it. A site only checks that it is po
 While a session lasts, its writes take effect in the order that they were started, for every reader. After it ends, those of its portable writes that weren't saved may show after the client's later writes to other keys.
 No rule can prevent that: if A has answered w1, and the client then saves w2 elsewhere, only waiting for A or dropping w1 would order them.
 
-Such a write doesn't replace a later one, with one exception. If a deploy makes a server's blind write read its key, a delayed attempt runs at the owner and is stamped above what it finds (7 steps). A player's write of its own key is never raised in that way.
+Such a write doesn't replace a later one, with one exception. If a deploy makes a server's blind write read its key, a delayed attempt runs at the owner and is stamped above what it finds (7 steps). A player's write of its own key is never raised in that way. That exception [has since gone](../../bugs/causal/late-attempt-replaces-later-write.md), and sheets [now pass most deploys](sheets-across-deploys.md).
 
 ## Figures
 
