@@ -18,6 +18,12 @@ func (a *Admin) DeployVersion(ctx context.Context, name string, version uint64, 
 	return exchange[Deployment](ctx, a.web, http.MethodPut, a.functionURL(name)+"?"+query.Encode(), module)
 }
 
+// RestoreVersion is DeployVersion for one of a backup's, which hooks then see as the backup's cluster did.
+func (a *Admin) RestoreVersion(ctx context.Context, saved Deployment, module []byte) (Deployment, error) {
+	query := url.Values{"export": {saved.Code.Export}, "version": {strconv.FormatUint(saved.Version, 10)}, "unlisted": {strconv.FormatBool(!saved.Listed)}}
+	return exchange[Deployment](ctx, a.web, http.MethodPut, a.functionURL(saved.Name)+"?"+query.Encode(), module)
+}
+
 // Stage is DeployVersion for a share of the function's groups, above 0 and up to 1. The others keep the code that they have.
 func (a *Admin) Stage(ctx context.Context, name string, version uint64, module []byte, export string, share float64) (Deployment, error) {
 	// A node of an earlier release would overlook the share at the usual endpoint.

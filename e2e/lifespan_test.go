@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -32,6 +33,37 @@ func TestGroupsEndAfterTheirLifeSpan(t *testing.T) {
 	awaitEnd(t, c, minted)
 	c.MustCall("e2", "match/held", "leave", "")
 	awaitEnd(t, c, "match/held")
+}
+
+// The new cluster has only the last code, under the number of the first.
+func TestStateFromOtherVersionsKeepsItsLifeAndItsForm(t *testing.T) {
+	t.Parallel()
+	deploy := func(c *localtest.Cluster, settings string) {
+		c.Must("deploy", "--name", "bag", hookedBag(t, "gold", `consistency: "strict",`+settings))
+	}
+	const step = `migrations: [{ name: "gems", step() {} }],`
+	old, fresh, backup := localtest.Up(t, ""), localtest.Up(t, ""), filepath.Join(t.TempDir(), "backup")
+	deploy(old, "")
+	old.MustCall("r1", "bag/ann", "add", "")
+	unmigrated := localtest.WriteFile(t, "ann.json", old.Must("dump", "bag/ann"))
+	deploy(old, step+"lifespanMs: 86_400_000,")
+	old.MustCall("r1", "bag/ann", "add", "")
+	for _, c := range []*localtest.Cluster{old, fresh} {
+		deploy(c, step+"lifespanMs: 1000,")
+	}
+	old.Must("backup", backup)
+	fresh.Must("restore", backup)
+
+	fresh.MustCall("r1", "bag/brief", "add", "")
+	localtest.Eventually(t, func() error {
+		if r := fresh.Call("r1", "bag/brief", "show", ""); !strings.Contains(r.Body, "was deleted") {
+			return fmt.Errorf("a new group doesn't end: %v", r)
+		}
+		return nil
+	})
+	wantJSON(t, fresh.MustCall("r1", "bag/ann", "show", ""), "200")
+	now := decode[struct{ Version uint64 }](t, fresh.Must("dump", "bag/ann"))
+	wantFailure(t, fresh.Run("patch", "bag/ann", unmigrated, "--if-version", fmt.Sprint(now.Version)), "migrations")
 }
 
 func awaitEnd(t *testing.T, c *localtest.Cluster, group string) {

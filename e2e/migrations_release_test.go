@@ -113,6 +113,27 @@ func TestHooksOfTheFifthReleaseCarryOver(t *testing.T) {
 	}
 }
 
+func TestARestoredHookOfTheFifthReleaseIsToldTheSameVersion(t *testing.T) {
+	c, upgrade := upWithFifthRelease(t)
+	deploy := func(key, hook string) {
+		c.Must("deploy", hookedBag(t, key, `consistency: "strict",`+hook), "--name", "bag")
+	}
+	deploy("old", "")
+	deploy("other", "")
+	c.Must("rollback", "bag", "1")
+	c.MustCall("r1", "bag/ann", "add", "")
+	deploy("from", `migrate(call, { from }) { call.add("from", from); },`)
+	upgrade(c.Names()...)
+	c.Must("upgrade", "finish")
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Must("backup", backup)
+	fresh := localtest.Up(t, "")
+	fresh.Must("restore", backup)
+	for _, c := range []*localtest.Cluster{c, fresh} {
+		wantJSON(t, c.MustCall("r2", "bag/ann", "show", ""), "3")
+	}
+}
+
 func TestTheChangelogsStepsGiveAnEarlierGoFolderMigrations(t *testing.T) {
 	if !slices.Contains(strings.Split(*releases, ","), fifthRelease) {
 		t.Skip("needs -releases " + fifthRelease)

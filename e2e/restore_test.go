@@ -344,7 +344,7 @@ func dumpCreatesNothing(t *testing.T, c *localtest.Cluster) {
 	wantFailure(t, c.Run("dump", "wallet/mistyped"), "not_found")
 	wantFailure(t, c.Run("inspect", "wallet/mistyped"), "not_found")
 	c.MustCall("e1", "wallet/bob", "credit", "9007199254740993")
-	want := `{"consistency":"strict","version":1,"function_version":3,"keys":[{"key":"gold","count":9007199254740993}],"timers":[]}`
+	want := `{"consistency":"strict","version":1,"function_version":3,"migrations":[],"keys":[{"key":"gold","count":9007199254740993}],"timers":[]}`
 	if err := sameJSON(c.Must("dump", "wallet/bob"), want); err != nil {
 		t.Error(err)
 	}

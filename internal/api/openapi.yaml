@@ -384,6 +384,7 @@ paths:
         - $ref: "#/components/parameters/function"
         - {name: export, in: query, allowEmptyValue: true, schema: {type: string}, description: "Which of the module's functions, if it has several."}
         - {name: version, in: query, schema: {type: integer, minimum: 0}, description: "Unless it is zero, the deploy is a 409 if it would become another version."}
+        - {name: unlisted, in: query, schema: {type: boolean}, description: "In a restore: the backup's version is not `listed`."}
       requestBody: {required: true, content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
       responses:
         "200": {$ref: "#/components/responses/Deployment"}

@@ -20,7 +20,7 @@ const maxModuleBytes = 32 << 20
 
 func (s *Server) deploy(x *exchange) *call.Error {
 	next := function.Deployment{Name: x.names[0], Code: function.Code{Export: x.URL.Query().Get("export")}, Barrier: x.barrier()}
-	if err := x.query("version", &next.Version); err != nil {
+	if err := cmp.Or(x.query("version", &next.Version), x.query("unlisted", &next.Unlisted)); err != nil {
 		return err
 	}
 	if x.URL.Query().Has("share") { // which would otherwise ship to everyone

@@ -80,6 +80,8 @@ type Deployment struct {
 	Unaware []string `json:"unaware,omitempty"`
 	// Barrier is that of the restore that asks for it, if one does. It isn't kept.
 	Barrier uint64 `json:"-"`
+	// Unlisted has a restore bring back a version that wasn't Listed. It isn't kept.
+	Unlisted bool `json:"-"`
 	// DeployedAt is in Unix milliseconds, and zero if an earlier release didn't store it. Only a catalog's versions have it.
 	DeployedAt int64 `json:"-"`
 	// Secret keys the randomness of runs that another node may repeat. It is zero before version.Third.

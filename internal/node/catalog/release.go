@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/version"
 )
 
 // releaseMethod is deployMethod for several functions, in one write. It is new in version.Fourth.
@@ -65,6 +66,7 @@ func (k *Catalog) release(requests []deployRequest, done func([]function.Deploym
 	for i := range requests {
 		req := &requests[i]
 		req.Restoring, req.Date, req.Key = req.Barrier, k.Time.Now().UnixMilli(), req.Secret
+		req.KeepsOld = req.Unlisted && req.Barrier != 0 && k.Version() >= version.Fifth
 	}
 	deployed := make([]function.Deployment, len(requests))
 	method, argument, result := releaseMethod, any(requests), any(&deployed)

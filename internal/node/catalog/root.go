@@ -63,6 +63,7 @@ type deployRequest struct {
 	Notice      []byte          // of a change of level
 	BoundNotice []byte          // of a lower bound
 	Restoring   uint64          // the deployment's Barrier
+	KeepsOld    bool            `json:",omitempty"` // the deployment is Unlisted
 	Date        int64           `json:",omitempty"` // its DeployedAt
 	Key         function.Secret `json:",omitzero"`  // its Secret
 }
@@ -335,7 +336,7 @@ func (r root) deploy(req deployRequest) function.Outcome {
 	if current.Version > 0 && lowersBound(bound, &next) && !r.stands(boundNotices+next.Name, req.BoundNotice) {
 		return refuse(call.NoQuorum, "this version lowers the bound of %q, and not every node has had notice of that: deploy it again", next.Name)
 	}
-	next.Version, next.Recent, next.Listed = current.Version+1, true, r.version() >= version.Fourth
+	next.Version, next.Recent, next.Listed = current.Version+1, true, r.version() >= version.Fourth && !req.KeepsOld
 	next.Rollback = next.Listed && (next.Rollback || req.Restoring != 0)
 	made := storedDeployment{Deployment: next, Date: req.Date, Key: req.Key}
 	if req.Restoring != 0 {

@@ -44,6 +44,7 @@ func (s *Server) importArchive(g *group, c *route.Call) {
 		d.NoteImport()
 	}
 	part.SortOutMail(g.Group, &g.Header, g.Keys())
+	part.SpareUnknownLife(c.FunctionVersion, s.Catalog.Versions(g.Group.Public().Function))
 	if err := d.Import(part, c.FunctionVersion, s.Time.Now().UnixMilli(), s.LeapTime()); err != nil {
 		s.replyAfterRead(g, c, core.Linearizable, route.Refusal(call.Conflict, "%v", err))
 		return

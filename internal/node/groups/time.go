@@ -157,7 +157,7 @@ func (s *Server) try(g *group, job *invoke.Job) (function.Outcome, bool) {
 // keepTime stores the time that a run without effects has observed, so that its answer holds at any later owner.
 func (s *Server) keepTime(g *group, c *route.Call, job *invoke.Job, observed int64) verdict {
 	clock := s.Time.Now().UnixMilli()
-	linearizable := g.Header.Level == call.Strict || g.Header.Level == call.Bounded && job.Write
+	linearizable := g.Header.Level == call.Strict || g.Header.Level == call.Bounded && (job.Write || job.MeetsEnds)
 	// The sites that this session goes on to must find the same keys ended.
 	showsEnds := g.Header.Level == call.Causal && job.MeetsEnds && g.QuorumInReach() && !mutant.On("a causal owner ends a key by its clock alone")
 	if observed == 0 || !linearizable && !showsEnds || observed <= g.Header.Time && !g.Header.Ahead(clock) || mutant.On("a read keeps its time to itself") {

@@ -283,7 +283,7 @@ func (s *Server) share(g *group, c *route.Call, job *invoke.Job) {
 	}
 	q := question{c.Method, string(c.Argument), job.Version}
 	run, begun := g.showing.runs[q]
-	if begun && run.slow != nil {
+	if begun && run.slow != nil && !c.RunsAlone {
 		run.slow = append(run.slow, c)
 		return
 	}
@@ -326,7 +326,7 @@ func (g *group) givesSame(c *route.Call, job *invoke.Job, run *sharedRun) bool {
 	// The read may stand for many callers, whose access only its entry can judge by new code.
 	forAll := run.shareable() && job.Version == c.FunctionVersion || mutant.On("one watcher's result stands for all")
 	switch unchanged := g.unchangedFor(c); {
-	case c.Watch.Shown == "" || run.outcome.Err != nil:
+	case c.Watch.Shown == "" || run.outcome.Err != nil || c.Watch.Several && !run.shareable():
 		return false
 	case unchanged && !run.outcome.MayDrift() && g.Header.Level != call.Causal: // where a site may have shown another run at that version
 		return true
@@ -357,12 +357,10 @@ func (s *Server) shareSlowly(g *group, c *route.Call, job *invoke.Job, run *shar
 			switch {
 			case !g.Owns() || g.Header.Position.Ballot != ballot:
 				again = append(again, c)
-			case s.holdIfSame(g, c, job, run):
-			case i == 0 || run.shareable():
+			case i > 0 && !run.shareable():
+				c.RunsAlone, again = true, append(again, c)
+			case !s.holdIfSame(g, c, job, run):
 				s.concludeRead(g, c, job, outcome, new(a))
-			default:
-				c.Watch.For = 0 // it has waited for its news
-				again = append(again, c)
 			}
 		}
 		s.addChore(g, turn.Each(again, s.serveAgain))

@@ -10,6 +10,7 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/session"
+	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -101,8 +102,9 @@ func (l *Lane) send(a *audience) {
 
 func (l *Lane) readFor(r request, watchers []*watcher) {
 	first, now := watchers[0], l.Now()
-	h, options := &heldRead{call: first.call, first: first, began: now, until: watchers[len(watchers)-1].until}, first.options
+	h, options := &heldRead{call: first.call, first: first, several: len(watchers) > 1, began: now, until: watchers[len(watchers)-1].until}, first.options
 	h.call.Watch.For, options.Timeout = max(h.until-now, 0), max(first.deadline-now, 1)
+	h.call.Watch.Several = h.several && l.Links.Version() >= version.Fifth
 	for _, w := range watchers {
 		h.call.Sent, h.call.Latest = max(h.call.Sent, w.call.Sent), h.call.Latest || w.call.Latest
 	}

@@ -23,6 +23,7 @@ type heldRead struct {
 	until time.Duration // the end of its window
 	done  func(a *route.Answer, bySite bool)
 
+	several     bool          // watchers wait for it
 	behindSince time.Duration // when the site was first seen to have news, or zero
 	asking      bool          // the site has the read
 	keyEnded    bool          // which is news at the same version
@@ -85,7 +86,7 @@ func (l *Lane) askSite(h *heldRead, now time.Duration) {
 	l.Copies.Serve(&copies.Request{
 		Call: &c, Latest: h.first.latest, Timeout: c.Timeout, Forward: func(call.Code) { decline() },
 		Done: func(a *route.Answer) {
-			differs := c.Watch.Shown != "" && a.Version == c.Watch.After && call.DigestOf(a.Result) != c.Watch.Shown
+			differs := c.Watch.Shown != "" && a.Version == c.Watch.After && (call.DigestOf(a.Result) != c.Watch.Shown || h.several && !a.Shareable)
 			if a.Err == nil && !differs && !h.isNews(a.Version, now) {
 				decline()
 				return

@@ -68,6 +68,7 @@ type Attempt struct {
 	Dated        bool           // a run of this write has used the time, and had no corroboration
 	SameAt       state.Position // of a watch: the last state that was found to give Shown
 	RerunAt      time.Duration  // of a watch: when it runs again, in case the time alone has changed its result
+	RunsAlone    bool           // of a watch: it has waited in vain for another caller's slow run
 	SkippedTicks int64          // of a timer
 	Sounded      bool           // of a message: most of the voters have answered since it came
 	Batch        *Batch         // of a message that came with others
@@ -91,6 +92,8 @@ type Watch struct {
 	For   time.Duration // how much longer
 	After uint64        // the version that it waits to be passed
 	Shown call.Digest   // the result that its watchers have
+	// Several says that it stands for more callers than its own. It is false before version.Fifth.
+	Several bool
 }
 
 // Kind implements wire.Message.
@@ -127,7 +130,7 @@ func (m *Call) Code(c *wire.Coder) {
 	m.ReadAck.Code(c)
 	wire.Uint(c, &m.Hops)
 	m.Ballot.Code(c)
-	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID, &m.Timed, &m.SameMail)
+	wire.Flags(c, &m.Lazy, &m.MayWrite, &m.Elect, &m.Tainted, &m.Presumed, &m.Latest, &m.Restores, &m.Onlooker, &m.UsedID, &m.Timed, &m.SameMail, &m.Watch.Several)
 	wire.Uint(c, &m.Began)
 	wire.Uint(c, &m.Path)
 	causal := m.Causal.Copied != 0 || len(m.Causal.Receipts) > 0

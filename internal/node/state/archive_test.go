@@ -280,7 +280,7 @@ func TestContentsKeepEveryByteAndEveryKeyWhateverTheClockSays(t *testing.T) {
 	group.apply(1000, function.Effect{Op: function.Put, Key: "\xff", Value: []byte{0xfe}, At: 1 << 60}, function.Effect{Op: function.Put, Key: "empty"})
 	archive, _ := ParseArchive(exported(group))
 	got, err := json.Marshal(archive.Contents(time.Time{}))
-	want := `{"consistency":"strict","version":0,"function_version":0,"keys":[{"key":"empty","value":""},{"key":"k","value":"v","expires":"1970-01-01T00:00:05Z"},{"key":"n","count":3},` +
+	want := `{"consistency":"strict","version":0,"function_version":0,"migrations":[],"keys":[{"key":"empty","value":""},{"key":"k","value":"v","expires":"1970-01-01T00:00:05Z"},{"key":"n","count":3},` +
 		`{"key":{"base64":"/w=="},"value":{"base64":"/g=="},"expires":"9999-12-31T23:59:59.999Z"}],` +
 		`"timers":[{"name":"t","method":"tick","argument":"","at":"1970-01-01T00:00:02Z","every_ms":500}]}`
 	if string(got) != want {

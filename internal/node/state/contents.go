@@ -24,7 +24,8 @@ func (a *Archive) Contents(now time.Time) service.Contents {
 		}
 	}
 	if a.WriterVersion != 0 || len(c.Keys)+len(c.Timers) > 0 {
-		c.FunctionVersion = new(a.WriterVersion)
+		// An empty list is shown too, since another cluster's version of that number may have had steps.
+		c.FunctionVersion, c.Migrations = new(a.WriterVersion), append([]string{}, a.Migrations...)
 	}
 	return c
 }

@@ -31,10 +31,14 @@ func (d *Draft) SetLife(life Life) {
 	d.set(lifeKey, value)
 }
 
+// SpareUnknownLife begins no life in a restore that lacks the group's code, whose life span may have been any. The state will count as written by some version.
+func (a *Archive) SpareUnknownLife(countsAs uint64, versions []function.Deployment) {
+	a.Lasting = a.Lasting || a.Exact && (countsAs == 0 || countsAs != a.WriterAmong(versions))
+}
+
 // importLife has a life begin afresh with an archive's last part, unless the archive's group had none, or was never written.
-// Nor does it in a restore that lacks the group's code, whose life span may have been any.
 func (d *Draft) importLife(part *Archive) {
-	d.revived = !part.Lasting && (part.WriterVersion != 0 || part.From != "" || len(part.Keys) > 0) && (!part.Exact || d.Header.FunctionVersion != 0)
+	d.revived = !part.Lasting && (part.WriterVersion != 0 || part.From != "" || len(part.Keys) > 0)
 	d.wasMortal = part.Mortal
 	if _, found := d.Get(lifeKey); found {
 		d.delete(lifeKey)

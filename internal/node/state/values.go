@@ -216,9 +216,12 @@ func (d *Draft) reindex(old held, expires int64) {
 // overwrite applies a put or a delete.
 func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	d.endCounter(&old)
-	if next := entryOf(e); e.Op == function.Put && !next.Ended(now) {
-		d.save(old, item{Entry: next, stamp: e.Stamp})
-		return
+	if next := entryOf(e); e.Op == function.Put {
+		if !next.Ended(now) {
+			d.save(old, item{Entry: next, stamp: e.Stamp})
+			return
+		}
+		d.passEnd(e.At)
 	}
 	d.remove(old.key)
 	d.reindex(old, 0)
@@ -227,10 +230,13 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	}
 }
 
+// passEnd follows a write that is dropped since its end has come. No later call may run before that end, whatever its owner's clock shows.
+func (d *Draft) passEnd(end int64) { d.Header.Time = max(d.Header.Time, end) }
+
 // add applies an add. Its At is the end of the counter that its call added to, which may have passed since.
 func (d *Draft) add(old held, e *function.Effect, now int64) {
 	if (entry.Entry{Expires: e.At}).Ended(now) {
-		if old.existed && old.Expires == 0 { // the add has given it that end
+		if d.passEnd(e.At); old.existed && old.Expires == 0 { // the add has given it that end
 			d.remove(old.key)
 		}
 		return

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tagalong/client"
 	"tagalong/internal/call"
@@ -71,7 +72,7 @@ func (r *restore) restoreCatalog(ctx context.Context, deploys []deployStep) erro
 		if r.undeployed[d.Name] != nil {
 			continue
 		}
-		deployed, err := r.Deploy(ctx, d.Name, r.backup.modules[d.Code.Module], d.Code.Export)
+		deployed, err := r.deployStep(ctx, d)
 		if err == nil && d.numbered && deployed.Version != d.Version {
 			err = call.Errorf(call.Conflict, "it became version %d", deployed.Version)
 		}
@@ -91,6 +92,19 @@ func (r *restore) restoreCatalog(ctx context.Context, deploys []deployStep) erro
 		return err
 	}
 	return r.restorePlayers(ctx)
+}
+
+func (r *restore) deployStep(ctx context.Context, d deployStep) (deployed client.Deployment, err error) {
+	saved := d.Deployment
+	saved.Listed = saved.Listed || !d.numbered
+	err = r.asNextVersions(ctx, []string{d.Name}, func(next map[string]uint64) error {
+		saved.Version = next[d.Name]
+		return r.Change(ctx, r.outwaitBound(ctx, new(atomic.Int64), func(a *client.Admin) (err error) {
+			deployed, err = a.RestoreVersion(ctx, saved, r.backup.modules[d.Code.Module])
+			return err
+		}))
+	})
+	return deployed, err
 }
 
 // restorePlayers turns the players' limits back. Only a new cluster that has no login service, or no origins, gets the backup's:

@@ -24,6 +24,17 @@ func changeOwner(a stage.Auction) {
 }
 
 var _ = Stories.Tell(
+	stage.Story{Name: "a bounded group leaves an owner whose clock is ahead, after a read of a key that has ended", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		a := stage.NewAuctionAt(s, call.Bounded)
+		a.Call(s.Owner, "start", sim.Argument{Lat: 800})
+		s.Pass(50 * ms)
+		s.Owner.Skew = 900 * ms
+		over := !a.Call(s.Owner, "look", sim.Argument{}).Open
+		if s.Owner.Crash(); over && a.Call(s.A, "bid", sim.Argument{Lat: 60_000}).Open {
+			s.Failf("an auction was over, and is open again")
+		}
+	}},
+
 	stage.Story{Name: "a key ends while a slow write renews it", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		a := stage.NewAuctionAt(s, sim.Pick(s.Rand, call.Strict, call.Bounded))
 		a.Call(s.Owner, "start", sim.Argument{Lat: 200})

@@ -26,6 +26,13 @@ func init() {
 		}
 		return sim.Object{"before": c.Millis() < c.Arg.Lat}
 	}}
+	// Only one player's turn comes, at a time. With N the others don't ask for the time.
+	sim.Functions["kv"].Methods["turn"] = sim.Method{Write: false, Run: func(c *sim.Invocation) sim.Object {
+		if c.Arg.N == 0 {
+			c.Millis()
+		}
+		return sim.Object{"yours": c.CalledBy().ID == c.Arg.Player && c.Millis() >= c.Arg.Lat}
+	}}
 }
 
 func init() {
