@@ -574,7 +574,7 @@ paths:
                   items: {type: object, required: [function, group], properties: {function: {type: string}, group: {type: string}}}
                 all: {type: boolean, description: "In place of `groups`: a page of those most of whose disks are retired."}
                 cursor: {type: string, description: The `next` of the page before.}
-                force: {type: boolean, description: "Also from a damaged replica, or with no keys if none is left."}
+                force: {type: boolean, description: "Also from a damaged replica, with no keys if none is left, or beside a regional that is silent or was just given up."}
                 dry_run: {type: boolean, description: Only say what would happen.}
       responses:
         "200":
@@ -599,6 +599,7 @@ paths:
                         from: {type: string, description: The node whose replica it goes on from.}
                         version: {type: integer, description: That replica's. Any later write is missing.}
                         damaged: {type: boolean}
+                        wait_ms: {type: integer, description: "With `unfinished`: how long the nodes that were given up may go on serving the group. Ask the same regional again after that."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/shortfall:
     post:

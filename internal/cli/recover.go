@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,13 +21,14 @@ func recoverCommand() *cobra.Command {
 		Short:   "Bring groups that have lost their majority back from their best replicas",
 		Long: `Bring groups that have lost their majority back from their best replicas, and say what each may be missing.
 
-First give up the nodes that are gone for good, with "tagalong remove --dead --lose-groups", and make sure that they are switched off.
+First give up the nodes that are gone for good, with "tagalong remove --dead --lose-groups".
+They may only be cut off, so this waits for up to six minutes, until they must have stopped serving.
 A group that still has a majority is left alone, so it is safe to run this again.`,
 		Args: operands(0, -1),
 	}
 	var wanted client.Recovery
 	cmd.Flags().BoolVar(&wanted.All, "all", false, "every group most of whose disks are retired")
-	cmd.Flags().BoolVar(&wanted.Force, "force", false, "also from a damaged replica, or with no keys if none is left")
+	cmd.Flags().BoolVar(&wanted.Force, "force", false, "also from a damaged replica, with no keys if none is left, or beside a regional that is silent or was just given up")
 	cmd.Flags().BoolVar(&wanted.DryRun, "dry-run", false, "only say what would happen")
 	asJSON := jsonFlag(cmd)
 	run := targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, _ []string) error {
@@ -63,6 +65,8 @@ func recoverGroups(cmd *cobra.Command, cluster *operate.Cluster, wanted client.R
 		if !asJSON {
 			printf(cmd, "%s %s: %s.\n", printable(r.String()), verbs[r.Outcome], printable(r.Detail))
 		}
+	}, func(groups int, wait time.Duration) {
+		cmd.PrintErrf("%d groups wait for %v, until the nodes that were given up must have stopped serving them.\n", groups, wait.Round(time.Second))
 	})
 	if asJSON {
 		err = errors.Join(err, printJSON(cmd, client.Recoveries{Groups: all}))

@@ -133,7 +133,7 @@ func (n *Node) onMember(was, is *member.Member) {
 		n.tellRepairers((*repair.Repairer).RegionalJoined)
 	}
 	if was != nil && was.Incarnation != is.Incarnation {
-		n.DiskRetired()
+		n.DiskRetired(is)
 	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Revision != is.Revision || was.Standing != is.Standing
 	if changed && (is.Incarnation > 1 || is.Standing != member.Active || is.Revision > 0) {

@@ -11,7 +11,7 @@ type Recovery struct {
 	// All stands for a page of the groups most of whose disks are retired. Cursor is empty for the first.
 	All    bool   `json:"all,omitempty"`
 	Cursor string `json:"cursor,omitempty"`
-	// Force also recovers a group from a damaged replica, or as empty if it has none.
+	// Force also recovers a group from a damaged replica, or as empty if it has none, or while a regional may be running out of reach.
 	Force  bool `json:"force,omitempty"`
 	DryRun bool `json:"dry_run,omitempty"`
 }
@@ -30,6 +30,8 @@ type Recovered struct {
 	From    string          `json:"from,omitempty"` // the node whose replica it goes on from
 	Version uint64          `json:"version"`        // of that replica. Any later write is missing
 	Damaged bool            `json:"damaged,omitempty"`
+	// WaitMillis, unless zero, is how long the nodes that were given up may go on serving the group. Nothing is done until it is asked for again after that.
+	WaitMillis int64 `json:"wait_ms,omitempty"`
 }
 
 // RecoveryOutcome is one of the constants below.

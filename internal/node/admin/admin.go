@@ -42,6 +42,7 @@ type Service struct {
 	lapses  lapses
 	vacancy vacancy
 	gate    gate
+	tenures tenures
 	homes   homes
 
 	rootAwaits []string // see RootAwaits
@@ -51,8 +52,9 @@ type Service struct {
 func New(n Node) *Service {
 	s := &Service{
 		kind: n.Kind, policy: n.Policy, mesh: n.Mesh, catalog: n.Catalog, planner: n.Planner, lanes: n.Lanes, feedPolicies: n.FeedPolicies,
-		lapses: lapses{bearing: map[state.Group]bool{}, tidyDue: true},
-		gate:   gate{claims: map[member.ID]*claim{}, retiredAt: n.Mesh.Now()},
+		lapses:  lapses{bearing: map[state.Group]bool{}, tidyDue: true},
+		gate:    gate{claims: map[member.ID]*claim{}},
+		tenures: tenures{of: map[member.ID]tenureEnd{}, givenUp: map[string]time.Duration{}},
 	}
 	s.startQueries()
 	return s
@@ -64,9 +66,6 @@ func (s *Service) TickAdmin(now time.Duration) {
 	s.tidyBirthplaces(now)
 	s.tickVacancy(now)
 }
-
-// DiskRetired hears that a member has a new incarnation.
-func (s *Service) DiskRetired() { s.gate.retiredAt = s.mesh.Now() }
 
 // DiskLeaves hears of the loss or the drain of any disk.
 func (s *Service) DiskLeaves() { s.lapses.tidyDue, s.lapses.routine, s.lapses.tidyAt = true, false, 0 }

@@ -13,7 +13,6 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/repair"
 	"tagalong/internal/node/invoke"
-	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -23,13 +22,9 @@ import (
 
 // A recovery begins a lost group's next generation from its best replica (survivors.go, core/heir.go). It never overrules a quorum:
 // the missing disks must first have been retired, and every other voter must have answered, so that the old generation is known to be over.
-// Retired disks that come back together could still form one among themselves. So a node that has been away looks for news before it
-// serves (return.go), and a recovery waits until any node that was out at a retirement has been away for long enough to do so.
+// Retired disks that are cut off together could still form one among themselves. So a recovery waits until they must have stopped (tenure.go).
 
-const (
-	recoveredVoters = 3
-	retirementSets  = 2 * liveness.LongAbsence
-)
+const recoveredVoters = 3
 
 // Recover implements service.Node.
 func (s *Service) Recover(wanted service.Recovery, done func(service.Recoveries, *call.Error)) {
@@ -42,8 +37,6 @@ func (s *Service) Recover(wanted service.Recovery, done func(service.Recoveries,
 		switch err = cmp.Or(err, s.needs(version.Fourth, "recovering a group")); {
 		case err != nil:
 			fail(err)
-		case s.mesh.Now() < s.gate.retiredAt+retirementSets && !mutant.On("a recovery follows a removal at once"):
-			s.queries.after(s.gate.retiredAt+retirementSets, func() { s.Recover(wanted, done) })
 		case wanted.All:
 			s.recoverLost(wanted, done)
 		default:
@@ -87,6 +80,8 @@ type recovery struct {
 	wanted *service.Recovery
 	entry  *directory.Entry
 	done   func()
+
+	silentRegionals []string // as endTenures gives them
 }
 
 func (r *recovery) end(outcome service.RecoveryOutcome, format string, args ...any) {
@@ -105,11 +100,14 @@ func (s *Service) recoverEach(groups []state.Group, wanted service.Recovery, don
 		done(outcomes)
 	})
 	read := all(len(groups)+1, func(*call.Error) {
-		s.survey(groups, func(found *survey) {
-			for _, r := range listed {
-				s.recoverOne(r, s.remnantOf(r.group, r.entry, found))
-			}
-			ended(nil)
+		s.endTenures(wanted.Force && !wanted.DryRun, func(silent []string) {
+			s.survey(groups, func(found *survey) {
+				for _, r := range listed {
+					r.silentRegionals = silent
+					s.recoverOne(r, s.remnantOf(r.group, r.entry, found))
+				}
+				ended(nil)
+			})
 		})
 	})
 	for i, group := range groups {
@@ -146,6 +144,7 @@ func (s *Service) recoverOne(r *recovery, left *remnant) {
 	if best != nil {
 		r.From, r.Version, r.Damaged = s.mesh.Links.Name(best.Voter.Node), best.Header.Version, best.Damaged
 	}
+	wait, unknown := s.tenureLeft(left.voters(), r)
 	switch {
 	case goesOn && (len(silent) == 0 || left.entry.Config.Quorum(func(v state.VoterID) bool { return inReach(v) && !s.lanes.Retired(v) })):
 		r.Recovered = service.Recovered{Group: r.Group}
@@ -160,8 +159,13 @@ func (s *Service) recoverOne(r *recovery, left *remnant) {
 		r.end(service.NotRecovered, "no replica of it is left: --force begins it again with no keys, so that it can be used, imported or deleted")
 	case r.Damaged && !r.wanted.Force:
 		r.end(service.NotRecovered, "its best replica, at %s, is damaged: --force takes that as it is, so that the group can be read, imported or deleted", r.From)
+	case unknown != "" && !r.wanted.Force:
+		r.end(service.NotRecovered, "%s", unknown)
 	case r.wanted.DryRun:
 		r.end(service.WasRecovered, "%s", missing(r, retired))
+	case wait > 0:
+		r.WaitMillis = wait.Milliseconds() + 1
+		r.end(service.Unfinished, "%s may be serving it behind a cut for another %v: ask again then", someOf(retired), wait.Round(time.Second))
 	default:
 		s.beginGeneration(r, left, best, missing(r, retired))
 	}

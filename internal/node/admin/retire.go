@@ -3,7 +3,6 @@ package admin
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
@@ -25,8 +24,6 @@ const (
 type gate struct {
 	queue  []func() // the first is under way
 	claims map[member.ID]*claim
-	// retiredAt is when this run last heard that a disk was retired, or else when it began.
-	retiredAt time.Duration
 }
 
 // terms are what an operator allows a retirement.

@@ -115,6 +115,7 @@ type Catalog struct {
 	mintings        []*minting
 	withdrawing     map[string]bool // notices
 	lease           lease
+	tenure          tenure
 	sealing
 	membership
 	loader
@@ -275,6 +276,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 		}
 		if a.Err == nil && !morePages {
 			k.lease.wasRead, k.lease.currentAt, k.lease.accessAt = true, began, began
+			k.tenure.grant(began)
 		}
 		if !morePages {
 			k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })
@@ -323,6 +325,7 @@ func (k *Catalog) Tick() {
 		k.renewLease()
 	}
 	k.tickCanvass()
+	k.tickTenure()
 }
 
 // Durable reports whether the copy, as it is now, would survive a crash.

@@ -68,6 +68,7 @@ func (k *Catalog) openLoader() {
 	})
 	frames.Handle(k.Links.Inbox, func(from frames.Sender, p *preloaded) {
 		k.lease.canvass.hear(from.ID, p.Number)
+		k.hearTenure(from.ID, p.Number)
 		for _, b := range k.broadcasts {
 			if b.Number == p.Number && b.awaited[from.ID] {
 				b.answeredAt = k.Now()
@@ -130,7 +131,7 @@ func (k *Catalog) spread(module string, done func()) {
 }
 
 // rollCall gives done the names of the members, in reach or not, that don't say within a time that they have this node's version of the catalog.
-func (k *Catalog) rollCall(within time.Duration, done func(silent []string, lastAnswer time.Duration)) {
+func (k *Catalog) rollCall(within time.Duration, done func(silent []string, lastAnswer time.Duration)) *broadcast {
 	b := k.broadcast("")
 	b.toAll, b.deadline = true, k.Now()+within
 	b.done = func() {
@@ -142,6 +143,7 @@ func (k *Catalog) rollCall(within time.Duration, done func(silent []string, last
 		}
 		done(silent, b.answeredAt)
 	}
+	return b
 }
 
 func (k *Catalog) broadcast(module string) *broadcast {

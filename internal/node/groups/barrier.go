@@ -14,9 +14,13 @@ func (s *Server) raiseBarrier(d *state.Draft, b state.Barrier) {
 	d.Header.HasBarrier = s.Catalog.Version() >= version.Fourth
 }
 
-// answerIfBarred answers or keeps a call that a restore shuts out or has overtaken, and reports whether it did.
+// answerIfBarred answers or keeps a call that a restore or a recovery shuts out or may have overtaken, and reports whether it did.
 func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 	if s.answerIfClosed(g, c) {
+		return true
+	}
+	if g.Header.Level != call.Causal && s.lacksTenure(g) { // a causal group is read as at any site that is cut off
+		s.Router.Answer(c, s.noQuorum(g))
 		return true
 	}
 	b := s.barrierFor(g, c)

@@ -62,6 +62,8 @@ func (s *Server) admit(g *group, c *route.Call, p purpose) verdict {
 		s.wait(g, c, why)
 	case passesOthers:
 		s.wait(g, c, forEarlierCalls)
+	case s.lacksTenure(g):
+		s.Router.Answer(c, s.noQuorum(g))
 	case !g.QuorumInReach():
 		g.Yield()
 		s.Router.Answer(c, s.noQuorum(g))

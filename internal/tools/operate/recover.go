@@ -2,13 +2,40 @@ package operate
 
 import (
 	"context"
+	"time"
 
 	"tagalong/client"
+	"tagalong/internal/call"
 	"tagalong/internal/service"
 )
 
-// Recover brings any number of lost groups back, a request at a time, and tells visit of each.
-func (c *Cluster) Recover(ctx context.Context, wanted client.Recovery, visit func(client.Recovered)) error {
+// Recover brings any number of lost groups back, and tells visit of each. Before it waits for the nodes that were given up to stop serving, it tells waiting.
+func (c *Cluster) Recover(ctx context.Context, wanted client.Recovery, visit func(client.Recovered), waiting func(groups int, wait time.Duration)) error {
+	for {
+		var later []call.Group
+		var wait time.Duration
+		err := c.askToRecover(ctx, wanted, func(r client.Recovered) {
+			if r.WaitMillis == 0 {
+				visit(r)
+			} else {
+				later, wait = append(later, r.Group), max(wait, time.Duration(r.WaitMillis)*time.Millisecond)
+			}
+		})
+		if err != nil || len(later) == 0 {
+			return err
+		}
+		waiting(len(later), wait)
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(wait):
+			wanted.Groups, wanted.All = later, false
+		}
+	}
+}
+
+// askToRecover goes through the groups once, a request at a time.
+func (c *Cluster) askToRecover(ctx context.Context, wanted client.Recovery, visit func(client.Recovered)) error {
 	for left := wanted.Groups; ; {
 		var page client.Recoveries
 		batch := min(len(left), service.MaxRecoveredAtOnce)

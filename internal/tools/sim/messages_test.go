@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"tagalong/internal/node/state"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 	"tagalong/internal/version"
@@ -89,6 +90,8 @@ func (types messageTypes) line(sent []byte) (string, error) {
 func eachField(v reflect.Value, path string, set func(path string, v reflect.Value)) {
 	switch {
 	case v.IsZero() || v.Kind() == reflect.Slice && v.Len() == 0:
+	case v.Type() == reflect.TypeFor[state.Instant]():
+		set(path, reflect.ValueOf(v.Interface().(state.Instant).UnixMilli()))
 	case v.Kind() == reflect.Pointer:
 		eachField(v.Elem(), path, set)
 	case v.Kind() == reflect.Struct:

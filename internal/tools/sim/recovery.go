@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
+	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/service"
 	"tagalong/internal/tools/city"
@@ -87,7 +88,17 @@ func (w *World) readEverywhere(g *Counted, entries []*Machine) {
 	}
 }
 
-func (w *World) RecoverAt(entry *Machine, wanted service.Recovery) (all []service.Recovered, err *call.Error) {
+// RecoverAt waits if it is told to, as the operator's command does.
+func (w *World) RecoverAt(entry *Machine, wanted service.Recovery) ([]service.Recovered, *call.Error) {
+	all, err := w.askToRecover(entry, wanted)
+	if i := slices.IndexFunc(all, func(r service.Recovered) bool { return r.WaitMillis > 0 }); i >= 0 {
+		w.Sleep(time.Duration(all[i].WaitMillis) * time.Millisecond)
+		return w.RecoverAt(entry, wanted)
+	}
+	return all, err
+}
+
+func (w *World) askToRecover(entry *Machine, wanted service.Recovery) (all []service.Recovered, err *call.Error) {
 	err = w.Command(entry, func(at *node.Node, done func(*call.Error)) {
 		at.Recover(wanted, func(page service.Recoveries, err *call.Error) {
 			all = page.Groups
@@ -140,6 +151,7 @@ func (w *World) playRecoveries() {
 	for _, g := range groups {
 		kept[g] = mostKept(g, living)
 	}
+	w.OutwaitTenures(living)
 	w.Nemesis.Begin(w)
 	for w.Now < w.Nemesis.Until {
 		entry := Pick(w.Rand, living...)
@@ -149,8 +161,10 @@ func (w *World) playRecoveries() {
 		w.Pass(w.UpTo(2 * time.Second))
 	}
 	w.Nemesis.Heal()
+	w.OutwaitTenures(living)
 	for _, g := range groups {
 		w.finishRecovery(g, kept[g], living)
+		w.MustNotServe(g, dead...)
 	}
 
 	// The old voters have calls waiting as they come back.
@@ -209,8 +223,35 @@ func (w *World) writeAndMove(doomed, living []*Machine) (groups []*Counted) {
 	return groups
 }
 
-// takeOut cuts each machine off by itself, and may also pause, crash or wipe it.
+// OutwaitTenures lets each regional's wait for the retired disks pass, with nothing recovered.
+func (w *World) OutwaitTenures(living []*Machine) {
+	for _, m := range living {
+		if m.Kind == member.Regional {
+			_, _ = w.askToRecover(m, service.Recovery{All: true, DryRun: true}) // one that fails waits later
+		}
+	}
+	w.Sleep(catalog.TenureOver)
+}
+
+// MustNotServe demands that machines which were given up save no write of a group, and confirm no strict read.
+func (w *World) MustNotServe(g *Counted, dead ...*Machine) {
+	for _, m := range dead {
+		if m.Process == nil || m.Process.pauses > 0 {
+			continue
+		}
+		read := call.Request{Group: g.Group, Method: "count", Argument: []byte(`{"key":"n"}`), Timeout: time.Second}
+		write := w.AddRequest(g)
+		if write.Timeout = time.Second; w.CallAt(m, write).Err == nil || g.Level == call.Strict && w.CallAt(m, read).Err == nil {
+			w.Failf("%s was given up, and serves %s beside its next generation", m.Name, g.Group)
+		}
+	}
+}
+
+// takeOut cuts machines off together, or else each by itself, and then it may also pause, crash or wipe it.
 func (w *World) takeOut(machines []*Machine) (comeBack func()) {
+	if w.Chance(0.3) {
+		return w.Sever(&Cut{Blocks: func(from, to *Machine) bool { return slices.Contains(machines, from) != slices.Contains(machines, to) }})
+	}
 	undo := []func(){w.Sever(&Cut{Blocks: func(from, to *Machine) bool { return slices.Contains(machines, from) || slices.Contains(machines, to) }})}
 	for _, m := range machines {
 		switch w.Rand.IntN(4) {

@@ -106,7 +106,7 @@ var _ = Stories.Tell(
 		s.MustWork(s.CallAt(s.A, req).Err)
 	}},
 
-	stage.Story{Name: "the regionals and an edge are out for two days", Kind: stage.Strict, Play: func(s *stage.Stage) {
+	stage.Story{Name: "the regionals and an edge are out for two days", Kind: stage.Causal, Play: func(s *stage.Stage) { // a strict group would need a regional
 		s.OpenTo(function.AnyPlayer)
 		req := stage.Invoking(s.G.Group, "dump", `{}`, "")
 		req.Caller = stage.PlayerNumber(1)

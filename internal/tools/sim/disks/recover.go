@@ -48,6 +48,27 @@ func writeWithoutB(s *stage.Stage, g *sim.Counted) {
 	g.Count--
 }
 
+func wakeAfterRecovery(s *stage.Stage, owner *sim.Machine) {
+	g := countOn(s, call.Strict, owner, s.A, s.B)
+	wake := []func(){owner.Pause(), s.A.Pause()}
+	lift := s.Isolate(owner, s.A)
+	s.WriteOff(owner, s.A)
+	mustRecover(s, g.Group, service.Recovery{Force: owner.Kind == member.Regional}, service.WasRecovered, "")
+	s.AddOne(g, s.B)
+	s.Send(owner, s.AddRequest(g), func(reply call.Reply) {
+		if reply.Err == nil {
+			s.MustFollow(g, reply)
+		}
+	})
+	for _, wake := range wake {
+		wake()
+	}
+	s.Pass(300 * ms)
+	lift()
+	s.Pass(3 * time.Second)
+	s.Reinstate(owner, s.A)
+}
+
 var _ = Stories.Tell(
 	stage.Story{Name: "two voters of three are destroyed with a write, and the group is recovered", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
@@ -83,29 +104,18 @@ var _ = Stories.Tell(
 	}, Catches: []string{"a recovery does without a silent voter", "a group goes on from its worst replica"}},
 
 	stage.Story{Name: "two paused voters are given up, their group is recovered, and they wake with a call waiting", Kind: stage.Strict, Play: func(s *stage.Stage) {
-		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
-		wake := []func(){s.Owner.Pause(), s.A.Pause()}
-		lift := s.Isolate(s.Owner, s.A)
-		s.WriteOff(s.Owner, s.A)
-		mustRecover(s, g.Group, service.Recovery{}, service.WasRecovered, "")
-		s.AddOne(g, s.B)
-		s.Send(s.Owner, s.AddRequest(g), func(reply call.Reply) {
-			if reply.Err == nil {
-				s.MustFollow(g, reply)
-			}
-		})
-		lift()
-		for _, wake := range wake {
-			wake()
-		}
-		s.Pass(3 * time.Second)
-		s.Reinstate(s.Owner, s.A)
-	}, Catches: []string{"a node that is back serves before it has news", "a recovery follows a removal at once"}},
+		wakeAfterRecovery(s, s.Owner)
+	}},
+
+	stage.Story{Name: "a paused regional and an edge are given up, their group is recovered, and they wake with a call waiting", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		wakeAfterRecovery(s, s.ByName["r2"])
+	}, Catches: []string{"a node that is back serves before it has news"}},
 
 	stage.Story{Name: "a recovery's request reaches the directory after another has ended", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
 		writeWithoutB(s, g)
 		s.WriteOff(s.Owner, s.A)
+		s.OutwaitTenures(s.Machines)
 		s.Pass(5 * time.Second)
 		slow := s.ByName["r2"]
 		lift := s.Hold(s.D, slow, wire.QueryAnswer)

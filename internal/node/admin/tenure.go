@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"fmt"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
+)
+
+// A retired edge may go on as an owner until its tenure ends (catalog/tenure.go), and any regional that hasn't heard of the retirement renews that.
+// So the wait begins once all regionals have heard. One that is silent or was given up may be beyond the same cut, and only the operator can tell.
+
+// givenUpFor is how long a cut-off regional matters: with no root for a day, it takes no player's call.
+const givenUpFor = 24 * time.Hour
+
+// tenures is what this run knows of when retired disks have stopped serving.
+type tenures struct {
+	of      map[member.ID]tenureEnd
+	givenUp map[string]time.Duration // regionals, and when this node heard of it
+}
+
+// A tenureEnd is that of a node's disks below an incarnation.
+type tenureEnd struct {
+	below uint32
+	at    time.Duration
+}
+
+// DiskRetired hears that a member has a new incarnation.
+func (s *Service) DiskRetired(m *member.Member) {
+	if drained := m.Vacated == m.Incarnation-1; m.Kind == member.Regional && !drained {
+		s.tenures.givenUp[m.Name] = s.mesh.Now()
+	}
+}
+
+// endTenures begins the wait for each disk that has been retired, unless it has begun. It gives the regionals that keep it from that.
+func (s *Service) endTenures(force bool, done func(silent []string)) {
+	var retired []member.Member
+	for _, m := range s.catalog.Members() {
+		if m.Incarnation > max(s.tenures.of[m.ID].below, 1) {
+			retired = append(retired, m)
+		}
+	}
+	if len(retired) == 0 {
+		done(nil)
+		return
+	}
+	s.catalog.CallRegionals(func(silent []string) {
+		if len(silent) > 0 && !force && !mutant.On("a recovery does without a silent regional") {
+			done(silent)
+			return
+		}
+		for _, m := range retired {
+			if m.Incarnation > s.tenures.of[m.ID].below {
+				s.tenures.of[m.ID] = tenureEnd{m.Incarnation, s.mesh.Now() + mutant.Zero("a recovery follows a removal at once", catalog.TenureOver)}
+			}
+		}
+		done(nil)
+	})
+}
+
+// tenureLeft says how long some voters' retired disks may go on serving, or else why nobody can tell.
+func (s *Service) tenureLeft(voters []state.VoterID, r *recovery) (left time.Duration, unknown string) {
+	const unless = "If it is running behind a cut, so may the nodes that were given up, and the group would have two owners. Make sure that they are all off, and give --force"
+	for _, voter := range voters {
+		if !s.lanes.Retired(voter) {
+			continue
+		}
+		if name := s.latelyGivenUp(); name != "" && !r.wanted.Force && !mutant.On("a recovery takes a given-up regional for dead") {
+			return 0, fmt.Sprintf("the regional %s was given up in the last day. %s", name, unless)
+		}
+		switch end := s.tenures.of[voter.Node]; {
+		case voter.Incarnation < end.below:
+			left = max(left, end.at-s.mesh.Now())
+		case len(r.silentRegionals) > 0:
+			return 0, fmt.Sprintf("the regional %s gave no answer: bring it back. %s", r.silentRegionals[0], unless)
+		default: // it has been retired just now
+			left = max(left, time.Second)
+		}
+	}
+	return left, ""
+}
+
+func (s *Service) latelyGivenUp() (first string) {
+	for name, at := range s.tenures.givenUp {
+		if s.mesh.Now()-at < givenUpFor && (first == "" || name < first) {
+			first = name
+		}
+	}
+	return first
+}

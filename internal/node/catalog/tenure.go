@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
+)
+
+// Edges that are cut off together can't hear that they have been given up, and may be a majority of a group that is then recovered.
+// So an edge serves as an owner only for a time after it has asked the root or a regional, and been answered: neither hears a retired disk.
+// A recovery waits that time out. See journal/decisions/old-disks/a-lease-for-recoveries.md.
+const (
+	// Tenure is that time. A start grants none.
+	Tenure = 5 * time.Minute
+	// TenureOver is when it has ended for certain, since a clock may be slow by an eighth.
+	TenureOver = Tenure / 7 * 8
+
+	renewTenureAfter = Tenure / 4 // a real node has read the root by then, for its tokens
+	askTenureEvery   = 500 * time.Millisecond
+)
+
+type tenure struct {
+	until time.Duration
+
+	number  uint64        // of the open question, or zero
+	askedAt time.Duration // when that was first put
+	askAt   time.Duration
+	tries   int
+}
+
+// grant follows an answer to a question that was put at some time.
+func (t *tenure) grant(askedAt time.Duration) { *t = tenure{until: max(t.until, askedAt+Tenure)} }
+
+func (k *Catalog) hearTenure(from member.ID, number uint64) {
+	if t := &k.tenure; t.number != 0 && number == t.number && k.Links.IsRegional(from) {
+		t.grant(t.askedAt)
+	}
+}
+
+// HasTenure reports whether this node may serve players' groups as their owner.
+func (v *View) HasTenure() bool {
+	return v.catalog.self.Kind == member.Regional || v.lane.Now() < v.catalog.tenure.until || mutant.On("an edge owns groups with no regional's word")
+}
+
+// tickTenure asks one regional at a time, nearest first. It needs no root, which may be out while the city goes on.
+func (k *Catalog) tickTenure() {
+	t, now := &k.tenure, k.Now()
+	if k.self.Kind == member.Regional || now < t.until-Tenure+renewTenureAfter || now < t.askAt || k.Health.Isolated() {
+		return
+	}
+	var regionals []member.Member
+	for _, m := range k.Members() {
+		if m.Kind == member.Regional && m.Standing != member.Removed {
+			regionals = append(regionals, m)
+		}
+	}
+	if len(regionals) == 0 {
+		return
+	}
+	away := func(m member.Member) float64 { return member.Kilometres(k.self.Lat, k.self.Lon, m.Lat, m.Lon) }
+	slices.SortStableFunc(regionals, func(a, b member.Member) int { return cmp.Compare(away(a), away(b)) })
+	if t.number == 0 || now-t.askedAt > renewTenureAfter {
+		t.number, t.askedAt = k.Run+uint64(now)|1, now
+		t.askAt = now + askTenureEvery // a node that has started or woken is reading the root, which will do
+		return
+	}
+	k.Links.Send(regionals[t.tries%len(regionals)].ID, &preload{Number: t.number})
+	t.tries, t.askAt = t.tries+1, now+askTenureEvery
+}
+
+// CallRegionals gives the names of those that don't say in time that they have this node's version of the catalog.
+func (k *Catalog) CallRegionals(done func(silent []string)) {
+	b := k.rollCall(leastWait, func(silent []string, _ time.Duration) { done(silent) })
+	maps.DeleteFunc(b.awaited, func(id member.ID, _ bool) bool { return !k.Links.IsRegional(id) })
+}

@@ -1,0 +1,65 @@
+package disks
+
+import (
+	"strings"
+	"time"
+
+	"tagalong/internal/call"
+	"tagalong/internal/node/catalog"
+	"tagalong/internal/service"
+	"tagalong/internal/tools/sim/stage"
+)
+
+var _ = Stories.Tell(
+	stage.Story{Name: "two voters run on behind a cut, are given up, and restart after their group is recovered", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
+		lift := s.Isolate(s.Owner, s.A)
+		s.WriteOff(s.Owner, s.A)
+		mustRecover(s, g.Group, service.Recovery{}, service.WasRecovered, "")
+		s.AddOne(g, s.B)
+		s.MustNotServe(g, s.Owner, s.A)
+		s.RestartCleanly(s.Owner)
+		s.RestartCleanly(s.A)
+		s.Pass(3 * time.Second)
+		s.MustNotServe(g, s.Owner, s.A)
+		lift()
+		s.Reinstate(s.Owner, s.A)
+	}, Catches: []string{"an edge owns groups with no regional's word", "a recovery follows a removal at once"}},
+
+	stage.Story{Name: "two voters run on behind a cut with a regional, and are given up", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g, regional := countOn(s, call.Strict, s.Owner, s.A, s.B), s.ByName["r2"]
+		lift := s.Isolate(s.Owner, s.A, regional)
+		s.WriteOff(s.Owner, s.A)
+		mustRecover(s, g.Group, service.Recovery{}, service.NotRecovered, "r2 gave no answer")
+		lift()
+		s.Pass(3 * time.Second)
+		mustRecover(s, g.Group, service.Recovery{}, service.WasRecovered, "")
+		s.Reinstate(s.Owner, s.A)
+	}, Catches: []string{"a recovery does without a silent regional"}},
+
+	stage.Story{Name: "two voters are given up with a regional, which only the operator knows to be off", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
+		s.LoseForGood(s.ByName["r2"])
+		s.Pass(5 * time.Second)
+		s.LoseForGood(s.Owner, s.A)
+		mustRecover(s, g.Group, service.Recovery{}, service.NotRecovered, "r2 was given up")
+		mustRecover(s, g.Group, service.Recovery{Force: true}, service.WasRecovered, "")
+	}, Catches: []string{"a recovery takes a given-up regional for dead"}},
+
+	stage.Story{Name: "edges go on for as long as they reach one regional, and for minutes with none", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
+		lift := s.Isolate(s.Regionals("r2", "r3")...)
+		s.Sleep(2 * catalog.Tenure)
+		s.AddOne(g, s.Owner)
+		lift()
+		lift = s.Isolate(s.Regionals("r1", "r2", "r3")...)
+		s.Sleep(catalog.Tenure / 2)
+		s.AddOne(g, s.Owner)
+		s.Sleep(catalog.Tenure / 2)
+		if err := s.CallAt(s.Owner, s.AddRequest(g)).Err; err == nil || err.MaybeApplied || !strings.Contains(err.Detail, "has reached no regional") {
+			s.Failf("a write gets %v", err)
+		}
+		lift()
+		s.AddOne(g, s.Owner)
+	}},
+)
