@@ -15,3 +15,6 @@ func (n *Node) WatchLane(around func(detached bool, run func())) (shared []any) 
 	n.aroundLane = around
 	return []any{n, n.mesh.Turns, n.mesh.Links, n.mesh.Health, n.mesh.Time, n.mesh.Guard, n.catalog, n.locator}
 }
+
+// ThisRun lets it tell on a disk which groups the running process has led.
+func (n *Node) ThisRun() uint64 { return n.mesh.Run }

@@ -15,6 +15,7 @@ type link struct {
 	voter      state.VoterID
 	valuesOnly bool   // a bounded copy
 	itsTurn    bool   // it was skipped, and is now to be caught up
+	debtRank   uint8  // of the stored debt to it, or zero
 	run        uint64 // of its node, as of its last answer
 
 	base     state.Position // of the last update sent

@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
+	"tagalong/internal/version"
 )
 
 // changeTimeout is how long a change of voters may go without progress.
@@ -205,9 +206,9 @@ func (r *Replica) approach(target state.Config) {
 		r.advanceHandoff()
 	case c.under != config.Number:
 		r.endChange(l)
-	// A backstop that is dropped passes for a witness. Restarted voters that lack its word can do without only if all of them answer.
-	case config.Backstop.Node != 0 && !target.Keeps(config.Backstop) && !r.table.Retired(config.Backstop) &&
-		slices.ContainsFunc(target.Voters, r.table.absent) && !mutant.On("a backstop is replaced beside an outage"):
+	// Until the upgrade is over, a backstop that is dropped passes for a witness. Restarted voters that lack its word can do without only if all of them answer.
+	case !r.table.marksBackstops() && config.Backstop.Node != 0 && !target.Keeps(config.Backstop) && !r.table.Retired(config.Backstop) &&
+		slices.ContainsFunc(target.Voters, r.table.absent):
 		r.endChange(l)
 	case sameVoters(config.Voters, target.Voters): // so no quorum changes
 		config.Backstop = target.Backstop
@@ -312,12 +313,17 @@ func (t *Table) configure(header *state.Header, config state.Config) {
 	header.Config.Number = last.Number + 1
 	header.Revocable = header.Config.Joint()
 	for _, voter := range last.Replicas() {
-		// One that only stops voting is listed too, since it is still a witness.
-		if dropped := !config.Keeps(voter) || last.Has(voter) && !config.Has(voter); dropped && !t.Retired(voter) && !slices.Contains(header.FormerNodes(), voter.Node) {
-			header.Former = new(append(slices.Clip(header.FormerNodes()), voter.Node))
+		switch {
+		case t.Retired(voter) || config.Keeps(voter) && (config.Has(voter) || !last.Has(voter)):
+		case last.Has(voter) || !t.marksBackstops() || mutant.On("a dropped backstop passes for a witness"):
+			header.DropVoter(voter.Node) // even if it only stops voting, since it is still a witness
+		default:
+			header.DropBackstop(voter.Node)
 		}
 	}
 }
+
+func (t *Table) marksBackstops() bool { return t.Links.Version() >= version.Fifth }
 
 // Renumber commits the same voters under the next number. That tells a learner, enlisted in vain under this one, that it may go.
 func (r *Replica) Renumber() {

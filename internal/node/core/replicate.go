@@ -37,7 +37,7 @@ func (r *Replica) replicate(all bool) {
 		}
 		if !t.Live(k.voter) {
 			if k.sentSeq < header.Position.Seq {
-				t.returns.skip(r, k)
+				r.skip(k)
 			}
 			continue
 		}
@@ -47,7 +47,7 @@ func (r *Replica) replicate(all bool) {
 		}
 		if (asks.able >= needed || r.doesWithout(k)) && r.sparesFromWork(k) {
 			if k.sentSeq < header.Position.Seq {
-				t.arrears.note(r, k)
+				r.skip(k)
 			}
 			continue
 		}
@@ -196,6 +196,7 @@ func (t *Table) onAck(from frames.Sender, a *ack) {
 	}
 	if !l.handed {
 		r.follow(k, a)
+		r.settleDebt(k)
 	}
 	if !k.isCopy() && l.synced != nil { // a bid may be answered before the winner has synced it
 		r.count()
@@ -282,7 +283,7 @@ func (r *Replica) resend() {
 		case !t.Live(k.voter) || k.resends >= maxResends && (!needed || k.isCopy()):
 			late = late || needed && k.owes() // so another is asked in its place
 			k.base, k.sentSeq, k.asked, k.transfer = k.heldBase, 0, k.Answered, nil
-			t.returns.skip(r, k)
+			r.skip(k)
 		case k.lazy && r.sparesFromWork(k):
 			k.askedAt = max(k.askedAt, now+lazyAllowance)
 		case now-k.askedAt > k.transfer.allowance()+t.Health.Timeout(k.voter.Node)<<min(k.resends, 3):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -18,25 +19,26 @@ const (
 	returnBytes    = 4 << 10 // count as one more
 	// returnsAfter lets the groups that are busy go first, with their calls.
 	returnsAfter = 200 * time.Millisecond
-	maxSkipped   = 100_000
+	// startsAfter lets a node that has restarted hear of the groups that others have taken over, before it holds elections for them.
+	startsAfter = 5 * time.Second
+	// A pass over a node's debts is followed by another, after a rest that doubles. That node may be unable to vote for long.
+	leastRest, mostRest = time.Second, 5 * time.Minute
+	debtsReadAtOnce     = 128
 )
 
-// costByPlace is what a group takes of the pace, by the node's place in its order of succession. The last stands for all others.
-var costByPlace = [...]int{1, 2, 4}
-
 type returns struct {
-	table   *Table
-	skipped map[member.ID]*byPlace // of the nodes that are down
-	owed    byPlace
-	from    time.Duration
-	ration  ration
+	table     *Table
+	creditors []*creditor
+	// Swamped nodes have a pace of their own.
+	ration, trickle ration
 }
 
-type byPlace [len(costByPlace)][]skippedVoter
-
-type skippedVoter struct {
-	group state.Group
-	voter state.VoterID
+// A creditor is a disk to which this lane may have debts.
+type creditor struct {
+	disk     state.VoterID
+	queue    []debt
+	cursor   []byte // nil between passes
+	at, rest time.Duration
 }
 
 // A ration has a chore do so much work a tick. What an item takes beyond that is taken from the next ticks.
@@ -63,81 +65,111 @@ func (r *ration) give(a *turn.Agenda, amount int, next func() (cost int, more bo
 func (t *Table) OnVerdict(node member.ID, up bool) {
 	if t.secondHand.onVerdict(node, up); up {
 		t.hedges.lagging[node], t.hedges.slow[node] = t.Now()+laggingFor, t.Now()+laggingFor
-		t.returns.onUp(node)
 	}
 }
 
 // CatchUp sends this tick's share of what nodes that are back have missed.
 func (t *Table) CatchUp(amount int) {
-	if s := &t.returns; t.Now() >= s.from && s.first() >= 0 {
-		s.ration.give(t.Agenda, amount, s.sendNext)
-	}
+	t.returns.tick(amount)
 	t.secondHand.tick(amount)
-	t.tickArrears()
 	t.tickBackstops()
 }
 
-// skip notes a voter to bring up to date when its node is back. Any that isn't noted catches up at the group's next call.
-func (s *returns) skip(r *Replica, k *link) {
-	node := k.voter.Node
-	if k.skipped || k.isCopy() || s.table.Health.Up(node) {
-		return
-	}
-	if s.skipped[node] == nil {
-		s.skipped[node] = new(byPlace)
-	}
-	place := slices.Index(r.Header.Config.Voters, k.voter)
-	if place < 0 || place >= len(costByPlace) {
-		place = len(costByPlace) - 1
-	}
-	if list := &s.skipped[node][place]; len(*list) < maxSkipped {
-		k.skipped, *list = true, append(*list, skippedVoter{r.Group, k.voter})
+// Owes reports whether some replica on a node may have been left behind.
+func (t *Table) Owes(node member.ID) bool {
+	return slices.ContainsFunc(t.returns.creditors, func(c *creditor) bool { return c.disk.Node == node })
+}
+
+func (s *returns) open(t *Table) {
+	s.table = t
+	for from := keyspace.Debt.Start(); from != nil; {
+		next := from
+		from = nil
+		t.debts(next, keyspace.Debt.End(), func(d debt) bool {
+			s.creditors, from = append(s.creditors, &creditor{disk: d.disk, at: t.Now() + startsAfter}), endOfDebts(d.disk)
+			return false
+		})
 	}
 }
 
-func (s *returns) onUp(node member.ID) {
-	if s.skipped[node] == nil {
-		return
+func (s *returns) owe(disk state.VoterID) {
+	i := slices.IndexFunc(s.creditors, func(c *creditor) bool { return c.disk == disk })
+	if i < 0 {
+		s.creditors = append(s.creditors, &creditor{disk: disk})
+	} else if c := s.creditors[i]; s.swamped(c) || !s.table.Health.Up(disk.Node) {
+		c.at, c.rest = min(c.at, s.table.Now()+leastRest), 0
 	}
-	for place, list := range s.skipped[node] {
-		s.owed[place] = append(s.owed[place], list...)
-	}
-	delete(s.skipped, node)
-	s.from = s.table.Now() + returnsAfter
 }
 
-func (s *returns) first() (place int) {
-	return slices.IndexFunc(s.owed[:], func(list []skippedVoter) bool { return len(list) > 0 })
+func (s *returns) swamped(c *creditor) bool { return s.table.Links.Strain(c.disk.Node) >= swampedFrom }
+
+// tick goes by who is up now, and by no verdict: a node that was cut off itself has reached none.
+func (s *returns) tick(amount int) {
+	t := s.table
+	for _, c := range s.creditors {
+		if !t.Health.Up(c.disk.Node) && !t.Retired(c.disk) {
+			*c = creditor{disk: c.disk, at: t.Now() + returnsAfter}
+		}
+	}
+	if s.next(false) != nil {
+		s.ration.give(t.Agenda, amount, func() (int, bool) { return s.payNext(false) })
+	}
+	if s.next(true) != nil {
+		s.trickle.give(t.Agenda, trickle, func() (int, bool) { return s.payNext(true) })
+	}
 }
 
-func (s *returns) sendNext() (cost int, more bool) {
-	place := s.first()
-	if place < 0 {
+// next gives the creditor that is due and has the debt of the lowest rank, or nil.
+func (s *returns) next(swamped bool) (first *creditor) {
+	for _, c := range s.creditors {
+		if s.table.Now() >= c.at && s.swamped(c) == swamped && (first == nil || c.rank() < first.rank()) {
+			first = c
+		}
+	}
+	return first
+}
+
+// rank is zero if its debts have yet to be read.
+func (c *creditor) rank() uint8 {
+	if len(c.queue) == 0 {
+		return 0
+	}
+	return c.queue[0].rank
+}
+
+func (s *returns) payNext(swamped bool) (cost int, more bool) {
+	c := s.next(swamped)
+	switch {
+	case c == nil:
 		return 0, false
+	case len(c.queue) == 0:
+		s.read(c)
+		return 0, true
 	}
-	next := turn.Shift(&s.owed[place])
-	if s.table.Links.Strain(next.voter.Node) >= swampedFrom {
-		s.table.arrears.voters = append(s.table.arrears.voters, next)
-		return 1, true
+	d := turn.Shift(&c.queue)
+	if swamped {
+		return s.table.Lanes * s.table.pay(d), true
 	}
-	return costByPlace[place] * s.table.catchUpSkipped(next), true
+	return costByRank[d.rank] * s.table.pay(d), true
 }
 
-// catchUpSkipped gives its cost, in small groups.
-func (t *Table) catchUpSkipped(next skippedVoter) (cost int) {
-	r := t.resident.get(next.group)
-	if r == nil || !r.Owns() {
-		return 0
+// read gets a creditor's next debts, or ends its pass. One that has none is forgotten.
+func (s *returns) read(c *creditor) {
+	t, begins := s.table, c.cursor == nil
+	if begins {
+		c.cursor = debt{disk: c.disk}.key()
 	}
-	k := r.lead.link(next.voter)
-	if !k.skipped { // a call has caught it up
-		return 0
+	t.debts(c.cursor, endOfDebts(c.disk), func(d debt) bool {
+		c.queue = append(c.queue, d)
+		return len(c.queue) < debtsReadAtOnce
+	})
+	switch {
+	case len(c.queue) > 0:
+		c.cursor = append(c.queue[len(c.queue)-1].key(), 0)
+	case begins:
+		s.creditors = slices.DeleteFunc(s.creditors, func(other *creditor) bool { return other == c })
+	default:
+		c.rest = min(max(2*c.rest, leastRest), mostRest)
+		c.cursor, c.at = nil, t.Now()+c.rest
 	}
-	bytes := r.worthSending(k)
-	if steps, ok := r.stepsBetween(k.base, r.Header.Base); ok {
-		bytes = sizeOf(steps)
-	}
-	k.skipped, k.itsTurn = false, true // it is noted again if its node has gone out again
-	r.Refresh()
-	return 1 + bytes/returnBytes
 }

@@ -7,25 +7,19 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/node/turn"
 )
 
 // A regional is sent every write of some thirty edges, though hardly any commit needs it. If it falls behind, those updates, their repeats and
 // the hedges of late calls bury the few messages that do need it: the root's, the directory's, and those of groups with edges out.
-// So an owner sends a swamped voter only what a quorum lacks. The rest is noted, and trickles to it, one update for all that a group has missed.
+// So an owner sends a swamped voter only what a quorum lacks. The rest is a debt, which trickles to it, one update for all that a group has missed.
 // To the protocol that is loss. See journal/decisions/overload/swamped-regionals.md.
 const (
 	swampedFrom = 50 * time.Millisecond // of strain
 	// askSwampedAfter is how long a wait lasts before the other voters, though they seem able, are no longer trusted to end it.
 	askSwampedAfter = 500 * time.Millisecond
-	// The trickle, in small groups a tick, goes on whatever the strain: a slow disk may be its cause.
-	trickle, slowerWhileSwamped = 4, 4
+	// The trickle, in small groups a tick, goes on however long the strain lasts: a slow disk may be its cause.
+	trickle = 1
 )
-
-type arrears struct {
-	voters []skippedVoter
-	ration ration
-}
 
 // sparesFromWork reports whether a link's voter should be left alone, unless the others are too few.
 func (r *Replica) sparesFromWork(k *link) bool {
@@ -54,26 +48,4 @@ func (t *Table) withholds(group state.Group, node member.ID) bool {
 func (r *Replica) doesWithout(k *link) bool {
 	t := r.table
 	return t.withholds(r.Group, k.voter.Node) && r.Header.Config.Quorum(func(voter state.VoterID) bool { return t.Live(voter) && !t.FarBehind(voter.Node) })
-}
-
-func (a *arrears) note(r *Replica, k *link) {
-	if !k.skipped && len(a.voters) < maxSkipped && !mutant.On("a swamped voter is never caught up") {
-		k.skipped, a.voters = true, append(a.voters, skippedVoter{r.Group, k.voter})
-	}
-}
-
-func (t *Table) tickArrears() {
-	if a := &t.arrears; len(a.voters) > 0 {
-		a.ration.give(t.Agenda, trickle, func() (cost int, more bool) {
-			next := turn.Shift(&a.voters)
-			if t.withholds(next.group, next.voter.Node) {
-				a.voters = append(a.voters, next)
-				return t.Lanes, true
-			}
-			if cost = t.Lanes * t.catchUpSkipped(next); t.Links.Strain(next.voter.Node) >= swampedFrom {
-				cost *= slowerWhileSwamped
-			}
-			return cost, len(a.voters) > 0
-		})
-	}
 }

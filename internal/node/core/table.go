@@ -55,6 +55,8 @@ type Listener interface {
 	EverFed(group state.Group) bool
 	// Vet asks the directory whether the voter's group has moved on.
 	Vet(r *Replica)
+	// Touch sees to it that the group has an owner.
+	Touch(group state.Group)
 	// Stored says that the voter has changed, and has been written to the disk.
 	Stored(r *Replica)
 	// Dropped says that the node has deleted its voter.
@@ -94,7 +96,6 @@ type Table struct {
 	active             []*Replica // with work for the next tick
 	outsized           []outsized
 	returns            returns
-	arrears            arrears
 	backstops          []dueBackstop // in order of time
 	floors             notes[floor, *floor]
 	vetted             map[state.Group]vetting
@@ -149,7 +150,8 @@ func NewTable(view shared.View, memoryBytes int64) *Table {
 	frames.Handle(view.Links.Inbox, heard(t, t.onPoll))
 	frames.Handle(view.Links.Inbox, heard(t, t.onPolled))
 	t.updateChores.of = map[state.Group][]func(){}
-	t.secondHand.table, t.returns = t, returns{table: t, skipped: map[member.ID]*byPlace{}}
+	t.secondHand.table = t
+	t.returns.open(t)
 	frames.Handle(view.Links.Inbox, heard(t, t.secondHand.onLagCheck))
 	t.openChecks()
 	t.openFloors()

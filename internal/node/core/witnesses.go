@@ -14,7 +14,7 @@ import (
 
 // witnesses gives a header's config, with any voters that it has lately dropped.
 func witnesses(h *state.Header) *state.Config {
-	if h.Former == nil || mutant.On("dropped voter isn't asked") {
+	if len(h.FormerNodes()) == 0 || mutant.On("dropped voter isn't asked") {
 		return &h.Config
 	}
 	all := &state.Config{Number: h.Config.Number, Voters: slices.Clone(h.Config.Voters), Coming: h.Config.Coming}

@@ -103,10 +103,10 @@ func (s *Server) whenCommitted(g *group, hasty bool, done func(ok bool)) {
 
 func (s *Server) published(g *group, header *state.Header, entry *directory.Entry) {
 	if header.Deleted {
-		s.Table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Replicas()), header.FormerNodes()...))
+		s.Table.Release(g.Group, entry.Config, append(state.Nodes(header.Config.Replicas()), header.Dropped()...))
 		return
 	}
-	s.Table.Release(g.Group, entry.Config, header.FormerNodes())
+	s.Table.Release(g.Group, entry.Config, header.Dropped())
 	if !g.Owns() {
 		return
 	}

@@ -38,6 +38,7 @@ const (
 	Witness           Space = 'v'               // peer
 	Wake              Space = env.ScheduleSpace // time, group
 	UncleanStarts     Space = 'x'
+	Debt              Space = 'y' // peer's disk and a rank, group
 	Partial           Space = 'z' // slot
 )
 
@@ -67,7 +68,7 @@ func GroupOf(key []byte) (group []byte, named bool) {
 	switch Space(key[0]) {
 	case Attended, Copy, Floors, Voter, ShortcutWrites, Tombstone, Failing:
 		return key[1:], true
-	case Release, Wake, Sheet:
+	case Debt, Release, Wake, Sheet:
 		_, group = Split(key)
 		return group, true
 	case Effect:

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/wire"
@@ -16,7 +18,7 @@ type Header struct {
 
 	Config    Config
 	Published uint64       // the highest config number that the directory is known to hold
-	Former    *[]member.ID // nodes that lost their voters since then, or nil. They are rare, and a slice would fill each replica's memory
+	Former    *[]member.ID // see FormerNodes and Dropped, or nil. They are rare, and a slice would fill each replica's memory
 
 	Born       uint64 // random: tells this group from one of the same name in another cluster
 	Level      call.Level
@@ -139,7 +141,7 @@ func (h *Header) codeAfterPositions(c *wire.Coder) {
 func (h *Header) codeFormer(c *wire.Coder) {
 	var nodes []member.ID
 	if !c.Reads() {
-		nodes = h.FormerNodes()
+		nodes = h.former()
 	}
 	for i := range wire.Length(c, &nodes, 4) {
 		wire.Fixed32(c, &nodes[i])
@@ -151,12 +153,43 @@ func (h *Header) codeFormer(c *wire.Coder) {
 	}
 }
 
-// FormerNodes lists those of Former.
-func (h *Header) FormerNodes() []member.ID {
+func (h *Header) former() []member.ID {
 	if h.Former == nil {
 		return nil
 	}
 	return *h.Former
+}
+
+// FormerNodes lists those that have lost their voters since the config was last published. In Former, a zero and the dropped backstops may follow them.
+func (h *Header) FormerNodes() []member.ID {
+	all := h.former()
+	if end := slices.Index(all, 0); end >= 0 {
+		return all[:end:end]
+	}
+	return all
+}
+
+// Dropped lists all that are to be released once it is: those, and the nodes that have lost a backstop.
+func (h *Header) Dropped() []member.ID {
+	return slices.DeleteFunc(slices.Clone(h.former()), func(node member.ID) bool { return node == 0 })
+}
+
+// DropVoter adds to the FormerNodes.
+func (h *Header) DropVoter(node member.ID) {
+	if voters := h.FormerNodes(); !slices.Contains(voters, node) {
+		h.Former = new(slices.Insert(slices.Clone(h.former()), len(voters), node))
+	}
+}
+
+// DropBackstop adds only to the Dropped. It needs version.Fifth.
+func (h *Header) DropBackstop(node member.ID) {
+	all := slices.Clone(h.former())
+	for _, id := range []member.ID{0, node} {
+		if !slices.Contains(all, id) {
+			all = append(all, id)
+		}
+	}
+	h.Former = &all
 }
 
 // Exists is false of a voter that has yet to receive any state.

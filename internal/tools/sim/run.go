@@ -309,6 +309,7 @@ func (w *World) Conclude() {
 			w.returnToClocks(w.Machines)
 		}
 	}
+	w.awaitDebts()
 	for _, g := range w.Groups {
 		c := Pick(w.Rand, w.Clients...)
 		c.MustSave(c.Invent(g, true))

@@ -67,7 +67,7 @@ func (rp *Repairer) Tick() {
 		}
 		rp.recounting = recounting
 		for _, name := range rp.Health.Down() {
-			if node := member.IDOf(name); rp.Health.Lost(node) && rp.Guard.SharesWith(node) && !slices.Contains(rp.lost, node) {
+			if node := member.IDOf(name); rp.Health.Lost(node) && (rp.Guard.SharesWith(node) || rp.Table.Owes(node)) && !slices.Contains(rp.lost, node) {
 				rp.lost = append(rp.lost, node)
 				rp.Repair()
 			}

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/service"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
 )
 
 // fiveEdges adds one to the stage's four.
@@ -17,6 +18,15 @@ func fiveEdges(s *stage.Stage) []*sim.Machine {
 	s.AddMachine(profile).Start()
 	s.Await(sim.ProgressWithin, s.Weakness)
 	return s.AllOf(member.Edge)
+}
+
+// awaitLevel makes no call, since any would catch the replica up.
+func awaitLevel(s *stage.Stage, owner, behind *sim.Machine) {
+	written := owner.Disk.VoterOf(s.G.Group).Header.Position
+	s.Await(sim.ProgressWithin, func() string {
+		voter := behind.Disk.VoterOf(s.G.Group)
+		return unless(voter != nil && !voter.Header.Position.Less(written), behind.Name+" stays behind")
+	})
 }
 
 var _ = Stories.Tell(
@@ -111,7 +121,7 @@ var _ = Stories.Tell(
 		for until := s.Now + 25*time.Second; s.Now < until; s.Pass(5 * time.Second) {
 			s.MustWriteAt(edges[0], sim.FailOverWithin)
 		}
-	}, Catches: []string{"a backstop is replaced beside an outage"}},
+	}, Catches: []string{"a dropped backstop passes for a witness"}},
 
 	stage.Story{Name: "a backstop dies, two voters' machines crash, and a move keeps a third that is out", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		r4, edges := s.AddRegional("r4", "hall4", "m0"), fiveEdges(s)
@@ -126,7 +136,51 @@ var _ = Stories.Tell(
 		s.Voter(s.G, append(edges[:4:4], r4)...)
 		s.Pass(3 * time.Second)
 		s.MustWriteAt(edges[0], sim.FailOverWithin)
-	}, Catches: []string{"a backstop is replaced beside an outage"}},
+	}, Catches: []string{"a dropped backstop passes for a witness"}},
+
+	stage.Story{Name: "a dead backstop is replaced after two voters' machines have crashed, and the owner dies before that is published", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		r4, edges := s.AddRegional("r4", "hall4", "m0"), fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		s.KeepsMemory = false
+		s.B.Crash()
+		s.Restart(edges[1])
+		s.Restart(edges[2])
+		s.MustWriteAt(edges[0], sim.ProgressWithin)
+		s.Pass(5 * time.Second)
+		s.Drop(edges[0], stage.Anyone, wire.Call, wire.Consultation)
+		s.Await(sim.ProgressWithin, func() string {
+			s.Voter(s.G, append(edges, r4)...)
+			s.Pass(time.Second)
+			return unless(edges[1].Disk.VoterOf(s.G.Group).Header.Config.Backstop.Node == stage.ID(r4), "the backstop stays")
+		})
+		edges[0].Crash()
+		s.MustWriteAt(edges[3], sim.FailOverWithin)
+	}, Catches: []string{"a dropped backstop passes for a witness"}},
+
+	stage.Story{Name: "an owner is cut off for a moment while its backstop's update gathers", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		edges := fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		s.Pass(3 * time.Second)
+		s.MustWriteAt(edges[0], sim.FailOverWithin)
+		back := s.Isolate(edges[0])
+		s.Pass(4 * time.Second)
+		back()
+		awaitLevel(s, edges[0], s.B)
+	}, Catches: []string{"a replica that is left behind stays behind"}},
+
+	stage.Story{Name: "a voter misses a birth, and the owner restarts before it is back", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		voters := s.Spare(s.C)
+		owner, absent := voters[0], voters[1]
+		s.Remember()
+		absent.Crash()
+		s.Pass(2 * time.Second)
+		s.MustWriteAt(owner, sim.FailOverWithin)
+		s.Pass(3 * time.Second)
+		s.Restart(owner)
+		s.Pass(2 * time.Second)
+		absent.Start()
+		awaitLevel(s, owner, absent)
+	}, Catches: []string{"a restart forgives all debts"}},
 
 	stage.Story{Name: "a voter becomes the backstop, and then a voter again", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		edges := fiveEdges(s)

@@ -38,7 +38,7 @@ var _ = Stories.Tell(
 			}
 			return ""
 		})
-	}, Catches: []string{"a swamped voter is sent everything", "a swamped voter is never caught up"}},
+	}, Catches: []string{"a swamped voter is sent everything", "a replica that is left behind stays behind"}},
 
 	stage.Story{Name: "a commit needs a swamped voter", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		swamp(s)
