@@ -99,7 +99,7 @@ func (t *Table) pay(d debt) (cost int) {
 		t.Disk.Delete(d.key())
 	case r.Owns():
 		cost += r.payBy(r.lead.link(voter), d)
-	case !r.Changing() && r.QuorumInReach() && !mutant.On("a restart forgives all debts"):
+	case r.Sound() && !r.Changing() && r.QuorumInReach() && !mutant.On("a restart forgives all debts"):
 		t.Listener.Touch(r.Group)
 		cost += electionCost
 	}

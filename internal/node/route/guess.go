@@ -1,7 +1,10 @@
 package route
 
 import (
+	"time"
+
 	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
@@ -59,6 +62,41 @@ func (e *pendingCall) dropGuess() {
 		e.route = known
 	} else {
 		e.askAround(r.Health.Audience(e.route.Voters[0]))
+	}
+}
+
+// findWithoutDirectory is for a call that has asked the directory, and knows of no node to try. It reports whether this node has since heard of one.
+func (e *pendingCall) findWithoutDirectory() bool {
+	r, group := e.router, e.call.Group
+	if e.lookAt == 0 || group.System() {
+		return false
+	}
+	tried := e.route
+	for _, e.route = range [...]session.Route{r.Route(group), r.guess(group)} {
+		if e.target = mutant.Zero("a waiting call ignores news of its group", e.choose()); e.target != 0 {
+			return true
+		}
+	}
+	e.route = tried
+	e.askRegionals()
+	return false
+}
+
+// askRegionals finds a group whose shard is stopped, since one of them has a replica of it.
+// The directory may also be overloaded, so however many calls wait for it, only a few ask each second.
+func (e *pendingCall) askRegionals() {
+	const pace, askers = time.Second, 4
+	r, now := e.router, e.router.Now()
+	if now < max(e.began, e.askedAllAt)+pace || e.options.Bulk || mutant.On("only the directory finds a far group") {
+		return
+	}
+	if e.askedAllAt = now; r.lookups > askers && r.Rand.IntN(r.lookups) >= askers {
+		return
+	}
+	for _, node := range r.Places.Guess(directory.Root) {
+		if node != r.Self && r.Health.Up(node) {
+			r.Links.Post(node, &where{e.call.Group, e.call.Number}, turn.LazilyIf(e.call.Lazy))
+		}
 	}
 }
 

@@ -46,6 +46,7 @@ type pendingCall struct {
 	heldBy     member.ID     // the owner that has last said to wait
 
 	began, probeAt, retryAt, lookAt time.Duration
+	askedAllAt                      time.Duration // see askRegionals
 	hearAt                          time.Duration // from the owner that holds it
 	attempts, failures              int
 	unanswered                      int // attempts that may yet run
@@ -70,7 +71,7 @@ func (e *pendingCall) attempt() {
 		}
 		e.target = e.choose()
 	}
-	if e.target == 0 && !e.presumeNewborn() {
+	if e.target == 0 && !e.presumeNewborn() && !e.findWithoutDirectory() {
 		e.retryAt = now + e.backoff()
 		e.lookUp()
 		return

@@ -1,15 +1,19 @@
-# A disk that is held at the gate stops a shard of the directory
+# A disk that is held at the gate stops a shard, and calls to that shard's sound groups
 
-**Found by** take 1 of `TestRegionalsRestartWhileOthersAreGone`. It passed at 3943b588 and failed at the next commit, 04e644e5, which only refits placement's model less often.
+**Found by** take 1 of `TestRegionalsRestartWhileOthersAreGone`.
 
-**How it showed.** After both destroyed regionals had started on empty disks, a call to a sound group timed out for 20 s at one of them.
+**How it showed.** After two destroyed regionals had started on empty disks, a call to a sound group timed out for 20 s at one of them.
 
-**Cause.** Six groups had lost most of their disks. So [the gate](../../decisions/old-disks/one-gate.md) let r5 in and held r11, as it must, and a held node plays dead. The group's shard of the directory was on those two, on r12, and on r4 and r10, which had lost power. Their surveys awaited r11, so r5 could not look the group up. The test never did the operator's part, and passed only while no call needed such a shard.
+**Cause.** Six groups had lost most of their disks. So [the gate](../../decisions/old-disks/one-gate.md) let r5 in and held r11, as it must. The group's shard of the directory had two voters that had lost power, and their surveys awaited r11. An entry that had no route asked only its neighbours and that shard.
 
-**Not fixed.** That test now plays the operator. If groups are lost, it demands that a disk is held, and that every group which can do without that node's word takes a write at a voter. It then gives the disk up as the guide says, and makes all its old demands. Its seeds, load, faults and limits are the same.
+**Fix.** A call that has waited a second for the directory asks every regional, since one of them has a replica of each group. However many calls wait, about four a second do so in each lane.
 
-**Not chosen.** To let a survey do without a held node: its disk may only be unmounted, and hold a write that the restarted voters have forgotten. To revert 04e644e5, which would only hide this.
+**What still waits.** The shard itself, and so births in it, until the operator mounts that disk or gives it up. So does a group that needs two voters which have lost power and await the held node. Its disk may only be unmounted, and hold a write that they have forgotten.
 
-**What is left.** Such a shard stays stopped until the operator acts, which the guide now says. A fix might let the gate take a disk for some groups only.
+**What failed.** We put the test back as it was before it had an operator, when it demanded a write of every group that has a majority of disks. Take 1 then failed on just such a group. So the test keeps its operator, and first demands a write of every other group at any entry.
 
-**Test.** `TestSoundGroupsAnswerAfterADisasterThoughADiskIsHeld` is the old take 1, with no operator, and is expected to fail.
+**Not chosen.** To give the disk up for some groups only. That is [the root's loss](root-loses-write-beside-unmounted-volume.md) again.
+
+**Test.** That one, and the story "a group's shard is stopped, and it is called at a far entry".
+
+**Cost.** One small message to each regional, for each of those questions.

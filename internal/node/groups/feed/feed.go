@@ -82,12 +82,9 @@ func (f *Feeder) isComplete(r *core.Replica) bool {
 	return d == nil || d.Version < r.Header.FunctionVersion || len(d.Manifest.FeedReaders) > 0
 }
 
-// wasComplete reports whether a group's feed has been complete under the code that last wrote it, or since.
+// wasComplete reports whether a group's feed has been complete under the code that last wrote it, or since. It needs no date, and covers the platform's own writes.
 func (f *Feeder) wasComplete(r *core.Replica) bool {
 	versions, last := f.Catalog.Versions(r.Group.Public().Function), r.Header.FunctionVersion
-	if mutant.On("only the last writer's feed counts as complete") {
-		versions = versions[:min(last, uint64(len(versions)))]
-	}
 	complete := func(d function.Deployment) bool { return len(d.Manifest.FeedReaders) > 0 }
 	return last > 0 && last <= uint64(len(versions)) && slices.ContainsFunc(versions[last-1:], complete) && !mutant.On("a complete feed that was off stops no reader")
 }
@@ -100,7 +97,7 @@ func (f *Feeder) missedSinceComplete(h *state.Header, name state.Group) bool {
 	}
 	versions := f.Catalog.Versions(name.Public().Function)
 	first := function.FirstComplete(versions)
-	if first == nil {
+	if first == nil || mutant.On("a complete feed that was off stops no reader") {
 		return false
 	}
 	paused := first.Version < h.FunctionVersion && h.FunctionVersion <= uint64(len(versions)) && !versions[h.FunctionVersion-1].Manifest.Feed

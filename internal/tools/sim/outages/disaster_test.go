@@ -1,7 +1,6 @@
 package outages
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"tagalong/internal/call"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
@@ -24,7 +22,6 @@ import (
 type disaster struct {
 	*sim.World
 	destroyed, restarted []*sim.Machine
-	unattended           bool // no operator gives up a held disk
 }
 
 // Such faults may stop a group, but only in the two ways that the guarantees state. Empty disks must then mend all that can be,
@@ -40,22 +37,6 @@ func TestRegionalsRestartWhileOthersAreGone(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestSoundGroupsAnswerAfterADisasterThoughADiskIsHeld(t *testing.T) {
-	t.Parallel()
-	d := newDisaster(1)
-	d.unattended = true
-	failure := d.Try(func() { d.strike(); d.recover() })
-	if failure != "" && !strings.Contains(failure, "gets error timeout") {
-		t.Fatal(failure)
-	}
-	knownbug.Shows(t, "held-disk-stops-a-shard", func() error {
-		if failure == "" {
-			return nil
-		}
-		return errors.New(failure)
-	})
 }
 
 func newDisaster(seed uint64) *disaster {
@@ -107,7 +88,7 @@ func (d *disaster) cutPower() []*sim.Machine {
 }
 
 func (d *disaster) recover() (summary string) {
-	all, stopped := len(d.Groups), d.serveAllThatCan(d.destroyed)
+	all, stopped := len(d.Groups), len(d.Groups)-len(d.serveAllThatCan(d.destroyed))
 	d.Pass(time.Minute) // in which the destroyed voters are replaced
 	d.serveAllThatCan(d.destroyed)
 
@@ -119,7 +100,7 @@ func (d *disaster) recover() (summary string) {
 		m.Start()
 	}
 	lost := all - len(d.Groups)
-	if lost > 0 && !d.unattended {
+	if lost > 0 {
 		d.giveUpHeldDisk()
 	}
 	d.Await(sim.ProgressWithin, func() string {
@@ -149,15 +130,19 @@ func (d *disaster) giveUpHeldDisk() {
 		}
 		return ""
 	})
-	d.serveAllThatCan(held)
+	entries := slices.DeleteFunc(slices.Clone(d.Machines), func(m *sim.Machine) bool { return slices.Contains(held, m) })
+	for _, g := range d.serveAllThatCan(held) { // though its shard may wait for the held disk
+		c := d.Stranger()
+		c.Must(c.Invent(g, true), sim.Pick(d.Rand, entries...), sim.ProgressWithin)
+	}
 	for _, m := range held {
 		d.WriteOff(m)
 		d.Demand("reinstating "+m.Name, func(at *node.Node, done func(*call.Error)) { at.SetStanding(m.Name, member.Active, done) })
 	}
 }
 
-// serveAllThatCan demands a write of each group that has a quorum which may vote, and counts the others.
-func (d *disaster) serveAllThatCan(silent []*sim.Machine) (stopped int) {
+// serveAllThatCan demands a write of each group that has a quorum which may vote, and gives those.
+func (d *disaster) serveAllThatCan(silent []*sim.Machine) (served []*sim.TrackedGroup) {
 	for _, g := range d.Groups {
 		header := d.header(g)
 		config := &header.Config
@@ -168,12 +153,11 @@ func (d *disaster) serveAllThatCan(silent []*sim.Machine) (stopped int) {
 			return m.Process != nil && !slices.Contains(d.destroyed, m) && (!doubtful || !slices.Contains(d.restarted, m))
 		})
 		if c := d.Stranger(); voters != nil {
-			c.Must(c.Invent(g, true), sim.Pick(d.Rand, voters...), sim.FailOverWithin) // at a voter, since the directory may be stopped
-		} else {
-			stopped++
+			c.Must(c.Invent(g, true), sim.Pick(d.Rand, voters...), sim.FailOverWithin)
+			served = append(served, g)
 		}
 	}
-	return stopped
+	return served
 }
 
 // header is the latest that a running machine has.

@@ -325,7 +325,6 @@ var _ = Stories.Tell(stage.Story{
 	},
 }, stage.Story{
 	Name: "a feed becomes complete, and is turned off before the group's next write", Kind: stage.Strict,
-	Catches: []string{"only the last writer's feed counts as complete"},
 	Play: func(s *stage.Stage) {
 		f := feedOf(s)
 		s.Do(s.Owner, s.Put())
