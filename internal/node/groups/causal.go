@@ -2,11 +2,13 @@ package groups
 
 import (
 	"tagalong/internal/call"
+	"tagalong/internal/function"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 	"time"
 )
 
@@ -58,7 +60,7 @@ func (s *Server) awaitPast(g *group, c *route.Call) verdict {
 	switch standing {
 	case state.Met:
 		// Keys that the session has seen end at a cut-off site must first be removed here, so that the answer's token names that.
-		if c.Causal.Past.EndsSeen().Milli == 0 || !g.Header.LacksEnds(&c.Causal.Past, g.Keys(), s.Date()) {
+		if !s.lacksEnds(g, c) || s.mayPassEnds(c) {
 			return goOn
 		}
 		s.wait(g, c, forEnds)
@@ -81,6 +83,26 @@ func (s *Server) awaitPast(g *group, c *route.Call) verdict {
 		}
 		s.wait(g, c, forSession)
 	}
+	return stop
+}
+
+func (s *Server) lacksEnds(g *group, c *route.Call) bool {
+	return c.Causal.Past.EndsSeen().Milli != 0 && g.Header.LacksEnds(&c.Causal.Past, g.Keys(), s.Date())
+}
+
+// mayPassEnds reports whether a call that may show no key goes on without ends that are far off, as they are while the time lags.
+// Its entry keeps their date in the session.
+func (s *Server) mayPassEnds(c *route.Call) bool {
+	return (c.Op == route.Flush || c.Op == route.Invoke && c.MayWrite) && c.Causal.Past.EndsSeen().Milli > s.Date().Milli+state.DatesAgree &&
+		s.Links.Version() >= version.Fifth && !mutant.On("a flush or a blind write waits for keys to end")
+}
+
+// checkEnds refuses such a call if its run has read anything after all.
+func (s *Server) checkEnds(g *group, c *route.Call, run *function.Outcome) verdict {
+	if run.Blind || g.Header.Level != call.Causal || !s.lacksEnds(g, c) || mutant.On("a write reads keys that its session has seen end") {
+		return goOn
+	}
+	s.Router.Answer(c, route.Refusal(forEnds.code, "%q is waiting for %s", c.Group, forEnds.what))
 	return stop
 }
 

@@ -116,7 +116,7 @@ func (l *Lane) dispatch(req *call.Request, token session.Token, began time.Durat
 	p := passage{
 		lane: l, group: c.Group, done: done, deadline: began + req.Timeout, watch: req.Watch, noStandby: req.NoStandby, noCreate: req.NoCreate,
 		options: route.Options{Timeout: max(began+req.Timeout-l.Now(), 1), Route: token.Route, Writes: writes, ReadOnly: readOnly, Bulk: req.Bulk, Eviction: req.Eviction},
-		latest:  c.Latest,
+		latest:  c.Latest, endsSeen: token.Past.EndsSeen(),
 	}
 	p.unsure = req.Order.Unsure && !req.Order.GivenUp && !readOnly && l.Invoker.WasWrite(req.Group, req.Method, req.Caller)
 	if req.Bulk {

@@ -8,8 +8,10 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/copies"
 	"tagalong/internal/node/intake"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/session"
 )
 
 // passage is what an entry needs to finish a call.
@@ -24,8 +26,10 @@ type passage struct {
 	noCreate  bool
 	inPassing bool
 	latest    bool
-	unsure    bool      // its client doesn't know that its method writes, or once did
-	behind    call.Code // why a copy couldn't answer
+	flushes   bool
+	unsure    bool         // its client doesn't know that its method writes, or once did
+	behind    call.Code    // why a copy couldn't answer
+	endsSeen  session.Date // by its session. The owner may answer a write or a flush before it has removed those keys
 }
 
 // answered puts an owner's answer, or the lack of one, in the caller's terms.
@@ -55,7 +59,7 @@ func (p *passage) answered(a *route.Answer) {
 
 // askOwner sends a call that no copy can answer, and begins no site for a caller that has a standby. The answer may be mended on its way.
 func (l *Lane) askOwner(req *call.Request, c *route.Call, options route.Options, mend func(*route.Answer), done func(call.Reply)) {
-	p := &passage{lane: l, group: c.Group, done: done, deadline: l.Now() + options.Timeout, options: options, noStandby: req.NoStandby}
+	p := &passage{lane: l, group: c.Group, done: done, deadline: l.Now() + options.Timeout, options: options, noStandby: req.NoStandby, flushes: c.Op == route.Flush, endsSeen: c.Causal.Past.EndsSeen()}
 	c.Causal.Copied = l.Copies.Copied(c.Group)
 	l.Router.Send(c, options, func(a *route.Answer) {
 		mend(a)
@@ -71,7 +75,17 @@ func (p *passage) reply(a *route.Answer) call.Reply {
 	if p.unsure && a.Err == nil && a.Saved == 0 {
 		return call.Reply{Err: call.Errorf(call.OutOfTurn, "another version has this method as a write, so send it as one")}
 	}
+	if p.endsSeen.Milli != 0 && !p.watch && (p.options.Writes || p.flushes || a.Err != nil) {
+		p.keepEnds(&a.Token.Past)
+	}
 	return p.lane.reply(a)
+}
+
+func (p *passage) keepEnds(in *state.Past) {
+	matter := state.EndsMatter(p.endsSeen, p.lane.Date()) || !p.lane.Time.Known()
+	if matter && in.EndsSeen().Milli == 0 && !mutant.On("a write's answer forgets the ends that its session has seen") {
+		in.SeeEnds(p.endsSeen)
+	}
 }
 
 func (l *Lane) reply(a *route.Answer) call.Reply {

@@ -80,9 +80,13 @@ func (h *Header) MayShowEnded(keys Keys, by int64) bool {
 }
 
 // LacksEnds reports whether a past may have seen keys end that this state has yet to remove.
-// A date from before an accepted jump means nothing: the time may have been put back.
 func (h *Header) LacksEnds(p *Past, keys Keys, now session.Date) bool {
 	seen := p.EndsSeen()
-	return seen.Generation >= now.Generation && seen.Milli > now.Milli-sweptWithin && h.MayShowEnded(keys, seen.Milli) &&
-		!mutant.On("a token's time is ignored")
+	return EndsMatter(seen, now) && h.MayShowEnded(keys, seen.Milli) && !mutant.On("a token's time is ignored")
+}
+
+// EndsMatter reports whether the date up to which a session has seen keys end may still hold a call up.
+// One from before an accepted jump means nothing: the time may have been put back.
+func EndsMatter(seen, now session.Date) bool {
+	return seen.Generation >= now.Generation && seen.Milli > now.Milli-sweptWithin
 }

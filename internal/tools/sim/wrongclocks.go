@@ -41,6 +41,7 @@ type clockmaker struct {
 func (w *World) upsetClocks() {
 	c := &clockmaker{World: w, sent: Pick(w.Rand, time.Time{}, Untold), lastTimes: map[*Process]time.Time{}, stopped: map[*Machine]bool{}}
 	c.turnHourglasses()
+	c.turnLocalGlass()
 	c.watch()
 	w.Pass(3 * time.Second)
 	for range 5 {

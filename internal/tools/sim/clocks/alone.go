@@ -27,7 +27,41 @@ func restartAfter(q stage.Square, site *sim.Machine, stop time.Duration, meanwhi
 	q.Pass(4 * time.Second)
 }
 
+// hearPeers has a cut-off site hear its peers, until it has noticed. Its own frames must be dropped.
+func hearPeers(q stage.Square, site *sim.Machine, hear func()) (again func()) {
+	if hear(); !q.Within(30*time.Second, func() bool { return !stage.Status(site).Isolated }) {
+		q.Failf("the site hasn't come back in touch")
+	}
+	again = q.Drop(stage.Anyone, site)
+	q.Pass(4 * time.Second)
+	return again
+}
+
+// longCut draws restarts and one-way heals, perhaps while the time lags. After each, the site must serve.
+func longCut(q stage.Square) {
+	if q.Chance(0.5) {
+		lag(q)
+	}
+	q.KeepsMemory = true
+	q.Pass(3 * time.Second)
+	q.MustWrite(q.At(q.C, "bob"), "set", sim.Argument{Key: "bob", Lat: 10_000}, stage.Yes)
+	defer q.Drop(q.C, stage.Anyone)()
+	hear := q.Drop(stage.Anyone, q.C)
+	q.Pass(10 * time.Second)
+	for range 3 {
+		if q.Chance(0.5) {
+			restartAfter(q, q.C, q.UpTo(30*time.Second), func() {})
+		} else {
+			hear = hearPeers(q, q.C, hear)
+		}
+		goesOnAlone(q, q.C)
+	}
+	hear()
+}
+
 var _ = Stories.Tell(
+	stage.OnSquare("a site serves throughout a long cut, whatever restarts and one-way heals it has", longCut),
+
 	stage.OnSquare("a cut-off site's process is down for a while, and goes on by its machine's count", func(q stage.Square) {
 		q.KeepsMemory = true
 		q.Pass(3 * time.Second)
@@ -55,11 +89,7 @@ var _ = Stories.Tell(
 		defer q.Drop(q.C, stage.Anyone)()
 		hear := q.Drop(stage.Anyone, q.C)
 		q.Pass(20 * time.Second)
-		if hear(); !stage.Status(q.C).Isolated || !q.Within(30*time.Second, func() bool { return !stage.Status(q.C).Isolated }) {
-			q.Failf("the site hasn't come back in touch")
-		}
-		defer q.Drop(stage.Anyone, q.C)()
-		q.Pass(4 * time.Second)
+		defer hearPeers(q, q.C, hear)()
 		goesOnAlone(q, q.C)
 	}, "a site that hears a peer forgets its time"),
 )

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/member"
 	"tagalong/internal/node"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
@@ -49,7 +50,41 @@ func cutOff(q stage.Square, site *sim.Machine) (heal func()) {
 	return heal
 }
 
+// seeEndsAhead gives a session that has seen a key end at a site which ran through a power cut. The cluster's time is a minute before that end.
+func seeEndsAhead(q stage.Square) *sim.Visitor {
+	q.KeepsMemory = false
+	heal, v := q.Isolate(q.C), q.At(q.C, "ann")
+	for _, m := range allBut(q.Stage, q.C) {
+		m.CrashKeeping(0)
+	}
+	q.Pass(100 * time.Second)
+	q.Want(q.Try(v, putBriefly(v)), stage.Local)
+	q.Pass(lifetime + 2*time.Second)
+	if seen := q.Look(v); seen.Err != nil || len(sim.ValuesOf(seen.Result)) > 0 {
+		q.Failf("the site gives %s, %v", seen.Result, seen.Err)
+	}
+	q.CutPower(nil, 0)
+	heal()
+	q.Pass(20 * time.Second)
+	q.DemandLag(q.AllOf(member.Regional))
+	v.Entry = q.D
+	return v
+}
+
 var _ = Stories.Tell(
+	stage.OnSquare("a session has seen a key end ahead of a time that lags, and flushes and writes without seeing it again", func(q stage.Square) {
+		v := seeEndsAhead(q)
+		q.MustWork(sim.Outcome(q.World, v.Flush).Err)
+		v.Caller = call.Caller{}
+		q.Set(v, stage.Yes)
+		if reply := q.Try(v, v.Begin("swap", sim.Argument{Key: "ann"})); reply.Err == nil {
+			q.Failf("a write has read the key")
+		}
+		if seen := q.Look(v); sim.ValuesOf(seen.Result)["ann"] != 0 {
+			q.Failf("the key is back")
+		}
+	}, "a flush or a blind write waits for keys to end", "a write reads keys that its session has seen end", "a write's answer forgets the ends that its session has seen"),
+
 	stage.OnSquare("a local key keeps its length while the time lags, by whichever time its ID is dated", func(q stage.Square) {
 		lag(q)
 		for player, skew := range []time.Duration{0, q.Owner.TimeAhead()} {
