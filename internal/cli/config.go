@@ -44,7 +44,7 @@ A TIME is 18:00 or "2030-12-24 18:00" in this machine's zone, 2030-12-24T18:00:0
 	until := cmd.Flags().String("until", "", "the `TIME` at which it ends; a time of day or a length counts on from --from")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) (err error) {
-		v, after := client.ConfigValue{Value: []byte(args[1])}, time.Now()
+		v := client.ConfigValue{Value: []byte(args[1])}
 		if args[1] == "-" {
 			if v.Value, err = readText(cmd, "-"); err != nil {
 				return err
@@ -52,6 +52,10 @@ A TIME is 18:00 or "2030-12-24 18:00" in this machine's zone, 2030-12-24T18:00:0
 		}
 		if !json.Valid(v.Value) {
 			return fmt.Errorf(`the value must be JSON, such as true, 2.5, '"text"' or '{"a":1}', and %.100q is not`, v.Value)
+		}
+		after, err := clusterTime(cmd, cluster, *from != "" || *until != "")
+		if err != nil {
+			return err
 		}
 		if cmd.Flags().Changed("from") {
 			if v.From, err = parseTime(*from, after); err != nil {
@@ -158,4 +162,12 @@ func parseTime(text string, base time.Time) (time.Time, error) {
 		}
 	}
 	return time.Time{}, fmt.Errorf(`%q is not a time such as 18:00, "2030-12-24 18:00", 2030-12-24T18:00:00Z or +90m`, text)
+}
+
+// clusterTime gives the time that a length counts from, if one is needed. This machine's clock may be far from that.
+func clusterTime(cmd *cobra.Command, cluster *operate.Cluster, needed bool) (time.Time, error) {
+	if !needed {
+		return time.Time{}, nil
+	}
+	return operate.Get(cmd.Context(), cluster, func(a *client.Admin) (time.Time, error) { return a.Now(cmd.Context()) })
 }

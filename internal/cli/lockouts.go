@@ -13,17 +13,17 @@ import (
 func lockoutCommands() []*cobra.Command {
 	var closure client.Closure
 	closeGame := lockoutCommand("close", "Refuse all players' calls; servers, timers and messages go on", operands(0, 0), "The game is closed.",
-		func([]string) client.LockoutChange { return client.LockoutChange{Close: &closure} })
+		func([]string, time.Time) client.LockoutChange { return client.LockoutChange{Close: &closure} })
 	closeGame.Flags().StringVar(&closure.Message, "message", "", "the `text` that players are given")
 	closeGame.Flags().StringSliceVar(&closure.Except, "except", nil, "the `IDs` of players who may still call, such as testers")
 
 	var length time.Duration
 	var reason string
-	ban := lockoutCommand("ban ID...", "Refuse some players' calls", operands(1, -1), "Banned.", func(players []string) (change client.LockoutChange) {
+	ban := lockoutCommand("ban ID...", "Refuse some players' calls", operands(1, -1), "Banned.", func(players []string, now time.Time) (change client.LockoutChange) {
 		for _, player := range players {
 			ban := client.Ban{Player: player, Reason: reason}
 			if length > 0 {
-				ban.Until = time.Now().Add(length + time.Second).Truncate(time.Second).UTC()
+				ban.Until = now.Add(length + time.Second).Truncate(time.Second).UTC()
 			}
 			change.Ban = append(change.Ban, ban)
 		}
@@ -36,23 +36,27 @@ func lockoutCommands() []*cobra.Command {
 	return []*cobra.Command{
 		closeGame, ban, bansCommand(),
 		lockoutCommand("open", "Let players in again, but for the banned", operands(0, 0), "The game is open.",
-			func([]string) client.LockoutChange { return client.LockoutChange{Open: true} }),
+			func([]string, time.Time) client.LockoutChange { return client.LockoutChange{Open: true} }),
 		lockoutCommand("unban ID...", "End some players' bans", operands(1, -1), "Not banned.",
-			func(players []string) client.LockoutChange { return client.LockoutChange{Unban: players} }),
+			func(players []string, _ time.Time) client.LockoutChange { return client.LockoutChange{Unban: players} }),
 	}
 }
 
-func lockoutCommand(use, short string, args cobra.PositionalArgs, done string, change func(operands []string) client.LockoutChange) *cobra.Command {
+func lockoutCommand(use, short string, args cobra.PositionalArgs, done string, change func(operands []string, now time.Time) client.LockoutChange) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: args}
 	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, players []string) error {
 		if err := checkUTF8(players); err != nil {
 			return err
 		}
-		now, err := operate.GetOnce(cmd.Context(), cluster, func(a *client.Admin) (client.Lockouts, error) {
-			return a.ChangeLockouts(cmd.Context(), change(players))
+		now, err := clusterTime(cmd, cluster, cmd.Flags().Changed("for"))
+		if err != nil {
+			return err
+		}
+		changed, err := operate.GetOnce(cmd.Context(), cluster, func(a *client.Admin) (client.Lockouts, error) {
+			return a.ChangeLockouts(cmd.Context(), change(players, now))
 		})
 		if err == nil {
-			warnOfUnaware(cmd, now.Unaware)
+			warnOfUnaware(cmd, changed.Unaware)
 			printf(cmd, "%s\n", done)
 		}
 		return err
