@@ -148,7 +148,7 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 // rollBackModule leaves a function that has had no other code.
 func (s *Server) rollBackModule(x *exchange) *call.Error {
 	var becomes uint64
-	if err := x.query("version", &becomes); err != nil {
+	if err := cmp.Or(x.decode(&struct{}{}), x.query("version", &becomes)); err != nil { // a body that names a version must not be passed over
 		return err
 	}
 	name := x.names[0]

@@ -125,22 +125,22 @@ func Previous(versions []Deployment) (_ Deployment, ok bool) {
 	if current.Stage != nil {
 		return current.Stable(), true
 	}
-	for i := len(versions) - 1; i >= 0; i-- {
-		d := versions[i]
-		if d.Code != current.Code {
-			d = d.Stable()
-			d.Rollback = true
-			return d, true
-		}
-		if !d.Rollback && d.Listed { // earlier releases marked none, so any code that came back then counts
-			continue
-		}
-		for earlier, other := range slices.Backward(versions[:i]) {
-			if other.Code == d.Code {
-				i = earlier + 1
+	var standing []*Deployment // the last version of each code that no rollback has left, oldest first
+	for i := range versions {
+		d, after := &versions[i], len(standing)
+		goesBack := d.Rollback || !d.Listed // earlier releases marked none, so any code that came back then counts
+		for at, other := range slices.Backward(standing) {
+			if other.Code == d.Code && (goesBack || at == len(standing)-1) {
+				after = at
 				break
 			}
 		}
+		standing = append(standing[:after], d)
 	}
-	return Deployment{}, false
+	if len(standing) < 2 {
+		return Deployment{}, false
+	}
+	previous := standing[len(standing)-2].Stable()
+	previous.Rollback = true
+	return previous, true
 }

@@ -67,7 +67,7 @@ func TestARollbackNeverBringsBackWhatOneHasLeft(t *testing.T) {
 	// A letter is deployed, a capital is staged, "<" is a rollback, and "!" says that an earlier release made all before it.
 	for history, want := range map[string]string{
 		"a": "", "ab": "a", "ab<": "", "abc<": "a", "abc<<": "", "ab<c": "a", "zab<c<": "z", "ab<b": "a",
-		"aba": "b", "aba!": "", "zaba!c<": "z", "aB": "a", "aB<": "", "aBb": "a", "aBb<": "", "zab<C<": "z",
+		"abcac!": "a", "aba": "b", "aba!": "", "zaba!c<": "z", "aB": "a", "aB<": "", "aBb": "a", "aBb<": "", "zab<C<": "z",
 	} {
 		var versions []Deployment
 		for _, step := range strings.Split(history, "") {

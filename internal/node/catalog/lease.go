@@ -52,10 +52,10 @@ func (v *View) KnowsAccess() bool { return v.lane.Now()-v.catalog.lease.accessAt
 func (v *View) Shown() uint64 { return v.catalog.newestShown() }
 
 // findUnaware completes a release's answer. For each function whose access it has narrowed, that names the nodes which may still go by the wider rules.
-func (k *Catalog) findUnaware(deployed []function.Deployment, done func()) {
+func (k *Catalog) findUnaware(deployed []function.Deployment, sentAt int64, done func()) {
 	var narrowed []*function.Deployment
 	for i, d := range deployed {
-		if versions := k.Versions(d.Name); d.Version >= 2 && uint64(len(versions)) >= d.Version && d.Manifest.Narrows(versions[d.Version-2].Whole().Manifest) {
+		if versions := k.Versions(d.Name); d.Version <= uint64(len(versions)) && narrows(&d.Manifest, versions[:d.Version], sentAt) {
 			narrowed = append(narrowed, &deployed[i])
 		}
 	}
@@ -69,4 +69,17 @@ func (k *Catalog) findUnaware(deployed []function.Deployment, done func()) {
 		}
 		done()
 	})
+}
+
+// narrows compares the last version's manifest with the one before. To deploy it again is to ask about all that a node may still go by.
+func narrows(last *function.Manifest, versions []function.Deployment, sentAt int64) bool {
+	for i := len(versions) - 2; i >= 0; i-- {
+		if last.Narrows(versions[i].Whole().Manifest) {
+			return true
+		}
+		if again := versions[len(versions)-1].DeployedAt != sentAt; !again || versions[i].DeployedAt < sentAt-accessLease.Milliseconds() {
+			break
+		}
+	}
+	return false
 }

@@ -82,7 +82,7 @@ func (k *Catalog) release(requests []deployRequest, done func([]function.Deploym
 		case requests[0].Restoring != 0:
 			done(deployed, nil)
 		default:
-			k.findUnaware(deployed, func() { k.awaitFeeders(deployed, func() { done(deployed, nil) }) })
+			k.findUnaware(deployed, requests[0].Date, func() { k.awaitFeeders(deployed, func() { done(deployed, nil) }) })
 		}
 	})
 }

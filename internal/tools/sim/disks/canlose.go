@@ -149,6 +149,29 @@ var _ = Stories.Tell(
 		}
 	}},
 
+	stage.Story{Name: "an operator takes any two voters down that the gate allows, while others boot and their surveys are slow", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		entry, edges := s.ByName["r1"], fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		s.KeepsMemory, s.Blind = false, false
+		for range 3 {
+			s.Rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
+			for _, m := range edges[:1+s.Rand.IntN(2)] {
+				s.After(s.UpTo(6*time.Second), s.Drop(stage.Anyone, m, wire.Polled))
+				s.Restart(m)
+			}
+			s.Await(sim.ProgressWithin, func() string {
+				s.Pass(500 * ms)
+				return unless(askToLose(s, entry, edges[3:]...).CanLose, "the surveys free no node")
+			})
+			for _, m := range edges[3:] {
+				s.StopCleanly(m)
+			}
+			s.MustWriteAt(entry, sim.FailOverWithin)
+			s.Heal()
+			s.Await(sim.ProgressWithin, s.Weakness)
+		}
+	}, Catches: []string{"a voter that awaits its survey is counted on"}},
+
 	stage.Story{Name: "failures are listed while their owner is out", Kind: stage.Posting, Play: func(s *stage.Stage) {
 		s.Mail(s.AddReceiver(), sim.Argument{Item: sim.Poison})
 		ids := s.AwaitFailed(1)
