@@ -88,7 +88,7 @@ func TestHooksOfTheFifthReleaseCarryOver(t *testing.T) {
 	listed := hookedBag(t, "new", strict+movingHook+`migrations: [{ name: "none", step() {} }],`)
 	c.Fault("start", "e4")
 	c.AwaitReady("e4")
-	c.Must("upgrade", "finish")
+	finishUpgrade(t, c)
 
 	want(c, "owed/late", "101")
 	c.Must("deploy", listed, "--name", "owed")
@@ -124,7 +124,7 @@ func TestARestoredHookOfTheFifthReleaseIsToldTheSameVersion(t *testing.T) {
 	c.MustCall("r1", "bag/ann", "add", "")
 	deploy("from", `migrate(call, { from }) { call.add("from", from); },`)
 	upgrade(c.Names()...)
-	c.Must("upgrade", "finish")
+	finishUpgrade(t, c)
 	backup := filepath.Join(t.TempDir(), "backup")
 	c.Must("backup", backup)
 	fresh := localtest.Up(t, "")

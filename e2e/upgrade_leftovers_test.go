@@ -34,6 +34,17 @@ func upWithFifthRelease(t *testing.T) (c *localtest.Cluster, upgrade func(nodes 
 	}
 }
 
+// finishUpgrade waits until the nodes that have just started have told the root of their release.
+func finishUpgrade(t *testing.T, c *localtest.Cluster, flags ...string) {
+	t.Helper()
+	localtest.Eventually(t, func() error {
+		if r := c.Run(append([]string{"upgrade", "finish"}, flags...)...); r.Code != 0 {
+			return fmt.Errorf("%v", r)
+		}
+		return nil
+	})
+}
+
 // writeLocally waits until a cut-off site of an earlier release takes a write.
 func writeLocally(t *testing.T, c *localtest.Cluster, site, group, method, argument, id string) localtest.Response {
 	t.Helper()
@@ -111,7 +122,7 @@ func TestWritesAtSitesOfTheFifthReleaseOutliveAnUpgrade(t *testing.T) {
 	awaitCount(t, c, pot, 21, "r1", "e2")
 
 	// A site comes back only after the upgrade is finished.
-	c.Must("upgrade", "finish", "--bar-silent")
+	finishUpgrade(t, c, "--bar-silent")
 	c.Fault("partition", "e3")
 	c.Fault("start", "e3")
 	localtest.Eventually(t, func() error {
@@ -147,7 +158,7 @@ func TestWritesAtABoxOfTheFifthReleaseAreKeptIfItsDiskWasRetired(t *testing.T) {
 	writeLocally(t, c, "e1", group, "add", `{"key":"k","n":100}`, "hundred")
 	last := writeLocally(t, c, "e1", group, "add", `{"key":"k","n":1000}`, "thousand")
 	upgrade(c.Names("e1")...)
-	c.Must("upgrade", "finish", "--bar-silent")
+	finishUpgrade(t, c, "--bar-silent")
 
 	// An empty folder takes the name, and then the first one is put back.
 	c.Fault("kill", "e1")

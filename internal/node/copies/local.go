@@ -16,7 +16,8 @@ import (
 
 const (
 	maxSheetBytes  = 256 << 10
-	maxPlayerBytes = 2 << 10 // of a sheet
+	maxPlayerBytes = 2 << 10  // of a sheet
+	littleBytes    = 32 << 10 // on all of a node's sheets
 
 	// A session's first write is left to its client, which may have a better way round, unless the node has long heard from no other.
 	leftToClient = 12 * turn.Tick
@@ -139,5 +140,16 @@ func (r *replica) hasRoomFor(w *state.SheetWrite) bool {
 	if w.Cause.Caller.Kind == call.Player && w.Bytes() > maxPlayerBytes || w.Effect.Op == function.Put && header.Bytes+int64(growth) > call.MaxGroupBytes {
 		return false
 	}
-	return growth <= 0 || held+growth <= maxSheetBytes && k.sheetBytes.Total()+growth <= k.limits.SheetBytes
+	return growth <= 0 || held+growth <= maxSheetBytes && k.sheetBytes.Total()+growth <= k.roomFor(w.Cause.Caller, growth)
+}
+
+// roomFor is how full a caller may make the node's sheets. Those who hold much leave some room to the others.
+func (k *Keeper) roomFor(caller call.Caller, growth int) int {
+	switch {
+	case k.bytesOf[caller]+growth <= k.Part(littleBytes):
+		return k.limits.SheetBytes
+	case caller.Kind == call.Player:
+		return k.limits.SheetBytes / 2
+	}
+	return k.limits.SheetBytes * 3 / 4
 }

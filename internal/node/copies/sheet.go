@@ -118,12 +118,17 @@ func (s *sheet) deleteIDs(count uint64) {
 
 func (s *sheet) append(w *state.SheetWrite) {
 	s.Writes = append(s.Writes, *w)
-	s.resize(w.Bytes())
+	s.count(w, 1)
 }
 
-func (s *sheet) resize(by int) {
+// count adds a write to the sums of bytes, or with -1 takes it off.
+func (s *sheet) count(w *state.SheetWrite, times int) {
+	k, by, caller := s.keeper, times*w.Bytes(), w.Cause.Caller
 	s.bytes += by
-	s.keeper.sheetBytes.Add(by)
+	k.sheetBytes.Add(by)
+	if k.bytesOf[caller] += by; k.bytesOf[caller] == 0 {
+		delete(k.bytesOf, caller)
+	}
 }
 
 // find gives the place of a key's write, or -1.
@@ -135,7 +140,7 @@ func (s *sheet) find(key string) int {
 func (s *sheet) take(w *state.SheetWrite) {
 	if i := s.find(w.Effect.Key); i >= 0 {
 		s.keeper.Disk.Delete(s.keyOf(s.Writes[i].Number))
-		s.resize(-s.Writes[i].Bytes())
+		s.count(&s.Writes[i], -1)
 		s.replaced += s.Writes[i].Bytes()
 		s.Writes = slices.Delete(s.Writes, i, i+1)
 	}
@@ -236,12 +241,12 @@ func (s *sheet) end(saved bool) {
 	k := s.keeper
 	for i := range s.Writes {
 		k.Disk.Delete(s.keyOf(s.Writes[i].Number))
+		s.count(&s.Writes[i], -1)
 	}
 	if s.Listed() {
 		s.deleteIDs(s.Count)
 	}
 	k.Disk.Delete(s.keyOf(0))
-	s.resize(-s.bytes)
 	k.listBytes.Add(-len(s.IDs))
 	if delete(k.sheets, s.group); !saved {
 		if !mutant.On("a site's next sheet vouches for one that it has dropped") {
