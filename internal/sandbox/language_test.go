@@ -35,9 +35,28 @@ func TestAScriptComputesWhatNodeWouldOrFails(t *testing.T) {
 	})
 	part("strict mode", func() { r.wantFailure(method("thaw", ``), "TypeError") })
 	part("values that can't be read back", func() {
-		for _, name := range []string{"map", "iterator", "buffer", "undefined", "hole", "function", "date", "error", "nan"} {
+		for _, name := range []string{"map", "iterator", "buffer", "undefined", "hole", "function", "date", "error", "nan", "params", "pairs", "frozen", "collection", "later"} {
 			r.wantFailure(method("put", strconv.Quote(name)), "can't be stored")
 			r.wantFailure(method("send", strconv.Quote(name)), "can't be stored or sent")
+			r.wantFailure(method("post", strconv.Quote(name)), "can't be stored or sent")
+		}
+		r.want(method("instances", ``), `[{"edge":3},{},{},"a:b"]`)
+	})
+	part("a result that nothing would run", func() {
+		for _, name := range []string{"mapped", "inner", "values", "promised"} {
+			r.wantFailure(method("lazy", strconv.Quote(name)), "a handler's result can't be")
+		}
+	})
+	part("a method whose name is nowhere in the script", func() {
+		for name, want := range map[string]string{"config": `[null]`, "topFrom": `[[]]`} {
+			r.want(method("named", strconv.Quote(name)), want)
+		}
+	})
+	part("only a Refusal refuses", func() {
+		for _, thrown := range []string{`"oops"`, `""`, `{"code":7}`} {
+			if err := r.call(method("oops", thrown)).Err; !err.Crashed() {
+				r.Errorf("%s is thrown, which gives %v", thrown, err)
+			}
 		}
 	})
 	part("arguments", func() {

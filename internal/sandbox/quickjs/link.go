@@ -46,9 +46,8 @@ var busy = []uint32{
 	917, // js_array_push
 }
 
-// Link gives a module that runs script, which must have been bundled with the SDK. Only its data depends on the script,
-// and which imports are left out as unused: a cluster that is being upgraded lacks the newest. A call of one of those traps.
-func Link(engine, script []byte, unused ...string) ([]byte, error) {
+// Link gives a module that runs script, which must have been bundled with the SDK. Only its data depends on the script.
+func Link(engine, script []byte) ([]byte, error) {
 	if fmt.Sprintf("%x", sha256.Sum256(engine)) != engineHash {
 		return nil, fmt.Errorf("the JavaScript engine is not that of %s %s: run `npm install --save-dev --save-exact %[1]s@%[2]s`", Package, Version)
 	}
@@ -65,10 +64,6 @@ func Link(engine, script []byte, unused ...string) ([]byte, error) {
 	}
 	m.Exports = slices.Replace(m.Exports, 0, theirs, wasm.Export{Name: "memory", Kind: wasm.MemoryExport})
 	dropUsualHost(m)
-	for _, name := range unused {
-		trap := m.Supply(slices.IndexFunc(m.Imports, func(each wasm.Import) bool { return each.Name == name }))
-		m.Functions[trap].Name += ", which is left out since the script never names its method" // for the stack
-	}
 	addScript(m, script)
 	return m.Encode(), nil
 }

@@ -21,7 +21,7 @@ export interface HttpRequest {
   path?: string;
   /** application/json, unless given. */
   contentType?: string;
-  /** A string is sent as it is, and anything else as JSON. */
+  /** A string is sent as it is, and anything else as JSON, if put would take it. */
   body?: unknown;
   /** A write("none") of this function. It gets an HttpResponse, exactly once. */
   onResponse?: string;
@@ -384,7 +384,7 @@ export class Call {
     if (stray) throw new TypeError(`a request has no ${stray}: use method, path, contentType, body, onResponse, context, giveUpMs, inOrder`);
     const lasts = lifetime(giveUpMs);
     if (lasts !== undefined && (lasts <= 0 || inOrder)) throw new RangeError("a request's giveUpMs must be above 0, and can't go with inOrder");
-    const sent = typeof body === "string" ? wellFormed(body) : json(body);
+    const sent = typeof body === "string" ? wellFormed(body) : storable(body);
     host.request(text(endpoint), text(method), text(path), text(contentType), sent, text(onResponse), context, inOrder ? undefined : (lasts ?? 0));
   }
 
@@ -519,6 +519,14 @@ const json = (value: unknown) => JSON.stringify(value, host.replaceResult) ?? ""
 const opaque = "Map Set WeakMap WeakSet WeakRef ArrayBuffer SharedArrayBuffer DataView Iterator Promise RegExp Error".split(" ");
 const opaqueClasses = opaque.map((name) => Reflect.get(globalThis, name));
 
+/** Names the class of an object whose contents JSON doesn't see: one of those, or a collection or a built-in class that shows no field. */
+function opaqueClass(part: object): string | undefined {
+  const listed = opaque[opaqueClasses.findIndex((each) => part instanceof each)];
+  if (listed || Array.isArray(part) || ArrayBuffer.isView(part) || part instanceof String) return listed;
+  const hides = (Symbol.toStringTag in part || Symbol.iterator in part) && Object.keys(part).length === 0;
+  return hides ? String(Reflect.get(part, Symbol.toStringTag) ?? part.constructor?.name) : undefined;
+}
+
 function unstorable(what: unknown, advice = ""): never {
   throw new TypeError(`${what} can't be stored or sent${advice}`);
 }
@@ -534,13 +542,21 @@ function storablePart(this: Record<string, unknown>, key: string, found: unknown
     case "number":
       return Number.isFinite(part) ? exactly(part) : unstorable(part);
     case "object": {
-      if (part === null && this[key] instanceof Date) unstorable("an invalid Date");
-      const kind = opaque[opaqueClasses.findIndex((each) => part instanceof each)];
-      return kind ? unstorable(`a value of the class ${kind}`, ": use an array or an object") : part;
+      if (part === null) return this[key] instanceof Date ? unstorable("an invalid Date") : part;
+      const kind = opaqueClass(part);
+      return kind ? unstorable(`a value of the class ${kind}`, ": use an array, an object or a string") : part;
     }
     default:
       return exactly(part);
   }
+}
+
+function resultPart(_: string, part: unknown): unknown {
+  if (part instanceof Promise) throw new TypeError("a handler's result can't be a promise, or hold one: there is nothing to wait for");
+  if (iterators.some((each) => each.isPrototypeOf(part as object))) {
+    throw new TypeError("a handler's result can't be a generator, a scan or another iterator, or hold one: spread it into an array");
+  }
+  return exactly(part);
 }
 
 /** Gives JSON that reads back as the value, or throws. */
@@ -579,8 +595,8 @@ function entries<Value>(prefix: string, { from = "", limit = Infinity }: Range, 
 const ranked = (prefix: string, n: number, sign: number) => (n >= 1 ? host.top(text(prefix), sign * n) : []);
 const rankedFrom = (prefix: string, rank: number, n: number, sign: number) => (n >= 1 ? host.topAfter(text(prefix), exact(rank) - 1, sign * n) : []);
 
-// All generators inherit from these.
-const generators: object[] = [function* () {}, async function* () {}].map((each) => Object.getPrototypeOf(each).prototype);
+// All iterators and generators inherit from these.
+const iterators: object[] = [function* () {}, async function* () {}].map((each) => Object.getPrototypeOf(Object.getPrototypeOf(each).prototype));
 
 function parseArgument(): unknown {
   try {
@@ -664,15 +680,12 @@ function serve(): void {
     const method = functions.get(host.input(exportField))?.methods.get(name);
     if (!method) throw new Refusal(`there is no method ${name}`);
     const result = method.handle(call, method.schema ? checked(method.schema, parseArgument()) : parseArgument());
-    if (result instanceof Promise) throw new Refusal("a handler can't be async: there is nothing to wait for");
-    if (generators[0]!.isPrototypeOf(result as object) || generators[1]!.isPrototypeOf(result as object)) {
-      throw new Refusal("a handler's result can't be a generator or a scan, which nothing would run: spread it into an array");
-    }
+    if (result instanceof Promise) throw new TypeError("a handler can't be async: there is nothing to wait for");
     host.result(result);
     host.settle();
   } catch (error) {
-    if (error instanceof Error && !(error instanceof Refusal)) host.crash(String(error), explain(error));
-    else host.fail(explain(error));
+    if (error instanceof Refusal) host.fail(error.message);
+    else host.crash(String(error), explain(error));
   }
 }
 
@@ -719,8 +732,8 @@ if (host) {
   // Another copy may be of a release whose calls of the host meant something else.
   if (typeof host === "function") (host as typeof refuseCopy)(); // this is that copy
   platform.__tagalong_host = new Proxy(refuseCopy, { get: (own, key) => (Object.hasOwn(host, key) ? own : Reflect.get(own, key)) }) as unknown as Host;
-  host.setReplacers((_, part) => exactly(part), storablePart);
-  host.start(parse, json, storable, Symbol.iterator, [].values(), new Date(0), Symbol.toPrimitive);
+  host.setReplacers(resultPart, storablePart);
+  host.start(parse, json, storable, Symbol.iterator, [].values(), new Date(0), Symbol.toPrimitive, Symbol.toStringTag);
   platform.__tagalong_call = serve;
   platform.__tagalong_manifest = declareAll;
   platform.console = { log, debug: log, info: log, warn: log, error: log };

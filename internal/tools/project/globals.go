@@ -54,9 +54,12 @@ func packagesOf(globals []webGlobal) (packages []npmPackage) {
 
 // avoidBrowserEncoding gives that package its plain files. Those for browsers rest on the very globals that it is to supply.
 func avoidBrowserEncoding(build esbuild.PluginBuild) {
+	root, err := filepath.EvalSymlinks(encoding.find(build.InitialOptions.AbsWorkingDir)) // the bundler gives real paths
+	if err != nil || !filepath.IsAbs(root) {
+		return // the package is absent
+	}
 	build.OnResolve(esbuild.OnResolveOptions{Filter: `\.js$`, Namespace: "file"}, func(args esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
-		root := encoding.find(args.ResolveDir)
-		if root == "" || !strings.HasPrefix(args.Importer, root+string(filepath.Separator)) {
+		if !strings.HasPrefix(args.Importer, root+string(filepath.Separator)) {
 			return esbuild.OnResolveResult{}, nil
 		}
 		if file, own := strings.CutPrefix(args.Path, encoding.name); own {

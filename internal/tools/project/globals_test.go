@@ -2,9 +2,9 @@ package project
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -36,43 +36,19 @@ func TestOnlyAScriptThatNamesAGlobalGetsIt(t *testing.T) {
 	}
 }
 
-func TestOnlyAScriptThatReadsTheConfigImportsIt(t *testing.T) {
-	for source, reads := range map[string]bool{
-		``: false,
-		`function config() {}; console.log(config(), "config", (a, config) => a) // call.config`: false,
-		`console.log((call) => call.config("x"))`:                                                true,
-		`console.log((call) => call?.config("x"))`:                                               true,
-		`console.log((call) => call["config"]("x"))`:                                             true,
-		`console.log(({ config }) => config("x"))`:                                               true,
-		`console.log(({ group, config: setting }) => setting(group))`:                            true,
-	} {
-		dir := t.TempDir()
-		write(t, dir, "main.ts", source)
-		script, err := bundle(dir)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if unused, err := unusedImports(script); slices.Contains(unused, "config") == reads || err != nil {
-			t.Errorf("%s leaves out %q, %v", source, unused, err)
-		}
+func TestALinkedPackageGivesItsPlainFiles(t *testing.T) {
+	dir, store := t.TempDir(), t.TempDir()
+	write(t, store, "package.json", `{"version":"`+encoding.version+`","browser":{"./utf8.js":"./utf8.browser.js"}}`)
+	write(t, store, "encoding-lite.js", `export * from "./utf8.js"`)
+	write(t, store, "utf8.js", `export class TextEncoder {}; export class TextDecoder {}`)
+	write(t, store, "utf8.browser.js", `export const { TextEncoder, TextDecoder } = globalThis.ofABrowser`)
+	write(t, dir, "main.ts", ``)
+	modules := filepath.Join(dir, "node_modules")
+	if err := errors.Join(os.Mkdir(modules, 0o700), os.Symlink(store, filepath.Join(modules, encoding.folder()))); err != nil {
+		t.Fatal(err)
 	}
-}
-
-func TestAScriptImportsOnlyTheNewCallsThatItMakes(t *testing.T) {
-	for source, want := range map[string]string{
-		`console.log((call) => call.top("n/", 1))`:                                    "config request_alone top_after count_ahead",
-		`console.log((call) => call.bottomFrom("n/", 1, 1))`:                          "config request_alone count_ahead",
-		`console.log((call) => call["countAbove"]("n/", 1))`:                          "config request_alone top_after",
-		`console.log((call, up) => call[up ? "top" : "topFrom"]("n/", 1, 1))`:         "config request_alone count_ahead",
-		`console.log((call) => ["send", "request"].map((how) => call[how]("store")))`: "config top_after count_ahead",
-		`console.log((call) => call.request("store"))`:                                "config top_after count_ahead",
-	} {
-		dir := t.TempDir()
-		write(t, dir, "main.ts", source)
-		script, err := bundle(dir)
-		if unused, _ := unusedImports(script); strings.Join(unused, " ") != want || err != nil {
-			t.Errorf("%s leaves out %q, %v", source, unused, err)
-		}
+	if script, err := bundle(dir, webGlobals[0]); err != nil || strings.Contains(string(script), "ofABrowser") {
+		t.Errorf("the bundle has the files for browsers, or fails: %v", err)
 	}
 }
 

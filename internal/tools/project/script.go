@@ -8,7 +8,6 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode/utf16"
 
@@ -52,33 +51,7 @@ func compileScript(ctx context.Context, dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	unused, err := unusedImports(script)
-	if err != nil {
-		return nil, err
-	}
-	return quickjs.Link(binary, script, unused...)
-}
-
-// unusedImports gives the newest imports, except those whose methods a bundle takes as properties or has as strings.
-// zod has a function called config, whose name the bundler passes to a helper.
-func unusedImports(script []byte) (unused []string, err error) {
-	tokens, err := tokensOf(script)
-	taken := map[string]int{"config": -1, "request": -1} // the SDK takes those from its host
-	for i := 1; i+1 < len(tokens); i++ {
-		before, name, after := tokens[i-1].text, tokens[i].text, tokens[i+1].text
-		unpacked := (before == "{" || before == ",") && (after == "}" || after == "," || after == ":" || after == "=")
-		if strings.HasPrefix(name, `"`) && (name != `"config"` || before != ",") {
-			taken[strings.Trim(name, `"`)]++
-		} else if before == "." || before == "?." || unpacked {
-			taken[name]++
-		}
-	}
-	for _, each := range [][]string{{"config", "config"}, {"request_alone", "request"}, {"top_after", "topFrom", "bottomFrom"}, {"count_ahead", "countAbove", "countBelow"}} {
-		if !slices.ContainsFunc(each[1:], func(method string) bool { return taken[method] > 0 }) {
-			unused = append(unused, each[0])
-		}
-	}
-	return unused, err
+	return quickjs.Link(binary, script)
 }
 
 func exists(path string) bool {
@@ -186,6 +159,12 @@ func provideBuiltins(build esbuild.PluginBuild) {
 	}
 	build.OnResolve(esbuild.OnResolveOptions{Filter: `^tagalong/builtins/`}, resolve)
 	build.OnResolve(esbuild.OnResolveOptions{Filter: `^\./`, Namespace: "builtins"}, resolve)
+	build.OnResolve(esbuild.OnResolveOptions{Filter: `^\.\./internals/classof$`}, func(args esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+		if filepath.Base(args.Importer) != "web.structured-clone.js" {
+			return esbuild.OnResolveResult{}, nil
+		}
+		return resolve(args)
+	})
 	build.OnLoad(esbuild.OnLoadOptions{Filter: `.`, Namespace: "builtins"}, func(args esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
 		source, err := quickjs.Builtins.ReadFile("builtins/" + args.Path)
 		return esbuild.OnLoadResult{Contents: new(string(source)), Loader: esbuild.LoaderTS, ResolveDir: build.InitialOptions.AbsWorkingDir}, err

@@ -9,4 +9,6 @@
 **Fix.** A bundle gets that import only if it takes a property named `config`, much as it gets `URL` only if it names that. Any token of that name would be simpler, but zod has a function `config`.
 A script that computes the name, and never spells it, crashes there. Until the upgrade is finished, a module's functions go live one after another, as they did before.
 
-**Tests.** `TestOnlyAScriptThatReadsTheConfigImportsIt`, and `TestNodesOfTheLastReleaseRunAModuleOfNewScripts`.
+**Since then** every supported version has those imports, and [the build keeps them all](../scripts/computed-name-traps.md).
+
+**Test.** `TestNodesOfTheLastReleaseRunAModuleOfNewScripts`.

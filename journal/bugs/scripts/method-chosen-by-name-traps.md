@@ -8,6 +8,6 @@
 
 **Fix.** Any string with the method's name counts, but for a `"config"` after a comma, which zod's bundle has. A name that is nowhere in the script still traps, and the stack now says why.
 
-**Test.** `TestAScriptImportsOnlyTheNewCallsThatItMakes`.
+**Test.** `TestAScriptComputesWhatNodeWouldOrFails`.
 
-**Cost.** A script that has such a string for another reason needs the upgrade finished. All this can go when no supported version lacks those imports.
+**Cost.** A script that has such a string for another reason needs the upgrade finished. All this [has since gone](computed-name-traps.md).

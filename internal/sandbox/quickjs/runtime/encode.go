@@ -8,8 +8,8 @@ package runtime
 var (
 	outStart, out, outEnd address // the buffer, which has slack bytes more
 	encoding              purpose
-	toJSON                atom
-	plainPrototype        *object // the last that was found to have no toJSON
+	toJSON, toStringTag   atom
+	plainPrototype        *object // the last that was found to have no toJSON, and to hide nothing
 	plainArrays           bool
 
 	encodeSlowly, storeSlowly value

@@ -10,7 +10,7 @@ func writeObject(p *object, depth uint32) bool {
 	if p.class != classObject {
 		return writeDate(p)
 	}
-	if s.prototype != plainPrototype && peek(s.prototype, toJSON) != undefined {
+	if s.prototype != plainPrototype && (peek(s.prototype, toJSON) != undefined || mayHide(s.prototype)) {
 		return false
 	}
 	plainPrototype = s.prototype

@@ -61,6 +61,7 @@ func hostStart(_ *realm, _ value, _ uint32, a *values) value {
 	learnArrayIterators(a[3], a[4])
 	toJSON, bigIntPrototype = newAtom(js, cString("toJSON")), getPrototype(js, newBigInt(js, 0)).object()
 	learnDates(a[5], a[6])
+	toStringTag = toAtom(js, a[7])
 	return undefined
 }
 

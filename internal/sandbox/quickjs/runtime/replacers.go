@@ -13,7 +13,7 @@ func hostSetReplacers(_ *realm, _ value, _ uint32, a *values) value {
 }
 
 func hostReplaceResult(_ *realm, holder value, _ uint32, a *values) value {
-	if tag := a[1].tag(); tag != tagBigInt && tag != tagShortBigInt && (!a[1].isFloat() || isPlain(a[1])) {
+	if tag := a[1].tag(); isPlain(a[1]) || tag != tagBigInt && tag != tagShortBigInt && tag != tagObject && !a[1].isFloat() {
 		return retain(js, a[1])
 	}
 	return call(js, replaceOddResult, holder, 2, a)
@@ -31,7 +31,12 @@ func isPlain(v value) bool {
 	case tagString, tagRope, tagInt, tagBool:
 		return true
 	case tagObject:
-		return v.object().class == classObject || v.object().class == classArray
+		return v.object().class == classObject && !mayHide(v.object()) || v.object().class == classArray
 	}
 	return v.isFloat() && number(v) >= -maxSafeInteger && number(v) <= maxSafeInteger
+}
+
+// mayHide reports whether an object is iterable or names itself, as those do whose contents are in no field, such as URLSearchParams.
+func mayHide(p *object) bool {
+	return peek(p, toStringTag) != undefined || peek(p, arrayIterators.iteratorName) != undefined
 }

@@ -11,6 +11,27 @@ Promise.resolve().then(() => (ready = true));
 
 const id = 76561198000000001n;
 
+class Bag {
+  #items = [1];
+  *[Symbol.iterator]() {
+    yield* this.#items;
+  }
+}
+
+class Sword {
+  edge = 3;
+  get [Symbol.toStringTag]() {
+    return "Sword";
+  }
+}
+
+const lazy: Record<string, (call: Call) => unknown> = {
+  mapped: (call) => (call.scan("") as any).map(String),
+  inner: (call) => ({ items: call.scan("") }),
+  values: () => [new Map([[1, 2]]).values()],
+  promised: () => ({ gold: Promise.resolve(1) }),
+};
+
 const unreadable: Record<string, () => unknown> = {
   map: () => Object.assign(new Map([[1, 2]]), { slots: 10 }),
   iterator: () => ({ items: [1].values() }),
@@ -20,6 +41,11 @@ const unreadable: Record<string, () => unknown> = {
   function: () => ({ a: 1, hit() {} }),
   date: () => ({ until: new Date(NaN) }),
   error: () => ({ cause: new Error("lost") }),
+  params: () => ({ params: new URL("https://game.example/?invite=owls").searchParams }),
+  pairs: () => [new URLSearchParams("a=1").entries()],
+  frozen: () => Object.freeze([new URLSearchParams("a=1")]),
+  collection: () => ({ bag: new Bag() }),
+  later: () => ({ items: (async function* () {})() }),
   nan: () => ({ toJSON: () => NaN }),
 };
 
@@ -42,6 +68,16 @@ const nodeOnly: Record<string, () => unknown> = {
 define("language", {
   consistency: "strict",
   methods: {
+    lazy: read("any", (call, name: string) => lazy[name]!(call)),
+    post: write("any", (call, name: string) => call.request("store", { body: unreadable[name]!() })),
+    instances: write("any", (call) => {
+      call.put("k", [new Sword(), new (class {})(), new Uint8Array(), new URL("a:b")]);
+      return call.get("k");
+    }),
+    named: read("any", (call: any, name: string) => [call[name]("n/", 1, 1)]),
+    oops: read("any", (_, thrown) => {
+      throw thrown;
+    }),
     ready: read("any", () => ready),
     roster: read("any", () => ["bob", "Zoe", "alice"].sort((a, b) => a.localeCompare(b))),
     compare: read("any", (_, [a, b]: string[]) => a!.localeCompare(b!)),

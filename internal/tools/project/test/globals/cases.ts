@@ -117,6 +117,26 @@ export const cases: Record<string, () => unknown> = {
     const copy = structuredClone(new Sword());
     return [copy instanceof Sword, copy, Object.keys(structuredClone(JSON.parse('{"__proto__":1}')))];
   },
+  cloneTagged() {
+    const tagged = (base: new () => object, tag: string) =>
+      new (class extends base {
+        edge = 3;
+        get [Symbol.toStringTag]() {
+          return tag;
+        }
+      })();
+    const sources = [
+      tagged(Object, "Sword"),
+      tagged(Object, "Map"),
+      tagged(Map, "Bag"),
+      tagged(Array, "Row"),
+      tagged(RangeError, "Fault"),
+      Math,
+    ];
+    return structuredClone(sources).map((copy) => [copy.constructor.name, copy instanceof Error || Object.keys(copy)]);
+  },
+  cloneIterators: () =>
+    [[].values(), (async function* () {})()].map((part) => attempt(() => structuredClone({ part }))),
   cloneError() {
     const copy = structuredClone(new RangeError("far", { cause: [1] }));
     return [copy instanceof RangeError, copy.message, copy.cause];
