@@ -58,3 +58,17 @@ func TestAFrozenCopyInReachKeepsItsBoundForACallerThatLagsByTheFreeze(t *testing
 		return nil
 	})
 }
+
+func TestASessionThatHasSeenKeysEndAheadOfTheTimeReads(t *testing.T) {
+	t.Parallel()
+	stage.ShowsAt(t, stage.Causal, "session-stuck-after-power-cut", func(s *stage.Stage) (err error) {
+		stage.OnSquare("", func(q stage.Square) {
+			v := seeEndsAhead(q)
+			q.Pass(30 * time.Second)
+			if seen := q.Look(v); seen.Err != nil {
+				err = seen.Err
+			}
+		}).Play(s)
+		return err
+	})
+}

@@ -23,7 +23,12 @@ var _ = Stories.Tell(
 	}},
 	stage.Story{Name: "keys end at a watched site that has restarted while cut off", Kind: stage.Causal, Play: func(s *stage.Stage) {
 		s.KeepsMemory = true // after an unclean start it would answer nothing
-		watchEnds(s, s.C, func() { s.Isolate(s.C); s.C.CrashKeeping(len(s.C.Disk.TurnEnds)); s.C.Start() }, false)
+		watchEnds(s, s.C, func() { s.Isolate(s.C); s.C.CrashKeeping(len(s.C.Disk.TurnEnds)); s.C.Start() }, true)
+	}},
+	stage.Story{Name: "keys end at a watched site that has restarted with a wrong clock while cut off", Kind: stage.Causal, Play: func(s *stage.Stage) {
+		s.KeepsMemory = true
+		watchEnds(s, s.C, func() { s.Isolate(s.C); s.C.CrashKeeping(len(s.C.Disk.TurnEnds)); s.C.Skew -= time.Minute; s.C.Start() }, false)
+		s.C.Skew += time.Minute
 	}},
 )
 
