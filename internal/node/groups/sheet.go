@@ -41,7 +41,7 @@ func (s *Server) handIn(g *group, c *route.Call, sheet *state.Sheet) {
 
 // flushSession answers once all that a session names has been saved.
 func (s *Server) flushSession(g *group, c *route.Call) {
-	freshness := core.Committed
+	freshness := core.Linearizable // its answer names an epoch and a version
 	if g.Header.Level == call.Causal {
 		if v := s.awaitPast(g, c); v == stop {
 			return

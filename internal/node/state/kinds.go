@@ -118,7 +118,7 @@ func init() {
 			fallDue: func(d *Draft, _ string, now int64) { d.giveUpImport(now) }},
 
 		{prefix: barriersKey, check: holds(func(key string, _ *barriers) bool { return key == barriersKey })},
-		{prefix: mergedKeys, check: func(_ string, value []byte) bool { return len(value) == 8 }},
+		{prefix: mergedKeys, check: func(key string, value []byte) bool { return len(key) == len(rowKey(SheetName{})) && len(value) == 8 }},
 		{prefix: recentKeys, check: func(_ string, value []byte) bool {
 			return len(value) == len(rowKey(SheetName{})) && string(value[:len(mergedKeys)]) == mergedKeys
 		}},

@@ -16,7 +16,7 @@ import (
 // cut is the point of a group's history at which an archive was made.
 type cut struct {
 	Born, Seq, Version uint64
-	Streams            []StreamPosition // those that were not known to be whole
+	Streams            []StreamPosition // those that were not known to be whole, and the rows of merged sheets
 	Until              uint64           // the Seq of the import that undid all in between, or forever
 }
 
@@ -73,7 +73,30 @@ func LineageOf(header *Header, keys Keys) Lineage {
 	for _, s := range Streams(keys) {
 		now.Streams = append(now.Streams, StreamPosition{Stream: s.ID, At: s.Position})
 	}
+	keys.Scan(mergedKeys, after(mergedKeys), func(key, row []byte) bool {
+		if part := binary.BigEndian.Uint64(key[len(key)-8:]); part>>(64-serialBits) == 0 { // a formerKey ends in a whole Nonce
+			now.Streams = append(now.Streams, StreamPosition{Stream: sheetStreams + part, At: binary.BigEndian.Uint64(row)})
+		}
+		return true
+	})
 	return Lineage{append(r.cuts, now)}
+}
+
+// sheetStreams, plus the random part of their Nonces, stands for a site's sheets. No stream's ID is as high.
+const sheetStreams = 1 << 63
+
+// restoredWith reports whether each archive that has replaced a state since a sheet began held that much of it.
+func restoredWith(mark SheetMark, keys Keys) (held bool) {
+	var r restored
+	load(keys, lineageKey, &r)
+	for _, k := range r.cuts {
+		if k.Born == mark.Born && mark.Seq < k.Until {
+			if held = k.reach(sheetStreams+mark.Nonce>>serialBits) >= rowOf(mark); !held {
+				break
+			}
+		}
+	}
+	return held && !mutant.On("a restore loses every sheet's sessions")
 }
 
 // Descend records that the draft replaces the group's state with that of an archive. The zero Lineage keeps no session's past.

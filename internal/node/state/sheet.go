@@ -184,11 +184,13 @@ func rowKey(name SheetName) string {
 	return mergedKeys + bigEndian(uint64(name.Node)) + bigEndian(name.Nonce>>serialBits)
 }
 
+// rowOf has the serial above the Count.
+func rowOf(mark SheetMark) uint64 { return mark.Nonce<<countBits | min(mark.Count, 1<<countBits-1) }
+
 // MergedCount says how many of a sheet's writes a state holds, at least.
 func MergedCount(keys Keys, name SheetName) uint64 {
 	if stored, ok := keys.Get(rowKey(name)); ok {
-		// This leaves the serial above the Count, as in the row.
-		switch row, first := binary.BigEndian.Uint64(stored), name.Nonce<<countBits; {
+		switch row, first := binary.BigEndian.Uint64(stored), rowOf(SheetMark{SheetName: name}); {
 		case row>>countBits > first>>countBits:
 			return math.MaxUint64
 		case row >= first:
@@ -236,7 +238,7 @@ func (d *Draft) MergeSheet(s *Sheet) {
 }
 
 func (d *Draft) rememberCount(mark SheetMark, b *barriers) {
-	key, value := rowKey(mark.SheetName), mark.Nonce<<countBits|mark.Count
+	key, value := rowKey(mark.SheetName), rowOf(mark)
 	if d.Cluster < version.Fifth {
 		key, value = formerKey(mark.SheetName), mark.Count
 	}
@@ -283,7 +285,9 @@ func (h *Header) JudgeSheets(marks session.SheetMarks, group Group, keys Keys, s
 		switch {
 		case mark.Born != h.Born && !bornAs(group, mark.Born): // it is another group's token
 		case mark.Born != h.Born, mark.Seq < b.replaced:
-			return Lost, mark
+			if !restoredWith(mark, keys) {
+				return Lost, mark
+			}
 		case MergedCount(keys, mark.SheetName) >= mark.Count, shown.Covers(mark):
 		case mark.Seq < b.era:
 			return Lost, mark

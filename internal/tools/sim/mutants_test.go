@@ -101,6 +101,12 @@ func TestEveryMutantOfARestoresClosureIsCaughtBySeeds(t *testing.T) {
 	}
 }
 
+func TestEveryMutantOfASheetsLossIsCaughtBySeeds(t *testing.T) {
+	defer mutant.Set("")
+	mutant.Set("a deploy drops every sheet")
+	catchBySeed(t, sim.SheetsFrom)
+}
+
 func catchByStory(t *testing.T, s stage.Story) {
 	for seed := uint64(1); seed <= 100; seed++ {
 		if failure := s.Take(seed); failure != "" {

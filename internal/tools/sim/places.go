@@ -21,6 +21,8 @@ const (
 	placesPrefix = "p/"
 	// These releases have other local keys, read before a set, set another key, and migrate. All others are alike.
 	OtherPrefixRelease, ReadingRelease, MovedRelease, MigratingRelease = 5, 6, 7, 8
+	// newForm ends the values that the last of them writes.
+	newForm = '\t'
 )
 
 func init() {
@@ -33,6 +35,9 @@ func init() {
 		}
 		c.noteCode()
 		e := function.Effect{Op: function.Put, Key: placesPrefix + key, Value: []byte(strconv.FormatInt(c.Arg.N, 10) + strings.Repeat(" ", c.Arg.Limit))}
+		if c.Code.Module == placesModule(MigratingRelease) {
+			e.Value = append(e.Value, newForm)
+		}
 		if e.N = c.Arg.Lat; e.N > 0 {
 			e.At = c.EndOf(e.N)
 		}
@@ -56,11 +61,17 @@ func init() {
 		}},
 		"add": {true, func(c *Invocation) Object { return Object{"count": c.Add(c.Arg.Key, 1)} }},
 		"all": {false, func(c *Invocation) Object {
-			values := map[string]json.RawMessage{}
+			values, oldForm := map[string]json.RawMessage{}, false
 			c.State.Scan(placesPrefix, "", func(key, value []byte) bool {
 				values[string(key[len(placesPrefix):])] = slices.Clone(value)
+				oldForm = oldForm || value[len(value)-1] != newForm
 				return true
 			})
+			if oldForm && c.Code.Module == placesModule(MigratingRelease) {
+				if _, migrated := c.State.Get("migrations"); !migrated {
+					c.World.Failf("the release that migrates reads a value of %s that another has written, with no migration", c.Group)
+				}
+			}
 			c.checkIndex(placesPrefix)
 			return Object{"values": values}
 		}},

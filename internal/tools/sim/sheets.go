@@ -261,6 +261,8 @@ func (o *outing) begin() {
 	o.After(o.UpTo(2*time.Second), func() { o.cut(edges) })
 	if o.Chance(0.4) {
 		o.meddle(nil)
+	} else if o.Chance(0.7) {
+		o.After(o.UpTo(o.Nemesis.Until-o.Now), func() { Pick(o.Rand, o.Machines...).Operate(o.deploy(false), func(*call.Error) {}) })
 	}
 }
 
@@ -282,6 +284,15 @@ func (o *outing) cut(edges []*Machine) {
 	o.After(time.Second+o.UpTo(7*time.Second), func() { o.cut(edges) })
 }
 
+// deploy gives each release that doesn't migrate a module of its own, so that a run shows its version.
+func (o *outing) deploy(migrates bool) func(*node.Node, func(*call.Error)) {
+	if o.deploys++; migrates {
+		o.migrated = true
+		return o.PlacesDeployment(MigratingRelease)
+	}
+	return o.PlacesDeployment(MigratingRelease + o.deploys)
+}
+
 // meddle deploys, and takes one plaza back to an archive.
 func (o *outing) meddle(saved []byte) {
 	if o.Now >= o.Nemesis.Until {
@@ -291,10 +302,7 @@ func (o *outing) meddle(saved []byte) {
 	Pick(o.Rand, o.Machines...).Operate(func(at *node.Node, done func(*call.Error)) {
 		switch {
 		case draw == 0:
-			o.deploys++
-			release := Pick(o.Rand, MigratingRelease+o.deploys, MigratingRelease+o.deploys, MigratingRelease)
-			o.migrated = o.migrated || release == MigratingRelease
-			o.PlacesDeployment(release)(at, done)
+			o.deploy(o.Chance(0.3))(at, done)
 		case draw == 1 && saved != nil:
 			o.imported = true
 			at.Import(name, saved, done)

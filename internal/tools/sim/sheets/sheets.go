@@ -583,6 +583,22 @@ var _ = Stories.Tell(
 		mustBeLost(q, ann)
 	}, "an import keeps the sessions of merged sheets"),
 
+	stage.OnSquare("an import brings back a sheet as far as it was merged", func(q stage.Square) {
+		heal := cut(q, q.C)
+		ann, bob := q.At(q.C, "ann"), q.At(q.C, "bob")
+		want := map[string]*sim.Move{"ann": q.Set(ann, stage.Local)}
+		heal()
+		mustEndWith(q, want)
+		archive := export(q)
+		cut(q, q.C)
+		q.Set(bob, stage.Local)
+		q.Heal()
+		q.Plaza.MustAgree()
+		restore(q, archive)
+		mustBeLost(q, bob)
+		mustEndWith(q, want, ann)
+	}, "a restore loses every sheet's sessions"),
+
 	stage.OnSquare("a write that a sheet has replaced comes again after a deploy", func(q stage.Square) {
 		cut(q, q.C)
 		server := q.At(q.C, "")
