@@ -253,12 +253,13 @@ func (c *Client) Attempt(r *Request, entry *Machine, timeout time.Duration, then
 			c.openWrites--
 		}
 		op.End, op.Code = history.Time(c.Now), ""
-		if c.otherLevels { // of the attempt in hand
+		told := reply // which stays the node's word on this attempt alone
+		told.Sole = req.Sole() || mutant.On("a node speaks for a request's other attempts")
+		told.Err = told.Told()
+		op.SetReply(told)
+		if c.otherLevels {
 			c.mustNotDeny(r, saved, reply)
 		}
-		reply.Sole = req.Sole() || mutant.On("a node speaks for a request's other attempts")
-		reply.Err = reply.Told()
-		op.SetReply(reply)
 		if reply.Err != nil {
 			c.Tracef(who, "gets from %s for %s id=%s: %v, maybe applied: %v", entry.Name, op.Method, op.ID, reply.Err, op.MaybeApplied)
 		} else {
