@@ -240,7 +240,7 @@ func (m *model) attemptAtSite(w *world, i, n int, givenUp bool) outcome {
 	result := m.run(w, i, &after, false, givenUp)
 	noted := false
 	if result == stale && givenUp {
-		result, noted = settled, (id > s.sheet.top || !s.sheet.unlisted && s.sheet.listed[i] == 0) && m.flaw != sheetOmitsSettledID
+		result, noted = settled, (id > s.sheet.top || m.lists(&s.sheet) && s.sheet.listed[i] == 0) && m.flaw != sheetOmitsSettledID
 	}
 	if after.keys == before.keys && !noted {
 		return result
@@ -257,12 +257,15 @@ func (m *model) attemptAtSite(w *world, i, n int, givenUp bool) outcome {
 			s.sheet.merged |= effect(i, key)
 		}
 	}
-	if s.sheet.top = max(s.sheet.top, id); !s.sheet.unlisted && m.left.deploys > 0 {
+	if s.sheet.top = max(s.sheet.top, id); m.lists(&s.sheet) {
 		s.sheet.listed[i] = s.sheet.counts[s.sheet.name]
 		w.met[s.sheet.era] |= only(i)
 	}
 	return result
 }
+
+// lists is false too in a scene with no deploy, where a list would only add states.
+func (m *model) lists(s *sheet) bool { return !s.unlisted && m.left.deploys > 0 }
 
 // countWrite names the sheet if it needs a name. It fails only at the search's bound on names.
 func (m *model) countWrite(w *world, s *site) bool {
