@@ -6,8 +6,8 @@
 
 **Cause.** A site answered every read alone while it had a sheet, and the sheet ended only when the copy showed it. Calls go round a cut link, but updates don't. With no sheet, the site trusted its copy for 20 s though it knew it to be behind.
 
-**Fix.** Once the owner has taken or refused the whole sheet, reads go to the owner. So they do once a copy has awaited a state for 2 s. A sheet that is saved no longer keeps its copy from being dropped.
+**Fix.** Once the owner has taken or refused the whole sheet, reads go to the owner. So they do once a copy has awaited a state for 2 s, or awaits one while its link to the owner is down. A sheet that is saved no longer keeps its copy from being dropped.
 
 **Test.** The stories "a cut heals but for the link to the owner" and "a site with no sheet loses its link to the owner", with their mutants.
 
-**What is left.** A site with no sheet learns that it is behind at its next renewal, so with that one link cut a read with no token may be some 6 s old.
+A site with no sheet learns that it is behind at its next renewal. So as after a takeover, a write may take some 4 s to show there.

@@ -60,7 +60,7 @@ var _ = Stories.Tell(
 	stage.OnSquare("a site with no sheet loses its link to the owner", func(q stage.Square) {
 		cutLink(q)
 		want := map[string]*sim.Move{"k": q.Set(q.At(q.Owner, ""), stage.Yes)}
-		q.Pass(8 * time.Second)
+		q.Pass(5 * time.Second)
 		mustSee(q, q.At(q.C, ""), want)
 	}, "a site trusts a copy that gets no updates"),
 
