@@ -60,7 +60,7 @@ func (n *Node) Status() service.Status {
 	for _, l := range n.lanes {
 		l.AddTo(&s)
 		s.NearlyFull, s.Mending = append(s.NearlyFull, l.Groups.NearlyFull()...), s.Mending || l.Table.Damaged()
-		s.Surveying = s.Surveying || l.Table.Floored() > 0
+		s.Surveying = s.Surveying || l.Table.Floored() > 0 || l.Table.OwesBirths()
 		repairers = append(repairers, l.Groups.Repairs)
 	}
 	s.Surveying = s.Surveying || !n.catalog.RestartPublished() || m.Guard.SurveyDue()

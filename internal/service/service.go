@@ -175,7 +175,7 @@ type Status struct {
 	Held string `json:"held,omitempty"`
 	// Unchecked is true until it has read all the replicas that it started with.
 	Unchecked bool `json:"unchecked,omitempty"`
-	// Surveying is true until its peers have confirmed all its replicas, after a start.
+	// Surveying is true until its peers have confirmed all its replicas, after a start, and while it sends a peer the groups whose births that has missed.
 	Surveying bool `json:"surveying,omitempty"`
 	// Mending is true while it has damaged replicas, which are being copied again.
 	Mending bool `json:"mending,omitempty"`

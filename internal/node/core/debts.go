@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"tagalong/internal/env"
 	"tagalong/internal/member"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/mutant"
@@ -19,10 +20,16 @@ type debt struct {
 	rank  uint8         // from one. The lowest are paid first
 }
 
-const rankBits = 2
+const (
+	rankBits = 3
+	// A replica that missed its birth may not exist, and after a boot it then couldn't stand in for another.
+	birthRank = 1
+	// The others rank by their place in the order of succession, and the last stands for all the rest.
+	firstRank, lastRank = 2, 4
+)
 
-// costByRank is what a group takes of the pace. The rank is the replica's place in the order of succession, and the last stands for all others.
-var costByRank = [1 << rankBits]int{1: 1, 2: 2, 3: 4}
+// costByRank is what a group takes of the pace.
+var costByRank = [1 << rankBits]int{birthRank: 1, firstRank: 1, 2, 4}
 
 func diskOf(voter state.VoterID) state.VoterID {
 	return state.VoterID{Node: voter.Node, Incarnation: voter.Incarnation}
@@ -48,6 +55,18 @@ func (t *Table) debts(from, to []byte, visit func(debt) bool) {
 	t.Disk.Scan(from, to, func(key, _ []byte) bool { return visit(debtAt(key)) })
 }
 
+// MissedBirths lists, by group, the nodes that may have no replica of it yet.
+func MissedBirths(disk env.Reader) map[state.Group][]member.ID {
+	missed := map[state.Group][]member.ID{}
+	disk.Scan(keyspace.Debt.Start(), keyspace.Debt.End(), func(key, _ []byte) bool {
+		if d := debtAt(key); d.rank == birthRank {
+			missed[d.group] = append(missed[d.group], d.disk.Node)
+		}
+		return true
+	})
+	return missed
+}
+
 // skip leaves a link's replica behind for now.
 func (r *Replica) skip(k *link) {
 	t, config := r.table, &r.Header.Config
@@ -55,23 +74,23 @@ func (r *Replica) skip(k *link) {
 		return
 	}
 	if k.skipped = true; k.debtRank == 0 {
-		k.debtRank = uint8(len(costByRank) - 1)
-		if k.base.Seq == 0 { // it may not exist, and then couldn't stand in for another after a boot
-			k.debtRank = 1
-		} else if place := slices.Index(config.Voters, k.voter); place >= 0 {
-			k.debtRank = min(uint8(place+1), k.debtRank)
+		if place := slices.Index(config.Voters, k.voter); k.base.Seq == 0 {
+			k.debtRank = birthRank
+		} else if k.debtRank = lastRank; place >= 0 {
+			k.debtRank = min(uint8(firstRank+place), lastRank)
 		}
 		t.Disk.Set(r.debtTo(k).key(), nil)
 		t.DirtyLazily()
 	}
-	t.returns.owe(diskOf(k.voter))
+	t.returns.owe(r.debtTo(k))
 }
 
 func (r *Replica) debtTo(k *link) debt { return debt{r.Group, diskOf(k.voter), k.debtRank} }
 
 // settleDebt follows an answer. Should a later update go unanswered, the debt is stored again.
 func (r *Replica) settleDebt(k *link) {
-	if k.debtRank != 0 && !k.skipped && k.transfer == nil && k.sentSeq != 0 && k.Match >= k.sentSeq {
+	level := k.sentSeq != 0 && k.Match >= k.sentSeq || k.debtRank == birthRank && k.Match > 0 // a busy group always has an update on its way
+	if k.debtRank != 0 && !k.skipped && k.transfer == nil && level {
 		r.table.Disk.Delete(r.debtTo(k).key())
 		k.debtRank = 0
 	}

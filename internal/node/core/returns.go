@@ -36,6 +36,7 @@ type returns struct {
 // A creditor is a disk to which this lane may have debts.
 type creditor struct {
 	disk     state.VoterID
+	births   bool // some of them may be of that rank
 	queue    []debt
 	cursor   []byte // nil between passes
 	at, rest time.Duration
@@ -80,23 +81,30 @@ func (t *Table) Owes(node member.ID) bool {
 	return slices.ContainsFunc(t.returns.creditors, func(c *creditor) bool { return c.disk.Node == node })
 }
 
+// OwesBirths reports whether a node that is up may lack a replica of a group that was born without it.
+func (t *Table) OwesBirths() bool {
+	return slices.ContainsFunc(t.returns.creditors, func(c *creditor) bool { return c.births && t.Live(c.disk) })
+}
+
 func (s *returns) open(t *Table) {
 	s.table = t
 	for from := keyspace.Debt.Start(); from != nil; {
 		next := from
 		from = nil
 		t.debts(next, keyspace.Debt.End(), func(d debt) bool {
-			s.creditors, from = append(s.creditors, &creditor{disk: d.disk, at: t.Now() + startsAfter}), endOfDebts(d.disk)
+			s.creditors, from = append(s.creditors, &creditor{disk: d.disk, births: d.rank == birthRank, at: t.Now() + startsAfter}), endOfDebts(d.disk)
 			return false
 		})
 	}
 }
 
-func (s *returns) owe(disk state.VoterID) {
-	i := slices.IndexFunc(s.creditors, func(c *creditor) bool { return c.disk == disk })
+func (s *returns) owe(d debt) {
+	i := slices.IndexFunc(s.creditors, func(c *creditor) bool { return c.disk == d.disk })
 	if i < 0 {
-		s.creditors = append(s.creditors, &creditor{disk: disk})
-	} else if c := s.creditors[i]; s.swamped(c) || !s.table.Health.Up(disk.Node) {
+		i, s.creditors = len(s.creditors), append(s.creditors, &creditor{disk: d.disk})
+	}
+	c := s.creditors[i]
+	if c.births = c.births || d.rank == birthRank; s.swamped(c) || !s.table.Health.Up(d.disk.Node) {
 		c.at, c.rest = min(c.at, s.table.Now()+leastRest), 0
 	}
 }
@@ -108,7 +116,7 @@ func (s *returns) tick(amount int) {
 	t := s.table
 	for _, c := range s.creditors {
 		if !t.Health.Up(c.disk.Node) && !t.Retired(c.disk) {
-			*c = creditor{disk: c.disk, at: t.Now() + returnsAfter}
+			*c = creditor{disk: c.disk, births: c.births, at: t.Now() + returnsAfter}
 		}
 	}
 	if s.next(false) != nil {
@@ -165,6 +173,7 @@ func (s *returns) read(c *creditor) {
 	})
 	switch {
 	case len(c.queue) > 0:
+		c.births = c.births && (!begins || c.queue[0].rank == birthRank)
 		c.cursor = append(c.queue[len(c.queue)-1].key(), 0)
 	case begins:
 		s.creditors = slices.DeleteFunc(s.creditors, func(other *creditor) bool { return other == c })

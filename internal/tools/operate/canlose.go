@@ -80,7 +80,7 @@ func JudgeSpare(status client.ClusterStatus, names []string, count func(client.A
 		found, err = count(supposed)
 		h.noteShortfall(found, "would have no majority", others(found.Needed, supposed.Nodes))
 		if found.Groups > 0 && len(supposed.Surveying) > 0 {
-			h.note("can't vote in some groups until their other voters have answered, after a start", "wait, and ask again", supposed.Surveying...)
+			h.note("has replicas that are yet to be confirmed or made, after its own start or a peer's", "wait, and ask again", supposed.Surveying...)
 		}
 		if found.Groups > 0 && len(supposed.Unreached) > 0 {
 			h.note("can't reach some nodes that others can", "`tagalong status` names those: check the network, both ways", slices.Sorted(maps.Keys(supposed.Unreached))...)

@@ -60,19 +60,23 @@ func (rp *Repairer) Shortfall(a Absence, done func(names []state.Group, more int
 		return
 	}
 	rp.Later(func() {
-		unconfirmed, awaitsPeers := map[state.Group]bool{}, rp.Table.AwaitsPeers()
+		var unable map[state.Group][]member.ID
+		awaitsPeers := rp.Table.AwaitsPeers()
 		rp.Table.ReadAside(func(disk env.Reader) {
+			if unable = core.MissedBirths(disk); mutant.On("a voter that has missed a birth is counted on") {
+				clear(unable)
+			}
 			eachVoter(disk, func(name state.Group, voter *core.Voter) {
-				if awaitsPeers(name, voter) {
-					unconfirmed[name] = true
+				if awaitsPeers(name, voter) { // as any other node that is surveying may
+					unable[name] = append(unable[name], a.Surveying...)
 				}
 			})
-		}, func() { rp.shortfall(a, unconfirmed, done) })
+		}, func() { rp.shortfall(a, unable, done) })
 	})
 }
 
-// shortfall doesn't count on this node in the groups that it has yet to confirm, nor there on any other that may be in the same state.
-func (rp *Repairer) shortfall(a Absence, unconfirmed map[state.Group]bool, done func(names []state.Group, more int, voters []member.ID)) {
+// shortfall takes, by group, some more nodes that can't be counted on.
+func (rp *Repairer) shortfall(a Absence, unable map[state.Group][]member.ID, done func(names []state.Group, more int, voters []member.ID)) {
 	live := rp.unretired()
 	rp.find(func(name state.Group, config *state.Config) bool {
 		hasOneOf := func(nodes []member.ID) bool {
@@ -81,7 +85,7 @@ func (rp *Repairer) shortfall(a Absence, unconfirmed map[state.Group]bool, done 
 		}
 		votes := func(voter state.VoterID) bool {
 			return live(voter) && !slices.Contains(a.Nodes, voter.Node) && !slices.Contains(mutant.Zero("a node that is out is counted on", a.Out), voter.Node) &&
-				!hasOneOf(a.Unvouched[voter.Node]) && (!unconfirmed[name] || !slices.Contains(a.Surveying, voter.Node))
+				!hasOneOf(a.Unvouched[voter.Node]) && !slices.Contains(unable[name], voter.Node)
 		}
 		leads := func(owner state.VoterID) bool {
 			return votes(owner) && config.Quorum(func(voter state.VoterID) bool { return votes(voter) && !a.apart(owner.Node, voter.Node) })

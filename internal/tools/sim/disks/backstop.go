@@ -1,6 +1,7 @@
 package disks
 
 import (
+	"bytes"
 	"time"
 
 	"tagalong/internal/call"
@@ -181,6 +182,26 @@ var _ = Stories.Tell(
 		absent.Start()
 		awaitLevel(s, owner, absent)
 	}, Catches: []string{"a restart forgives all debts"}},
+
+	stage.Story{Name: "an operator asks which nodes can be lost while a voter has yet to hear of a birth", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.SettleOn(s.C, s.D, s.ByName["r2"])
+		s.SpareOnThree()
+		s.A.Crash()
+		s.Pass(2 * time.Second)
+		s.MustWriteAt(s.Owner, sim.FailOverWithin)
+		s.Pass(3 * time.Second)
+		s.Net.Loses = func(to *sim.Machine, frame []byte) bool { return to == s.A && bytes.Contains(frame, []byte(s.G.Name)) }
+		s.A.Start()
+		s.Pass(5 * time.Second)
+		if spare := askToLose(s, s.ByName["r1"], s.Owner); spare.CanLose {
+			s.Failf("one replica would be left, and the answer is %+v", spare)
+		}
+		s.Net.Loses = nil
+		s.Await(sim.RepairWithin, func() string {
+			s.Pass(time.Second)
+			return unless(askToLose(s, s.ByName["r1"], s.Owner).CanLose, "the owner is never free")
+		})
+	}, Catches: []string{"a voter that has missed a birth is counted on"}},
 
 	stage.Story{Name: "a voter becomes the backstop, and then a voter again", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		edges := fiveEdges(s)
