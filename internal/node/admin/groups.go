@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/member"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
@@ -92,8 +93,22 @@ func (s *Service) Move(group call.Group, to string, done func(*call.Error)) {
 // Delete implements service.Node.
 func (s *Service) Delete(group call.Group, done func(*call.Error)) { s.Under(0).Delete(group, done) }
 
-// Delete implements service.Importer.
+// Delete implements service.Importer. It reads the root first, as the end of a life span does: a group can't tell a feed of its end afterwards.
 func (s importer) Delete(group call.Group, done func(*call.Error)) {
+	if s.barrier != 0 || mutant.On("a group is deleted by an old catalog") {
+		s.delete(group, done)
+		return
+	}
+	s.catalog.Refresh(func(unread *call.Error) {
+		if unread != nil {
+			done(call.Errorf(call.NoQuorum, "%q was not deleted, since the root is out of reach: %s", group, unread.Detail))
+		} else {
+			s.delete(group, done)
+		}
+	})
+}
+
+func (s importer) delete(group call.Group, done func(*call.Error)) {
 	s.manage(group, &route.Call{Op: route.Delete, Began: s.barrier, Restores: s.barrier != 0}, route.Options{Writes: true}, func(a *route.Answer) {
 		if a.Deleted {
 			a.Err = nil

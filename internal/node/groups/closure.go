@@ -42,7 +42,7 @@ func fromCaller(c *route.Call) bool {
 	return false
 }
 
-// catalogNeededFor gives the oldest version of the catalog that can say whether a group is closed.
+// catalogNeededFor gives the oldest version of the catalog that can say whether a group is closed, or may end.
 func (s *Server) catalogNeededFor(g *group, c *route.Call) (version uint64) {
 	if g.Header.HasBarrier && !mutant.On("an owner that is behind serves a group that a restore has reached") {
 		version = state.BarrierOf(g.Keys()).Version
@@ -50,6 +50,9 @@ func (s *Server) catalogNeededFor(g *group, c *route.Call) (version uint64) {
 	// A restore's import may have created it, and be on its way. An entry that knew as much has checked already.
 	if born := state.BornAfter(g.Header.Born); g.Header.Version == 0 && c.Began < born && !mutant.On("an owner that is behind serves a group that a restore has created") {
 		version = max(version, born)
+	}
+	if c.Op == route.Delete && !mutant.On("an owner that is behind ends its group") { // the function may have got a feed
+		version = max(version, c.Began)
 	}
 	if s.Catalog.MayLackBarrier(0) && s.Health.MayHaveUnread() && !mutant.On("a resumed owner serves before it catches up") {
 		version = max(version, s.Catalog.Shown())

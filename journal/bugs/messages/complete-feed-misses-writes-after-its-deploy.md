@@ -10,7 +10,7 @@
 
 **Not chosen.** The deploy's bare date would stop readers in any busy cluster, since nodes hear of it a moment later. To refuse the deploy while an edge is out would refuse it always.
 
-**What is left.** A group that such an owner deletes before it has heard of any feed is never reported. Writes have no date before cluster version 9.
+**What is left.** Writes have no date before cluster version 9. A group that was deleted in the cut needed [a fix of its own](group-ends-before-its-feed-is-heard-of.md).
 
 **Test.** The stories "voters that are cut off together write after the deploy that makes a feed complete", and "...only before...".
 

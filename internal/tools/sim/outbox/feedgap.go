@@ -16,6 +16,7 @@ import (
 	"tagalong/internal/service"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
 )
 
 // smallFeed gives the stage's function a feed that has little room, with a reader that has caught up.
@@ -135,8 +136,8 @@ func cutOffVolumes(s *stage.Stage, name string) (lift func()) {
 }
 
 // completeBesideCut gives a function its first feed while most of its group's voters can't hear of that. The reader has yet to read.
-func completeBesideCut(s *stage.Stage, afterDeploy func()) *sim.Follower {
-	back := s.Isolate(s.Owner, s.A)
+func completeBesideCut(s *stage.Stage, afterDeploy func(), company ...*sim.Machine) *sim.Follower {
+	back := s.Isolate(append(company, s.Owner, s.A)...)
 	s.MustWriteAt(s.Owner, sim.FailOverWithin)
 	s.Fed, s.FeedReaders = true, []string{sim.Warehouse}
 	deployed := false
@@ -306,6 +307,24 @@ var _ = Stories.Tell(stage.Story{
 	Catches: []string{"a write that is late for a deploy stops no reader", "a reader's deploy awaits no node"},
 	Play: func(s *stage.Stage) {
 		f := completeBesideCut(s, func() { s.MustWriteAt(s.Owner, sim.FailOverWithin) })
+		demandStop(f, s.G.Function)
+	},
+}, stage.Story{
+	Name: "a group is written and deleted in a cut, with a regional, after the deploy that makes its feed complete", Kind: stage.Strict,
+	Catches: []string{"a group is deleted by an old catalog", "an owner that is behind ends its group"},
+	Play: func(s *stage.Stage) {
+		remove := func(entry *sim.Machine) {
+			_ = s.Command(entry, func(at *node.Node, done func(*call.Error)) { at.Delete(s.G.Group, done) })
+		}
+		s.Drop(stage.Anyone, s.Owner, wire.Changes)
+		f := completeBesideCut(s, func() {
+			s.MustWriteAt(s.Owner, sim.FailOverWithin)
+			remove(s.ByName["r1"])
+		}, s.ByName["r1"])
+		s.Drop(s.Owner, stage.Anyone, wire.Pull)
+		remove(s.B)
+		s.Heal()
+		s.Groups = nil
 		demandStop(f, s.G.Function)
 	},
 }, stage.Story{

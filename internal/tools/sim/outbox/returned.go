@@ -27,7 +27,7 @@ var _ = Stories.Tell(
 		s.Expect(s.C.Name, stage.Invoking(payer, "pay", string(sim.Encode(sim.Argument{Key: pot.Name})), "pay"), `{}`)
 		s.Pass(time.Second)
 		s.Expect(s.Owner.Name, stage.Invoking(pot, "add", `{"key":"n","n":1}`, "third"), `{"count":3}`)
-		_ = s.Command(s.Owner, func(n *node.Node, done func(*call.Error)) { n.Delete(pot, done) }) // which can't reach the directory
+		_ = s.Command(s.B, func(n *node.Node, done func(*call.Error)) { n.Delete(pot, done) }) // whose owner can't reach the directory
 		lift()
 		s.Pass(20 * time.Second)
 		s.Heal()
