@@ -22,7 +22,7 @@ func tokenIn(t *testing.T, r localtest.Response) string {
 }
 
 // writeAcrossHeal ends a token while e1 is cut off, and sends strict writes there under it, which outlast the cut. None may commit.
-func writeAcrossHeal(t *testing.T, c *localtest.Cluster, token string, end func()) error {
+func writeAcrossHeal(t *testing.T, c *localtest.Cluster, token string, refusal int, end func()) error {
 	const group = "score/eve"
 	bearer := []string{"Authorization", "Bearer " + token}
 	c.Create("r1", group, "strict")
@@ -32,7 +32,7 @@ func writeAcrossHeal(t *testing.T, c *localtest.Cluster, token string, end func(
 	end()
 	for _, node := range c.Names("e1") {
 		localtest.Eventually(t, func() error {
-			if r := c.Call(node, group, "get", `{}`, bearer...); r.Status != http.StatusUnauthorized {
+			if r := c.Call(node, group, "get", `{}`, bearer...); r.Status != refusal {
 				return fmt.Errorf("%s answers %v", node, r)
 			}
 			return nil
@@ -55,7 +55,7 @@ func TestNoWriteUnderARemovedTokenCommitsWhenACutHeals(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, "")
 	token := tokenIn(t, c.Do("r1", "POST", "/v1/credentials", `{"name":"server_shop"}`))
-	if err := writeAcrossHeal(t, c, token, func() { c.Do("r1", "DELETE", "/v1/credentials/server_shop", "") }); err != nil {
+	if err := writeAcrossHeal(t, c, token, http.StatusUnauthorized, func() { c.Do("r1", "DELETE", "/v1/credentials/server_shop", "") }); err != nil {
 		t.Error(err)
 	}
 	token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials", `{"name":"server_shop"}`))
@@ -65,7 +65,7 @@ func TestNoWriteUnderARemovedTokenCommitsWhenACutHeals(t *testing.T) {
 func TestNoWriteUnderARotatedAdminTokenCommitsWhenACutHeals(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, "")
-	if err := writeAcrossHeal(t, c, c.Token, func() { c.Token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials/admin/rotate", "")) }); err != nil {
+	if err := writeAcrossHeal(t, c, c.Token, http.StatusUnauthorized, func() { c.Token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials/admin/rotate", "")) }); err != nil {
 		t.Error(err)
 	}
 }
@@ -74,8 +74,17 @@ func TestNoWriteUnderAPlayersEndedTokenCommitsWhenACutHeals(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, "")
 	token := strings.TrimSpace(c.Must("token", "eve"))
-	if err := writeAcrossHeal(t, c, token, func() { c.Token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials/admin/rotate", "")) }); err != nil {
+	if err := writeAcrossHeal(t, c, token, http.StatusUnauthorized, func() { c.Token = tokenIn(t, c.Do("r1", "POST", "/v1/credentials/admin/rotate", "")) }); err != nil {
 		t.Error(err)
 	}
 	c.MustCall("e1", "score/eve", "add", `{"n":1}`, "Authorization", "Bearer "+strings.TrimSpace(c.Must("token", "eve", "--token", c.Token)))
+}
+
+func TestNoWriteOfABannedPlayerCommitsWhenACutHeals(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, "")
+	token := strings.TrimSpace(c.Must("token", "eve"))
+	if err := writeAcrossHeal(t, c, token, http.StatusForbidden, func() { c.Do("r1", "PATCH", "/v1/players/lockouts", `{"ban":[{"player":"eve"}]}`) }); err != nil {
+		t.Error(err)
+	}
 }

@@ -74,9 +74,10 @@ func (s *Server) finish(t *ticket, reply *call.Reply) {
 	now := t.arrived.Add(took)
 	t.account.give(t.bytes)
 	reply.Sole = t.Sole()
-	if err := reply.Err; err != nil && err.Code == call.Unauthenticated && t.Credential.Name == call.PlayerCredential {
+	if err := reply.Err; err != nil && err.Code == call.Unauthenticated && t.Credential.IsPlayers() {
 		// The owner knew only the signer, and its later settings may take the token under another. Screening gives the 401, if one is due.
-		reply.Err = &call.Error{Code: call.NoQuorum, Detail: "the players' settings have changed since the token was checked: call again", MaybeApplied: err.MaybeApplied}
+		s.rules().keys.Doubt()
+		reply.Err = &call.Error{Code: call.NoQuorum, Detail: "the players' settings, keys or bans have changed since the token was checked: call again", MaybeApplied: err.MaybeApplied}
 	}
 	if t.allowance != nil {
 		t.allowance.End(&t.Request, reply, now)

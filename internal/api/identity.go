@@ -55,7 +55,7 @@ func (s *Server) recognize(token string) (grant, error) {
 		g.role, g.Kind = scraper, call.Player
 	case strings.Count(token, ".") == 2:
 		sure := s.sureOfTime.Load() // first, since a guess may be put right meanwhile
-		now, rules := s.tokenTime(), s.rules()
+		now, date, rules := s.tokenTime(), s.rulesDate.Load(), s.rules()
 		pass, err := rules.login.Verify(token, now, time.Now())
 		if !sure && players.IsUntimely(err) || err == nil && s.mayHaveEnded(pass.Expires) {
 			return grant{}, errUnsureOfTime
@@ -66,7 +66,7 @@ func (s *Server) recognize(token string) (grant, error) {
 			return grant{}, err
 		}
 		g.role, g.Caller, g.expires = player, call.Caller{Kind: call.Player, ID: pass.Player}, pass.Expires
-		g.credential = rules.credentialOf(pass)
+		g.credential = date.credentialOf(pass)
 	case schema.WellFormed(token):
 		return grant{}, errUnknownToken
 	default:

@@ -13,6 +13,7 @@ import (
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // The cluster-wide settings that this package keeps.
@@ -24,7 +25,6 @@ const (
 // playerRules are replaced only when their settings change, because they hold keys and allowances.
 type playerRules struct {
 	stored, devKey []byte
-	version        uint64 // of the catalog, when they were learned
 	settings       schema.Players
 	keys           *players.Keys
 	login          *players.Login
@@ -36,14 +36,31 @@ func (s *Server) rules() *playerRules { return s.playerRules.Load() }
 
 const signerBits = 32
 
-func (r *playerRules) credentialOf(pass players.Pass) call.Credential {
-	return call.Credential{Name: call.PlayerCredential, Since: r.version<<signerBits | uint64(pass.Signer)}
+// rulesDate is stored after the rules and the lockouts, and loaded before them.
+type rulesDate struct {
+	catalog uint64
+	cluster version.Cluster
 }
 
-// LoginEnded reports whether this node's rules are later than those that let a player in, and would not. It never blocks.
-func (s *Server) LoginEnded(c call.Credential) bool {
-	r := s.rules()
-	return r.version > c.Since>>signerBits && !r.login.Takes(players.Signer(c.Since))
+func (d *rulesDate) credentialOf(pass players.Pass) call.Credential {
+	c := call.Credential{Name: call.PlayerCredential, Since: d.catalog<<signerBits | uint64(pass.Signer)}
+	if d.cluster >= version.Fifth {
+		c.Name += string(pass.Key)
+	}
+	return c
+}
+
+// LoginEnded reports whether this node's rules or keys are later than those that let a player in, and would not. It never blocks.
+func (s *Server) LoginEnded(c call.Credential, of call.Caller) bool {
+	later, r := s.rulesDate.Load().catalog > c.Since>>signerBits, s.rules()
+	if !r.login.Takes(players.Signer(c.Since)) {
+		return later
+	}
+	if r.keys.Dropped(players.FetchedKey(c.Name[len(call.PlayerCredential):])) {
+		r.keys.Doubt() // the login service may have shown this node an old list
+		return true
+	}
+	return later && s.lockout(of) != nil
 }
 
 // lists reports whether a page may call. With no origin there is no page.
@@ -62,12 +79,15 @@ func (s *Server) learnRules(n service.Node) {
 	s.lockouts.Store(s.lockouts.Load().Follow(n.Setting))
 	stored, devKey := n.Setting(playersSetting), s.openDevKey(n.Setting(devKeySetting))
 	if old := s.rules(); !bytes.Equal(stored, old.stored) || !bytes.Equal(devKey, old.devKey) {
-		rules := s.newPlayerRules(old, stored, devKey)
-		rules.version = n.CatalogVersion()
-		s.playerRules.Store(rules)
-		s.generation.Add(1)
+		s.playerRules.Store(s.newPlayerRules(old, stored, devKey))
+		defer s.generation.Add(1)
 		go s.closeUnlisted()
 	}
+	date := *s.rulesDate.Load()
+	if date.catalog = n.CatalogVersion(); date.cluster < version.Fifth {
+		date.cluster = n.Status().Version
+	}
+	s.rulesDate.Store(&date)
 }
 
 // newPlayerRules keeps the old rules' keys if it can, since the login service may be down.

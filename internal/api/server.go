@@ -115,6 +115,7 @@ type Server struct {
 
 	playerRules atomic.Pointer[playerRules]
 	lockouts    atomic.Pointer[players.Lockouts]
+	rulesDate   atomic.Pointer[rulesDate]
 	generation  atomic.Uint64 // rises after anything but time may have ended a token
 	catchUp     players.Refresher
 
@@ -151,6 +152,7 @@ func New(cfg Config) *Server {
 	s.answers.what, s.answers.limit = "unread answers", max(cfg.Self.SpareBytes()/16, 16<<20)
 	s.idle.limit = max(memory/4, 16<<20)
 	s.playerRules.Store(s.newPlayerRules(&playerRules{}, nil, nil))
+	s.rulesDate.Store(new(rulesDate))
 	s.catchUp.Update, s.catchUp.Spacing = func() error { return cfg.Host.CatchUp(s.alive) }, catchUpSpacing
 	s.meter = newMeter()
 	s.routes = s.endpoints()

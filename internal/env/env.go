@@ -33,8 +33,10 @@ type Env struct {
 	TrustDisk bool
 	// FunctionLog, unless nil, adds a line to those that a function's developer reads.
 	FunctionLog func(group call.Group, method, text string)
-	// TokenEnded, unless nil, reports whether this node knows a token to have been rotated or removed. Any lane may call it.
-	TokenEnded func(call.Credential) bool
+	// TokenEnded, unless nil, reports whether this node knows a token to have ended since its entry let the caller in. Any lane may call it.
+	TokenEnded func(call.Credential, call.Caller) bool
+	// KnowsPlayers, unless nil, reports whether this node would have heard of all but the last minutes' bans and deploys. Any lane may call it.
+	KnowsPlayers func() bool
 	// MostSteps, unless zero, makes a node panic once a turn has put off so many steps in a row. A test sets it, to find a step that repeats without progress.
 	MostSteps int
 }

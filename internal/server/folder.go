@@ -54,7 +54,7 @@ func makePrivate(dir string) {
 
 func isForeign(e os.DirEntry) bool {
 	name, _, _ := strings.Cut(e.Name(), ".aside-")
-	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "WENT-BACK", "salvage.json", "login-keys.json", "boot", "store", "cache"}, name)
+	return !slices.Contains([]string{"lost+found", "lock", "credentials.json", "DISPLACED", "WENT-BACK", "salvage.json", "login-keys.json", "boot", "leases", "store", "cache"}, name)
 }
 
 func (f *folder) unlock() {
@@ -65,6 +65,7 @@ func (f *folder) unlock() {
 func (f *folder) boot() string        { return filepath.Join(f.dir, "boot") }
 func (f *folder) credentials() string { return filepath.Join(f.dir, "credentials.json") }
 func (f *folder) displaced() string   { return filepath.Join(f.dir, "DISPLACED") }
+func (f *folder) leases() string      { return filepath.Join(f.dir, "leases") }
 func (f *folder) salvage() string     { return filepath.Join(f.dir, "salvage.json") }
 func (f *folder) store() string       { return filepath.Join(f.dir, "store") }
 func (f *folder) wentBack() string    { return filepath.Join(f.dir, "WENT-BACK") }
@@ -84,6 +85,16 @@ func writePrivate(path string, content []byte) error {
 		return err
 	}
 	return syncDir(parent)
+}
+
+// overwrite writes a small record over one of the same size, with no sync.
+func overwrite(path string, record []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(record)
+	return errors.Join(err, file.Close())
 }
 
 func syncDir(path string) error {

@@ -50,7 +50,7 @@ type life struct {
 
 	published    atomic.Pointer[pki.Trust]
 	trustChanged chan struct{}
-	trustDate    atomic.Pointer[time.Time] // see tokenlease.go
+	leases
 
 	waits       waits
 	laneThreads sync.WaitGroup
@@ -80,7 +80,6 @@ var (
 // newLife makes all the parts of a life but the node.
 func (p *process) newLife() (_ *life, err error) {
 	l := &life{process: p, failed: make(chan struct{}), trustChanged: make(chan struct{}, 1)}
-	l.trustDate.Store(new(time.Now()))
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	if os.Getenv(traces.EndpointVariable) != "" {
 		if l.traces, err = traces.New(l.ctx, p.cfg.Self.Name, p.cfg.Log); err != nil {
@@ -99,6 +98,7 @@ func (p *process) newLife() (_ *life, err error) {
 	l.waits = newWaits()
 	l.loop.OnTurn, l.loop.Handles = l.waits.turned, l.failsOnRecord
 	l.uptime.open(p.folder.boot())
+	l.openLeases()
 	apiConfig := api.Config{
 		Self: p.cfg.Self, Host: l, Crew: &l.loop.Crew, Log: p.cfg.Log, Version: version.String(), Console: console.Handler(),
 		SpoolDir: p.folder.dir, LoginKeys: p.folder.loginKeys(), TimeByUptime: l.uptime.now,
@@ -210,7 +210,7 @@ func (l *life) env() env.Env {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	return env.Env{
-		FunctionLog: l.api.FunctionLog, TokenEnded: l.tokenEnded,
+		FunctionLog: l.api.FunctionLog, TokenEnded: l.tokenEnded, KnowsPlayers: l.knowsPlayers,
 		Clock: loop.Clock{}, Network: l.network, Disk: slowed(l.store, l.loop, l.cfg.SyncTime), Runner: l.runner, Host: l, Title: l, OldDiskNote: l, Authority: authority{l},
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: l.cfg.Log, TrustDisk: l.cfg.TrustDisk, Outbound: l.outbound,
 	}
@@ -229,6 +229,7 @@ func (l *life) start(seeds []member.Profile) error {
 		if l.node, err = node.New(l.nodeConfig(seeds), e); err != nil {
 			return err
 		}
+		l.node.AgeAccess(time.Since(*l.cityDate.Load()))
 		if err := l.openTitle(); err != nil {
 			return err
 		}
@@ -239,7 +240,7 @@ func (l *life) start(seeds []member.Profile) error {
 		go l.watchTurns()
 		go l.followCores()
 		go l.followTrust()
-		go l.keepTokenLease()
+		go l.keepLeases()
 		go l.watchSpared()
 		go l.becomeReady()
 		go l.keepHandingIn()

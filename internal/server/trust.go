@@ -65,9 +65,9 @@ func (l *life) Accepts(credential, token string) bool {
 }
 
 // tokenEnded says no of a token that is newer than this node's Trust.
-func (l *life) tokenEnded(c call.Credential) bool {
-	if c.Name == call.PlayerCredential {
-		return l.api.LoginEnded(c)
+func (l *life) tokenEnded(c call.Credential, of call.Caller) bool {
+	if c.IsPlayers() {
+		return l.api.LoginEnded(c, of)
 	}
 	return l.keys.get().Trust.Tokens[pki.TokenUse(c.Name)].Serial > c.Since
 }

@@ -59,12 +59,7 @@ func (c *uptimeClock) follow(byClocks func() (likely, latest time.Time)) {
 // save needs no sync, since the record is of no use after a boot.
 func (c *uptimeClock) save(record []byte) {
 	defer c.saving.Unlock()
-	file, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
-		_, err = file.Write(record)
-		_ = file.Close()
-	}
-	if err != nil {
+	if overwrite(c.path, record) != nil {
 		_ = os.Remove(c.path) // an old one would mislead
 	}
 }

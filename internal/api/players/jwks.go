@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/MicahParks/jwkset"
 	"github.com/golang-jwt/jwt/v5"
@@ -13,12 +14,14 @@ import (
 // A keySet is the keys of a JWK set (RFC 7517) that can check a signature.
 type keySet struct {
 	keys      []key
-	hasSecret bool // among all its keys
+	hasSecret bool      // among all its keys
+	seenAt    time.Time // by the time that tokens go by
 }
 
 type key struct {
 	id, algorithm string
 	public        any
+	hash          string
 }
 
 // object is a JSON object whose members are matched by their exact names. A struct would take "KID" for "kid".
@@ -61,7 +64,10 @@ func parseKey(o object) (_ key, usable bool) {
 	jwk, err := jwkset.NewJWKFromMarshal(jwkset.JWKMarshal{
 		KTY: jwkset.KTY(o.text("kty")), CRV: jwkset.CRV(o.text("crv")), X: o.text("x"), Y: o.text("y"), N: o.text("n"), E: o.text("e"),
 	}, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{SkipAll: true})
-	return key{o.text("kid"), o.algorithm(), jwk.Key()}, err == nil
+	if err != nil {
+		return key{}, false
+	}
+	return key{o.text("kid"), o.algorithm(), jwk.Key(), hashKey(jwk.Key())}, true
 }
 
 // candidates gives the keys that may have signed a token. An ID and an algorithm count only where both give one.

@@ -35,10 +35,12 @@ type Keys struct {
 
 	current atomic.Pointer[keySet]             // nil while there are none
 	failure atomic.Pointer[schema.KeysFailure] // nil unless the last fetch failed
-	file    File
-	log     *slog.Logger
-	changed func()
-	now     func() time.Time // the time that tokens go by, which dates the file
+	// fetchBegan is the Unix second at which the last good fetch began. It is stored after current.
+	fetchBegan atomic.Int64
+	file       File
+	log        *slog.Logger
+	changed    func()
+	now        func() time.Time // the time that tokens go by, which dates the file
 
 	fetchedAt, savedAt time.Time // the fetch that is running owns these
 }
@@ -51,19 +53,21 @@ func NewKeys(ctx context.Context, settings schema.Players, file File, log *slog.
 		k.Refresh = paced(func() error { return k.fetch(ctx, settings.JWKSURL) }).Refresh
 		go k.follow(ctx)
 	} else if len(settings.JWKS) > 0 {
-		if _, err := k.use(fetched{Keys: settings.JWKS}); err != nil {
+		if _, err := k.use(fetched{Keys: settings.JWKS}, time.Time{}); err != nil {
 			log.Warn("can't read the login keys", "error", err)
 		}
 	}
 	return k
 }
 
-func (k *Keys) use(f fetched) (news bool, _ error) {
+func (k *Keys) use(f fetched, seenAt time.Time) (news bool, _ error) {
 	set, err := parseKeySet(f.Keys)
 	if err != nil {
 		return false, err
 	}
-	if k.fetchedAt, news = f.At, !reflect.DeepEqual(set, k.current.Load()); news {
+	old := k.current.Load()
+	if k.fetchedAt, news = f.At, old == nil || !reflect.DeepEqual(set.keys, old.keys); news {
+		set.seenAt = seenAt
 		k.current.Store(set)
 		k.changed()
 	}
@@ -71,12 +75,13 @@ func (k *Keys) use(f fetched) (news bool, _ error) {
 }
 
 func (k *Keys) fetch(ctx context.Context, url string) (err error) {
-	f, news := fetched{URL: url, At: time.Now()}, false
+	f, news, began := fetched{URL: url, At: time.Now()}, false, k.now()
 	if f.Keys, err = fetch(ctx, url); err == nil {
-		news, err = k.use(f)
+		news, err = k.use(f, k.now())
 	}
 	if err == nil {
 		k.failure.Store(nil)
+		k.fetchBegan.Store(began.Unix())
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -105,8 +110,9 @@ func (k *Keys) fallBack(url string) {
 		f, ok := lastFetched(k.file, url)
 		// A file from the future shows that the time is behind, by any amount.
 		if age := k.now().Sub(f.At); ok && age > -time.Minute && age < keysLast {
+			seenAt := f.At
 			f.At = time.Now().Add(-max(age, 0)) // by the monotonic clock from here on
-			_, _ = k.use(f)                     // a damaged file is as good as none
+			_, _ = k.use(f, seenAt)             // a damaged file is as good as none
 		}
 	} else if time.Since(k.fetchedAt) > keysLast && k.current.Swap(nil) != nil {
 		k.changed()

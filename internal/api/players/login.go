@@ -63,6 +63,7 @@ type Pass struct {
 	Player  string
 	Expires time.Time
 	Signer  Signer
+	Key     FetchedKey
 	keys    *keySet
 }
 
@@ -95,7 +96,7 @@ func (l *Login) Verify(token string, now, clock time.Time) (Pass, error) {
 	})
 	switch {
 	case err == nil:
-		pass.Signer = l.signerOf(parsed, keys)
+		pass.Signer, pass.Key = l.signerOf(parsed, keys)
 		l.verified.Add(digest, pass)
 		return pass, nil
 	case refusal != nil:

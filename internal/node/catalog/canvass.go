@@ -49,3 +49,6 @@ func (c *canvass) hear(from member.ID, number uint64) {
 		c.answered[from] = true
 	}
 }
+
+// AgeAccess follows a start. It counts the time for which earlier runs had been out of touch.
+func (k *Catalog) AgeAccess(by time.Duration) { k.lease.accessAt -= by }

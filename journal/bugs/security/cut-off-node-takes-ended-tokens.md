@@ -15,10 +15,10 @@ In the second it must serve the call: a cut-off site goes on reading, and after 
 | The removal fails until every node has heard of it | The token is as good at that node as before, and nothing can be ended beside an outage |
 
 **The bound.** It used to last for as long as the cut. The [lease on access rules](../../decisions/deploys/leases-on-the-catalog.md) now covers every caller: a node that has reached neither the root nor most edges for a day answers calls with 503.
-The day begins again if the node restarts, and status, metrics and logs are exempt, since they are needed to mend a root.
+A restart [renews no lease](restart-renews-ended-tokens.md). Status, metrics and logs are exempt, since they are needed to mend a root.
 The story "edges are cut off for over a day, in which a server's token may have ended" shows the bound.
 
-**A shorter bound for tokens that never expire.** A node takes the admin's and servers' calls for five minutes after it last found its credentials up to date, and checks each minute. Players keep the day, since their tokens end by themselves.
+**A shorter bound for tokens that never expire.** A node takes the admin's and servers' calls for five minutes after it last found its credentials up to date, and checks each minute. Players [keep the day in causal groups](ban-misses-cut-off-node.md).
 
 | renewed by | against it |
 | --- | --- |
@@ -26,8 +26,8 @@ The story "edges are cut off for over a day, in which a server's token may have 
 | Most regionals | The same |
 | The root, or else any one regional that knows no later change (chosen) | A metro that is cut off with its regional keeps the day |
 
-By arithmetic 1,200 edges add 20 reads of the root a second. A node has the lease at its start, or one that restarts in a short cut would refuse servers at once.
-The removal doesn't wait the lease out, so the gap is narrowed and not closed. `TestANodeThatReachesNoRegionalTakesServersTokensOnlyForItsLease` shows the bound, with the lease's date set back.
+By arithmetic 1,200 edges add 20 reads of the root a second.
+The removal doesn't wait the lease out, so the gap is narrowed and not closed. To wait would only move the moment at which the command returns: the token would be as good there for as long, and with 2% of edges always out, every removal would take five minutes, or a day beside a regional. `TestANodeThatReachesNoRegionalTakesServersTokensOnlyForItsLease` shows the bound, with the lease's date set back.
 
 **What holds.** A node hears of the change with its first frames from a peer that has it. Requests that change the cluster [read the root](ended-admin-token-takes-cluster-back.md). Players' tokens expire by themselves.
 

@@ -13,7 +13,7 @@ It rides in the field of the admin's credential, under a name that the fifth rel
 | --- | --- |
 | The settings' version alone, and an owner with later ones sends the call back | Any change of a limit would hold up every player of an entry that is behind |
 | A hash of all the keys | To add a key would refuse the old one's players for a moment |
-| The key itself, if it was fetched from a URL | Nodes fetch at different times, so an owner could refuse a new key. Such keys count by their URL, and end at each entry's next fetch |
+| The key itself, if it was fetched from a URL | Nodes fetch at different times, so an owner could refuse a new key. Such keys counted by their URL, until they [got a date](dropped-url-key-still-writes.md) |
 
 **What is left.** Such a call can give birth to an empty group, since the directory is not told the credential. That is listed with [the cut-off node](cut-off-node-takes-ended-tokens.md).
 

@@ -16,7 +16,7 @@ Regionals read the root every 2 s anyway. By arithmetic, 1,200 busy edges add 60
 | Have regionals pass the root's word on to edges | A change of protocol, to spare 60 reads a second |
 | Let access lapse within minutes | An outage of two regionals would stop every player in the city, and cut-off sites would stop serving |
 
-The day counts from a node's start if it has not read the root since. Nothing of this is stored.
+The day [outlasts a restart](../../bugs/security/restart-renews-ended-tokens.md). Servers, and players in strict and bounded groups, have since got [a shorter lease](../../bugs/security/ban-misses-cut-off-node.md).
 
 ## When it is the root that is out
 
