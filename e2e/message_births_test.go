@@ -16,6 +16,7 @@ const greeter = `package main
 
 import (
 	"strings"
+	"time"
 
 	"tagalong/guest"
 )
@@ -23,6 +24,8 @@ import (
 var _ = guest.Define("chat", guest.Strict).
 	Write("greet", guest.OwnPlayer, greet).
 	Write("greetLater", guest.OwnPlayer, func(c *guest.Call) ([]byte, error) { c.Send("chat", "hall", "greet", c.Argument()); return nil, nil }).
+	Write("greetByTimer", guest.OwnPlayer, greetAfter(time.Millisecond)).
+	Write("greetTomorrow", guest.OwnPlayer, greetAfter(24*time.Hour)).
 	Write("hear", guest.NoPlayers, func(*guest.Call) ([]byte, error) { return nil, nil })
 
 func greet(c *guest.Call) ([]byte, error) {
@@ -30,6 +33,13 @@ func greet(c *guest.Call) ([]byte, error) {
 		c.Send("chat", name, "hear", nil)
 	}
 	return nil, nil
+}
+
+func greetAfter(wait time.Duration) func(*guest.Call) ([]byte, error) {
+	return func(c *guest.Call) ([]byte, error) {
+		c.After(string(c.Argument()), wait, "greet", c.Argument())
+		return nil, nil
+	}
 }
 
 func main() {}
@@ -46,7 +56,7 @@ func TestAPlayersMessagesCountTowardsItsNewGroups(t *testing.T) {
 	}
 	c.Must("deploy", dir, "--name", "chat")
 	tokens := map[string]string{}
-	for _, player := range []string{"eve", "bob", "mallory"} {
+	for _, player := range []string{"eve", "bob", "mallory", "ann", "trudy"} {
 		tokens[player] = "Bearer " + strings.TrimSpace(c.Must("token", player))
 	}
 	served := func(player, method, names string) bool {
@@ -98,8 +108,34 @@ func TestAPlayersMessagesCountTowardsItsNewGroups(t *testing.T) {
 		t.Error("a player past its allowance can't send to groups that exist")
 	}
 
+	for _, method := range []string{"greetLater", "greetByTimer"} {
+		born := 0
+		for ; served("mallory", method, fmt.Sprint(method, born)); born++ {
+			if await([]string{fmt.Sprint(method, born)}); born == 150 {
+				t.Fatalf("by %s, a player has created three times as many groups as it may", method)
+			}
+		}
+		if born < 50 {
+			t.Errorf("by %s, a player could create only %d groups", method, born)
+		}
+	}
+	if !served("mallory", "greet", guild[0]) {
+		t.Error("a player has lost the use of another method")
+	}
+
+	var crowd []string
+	for i := range 100 {
+		crowd = append(crowd, fmt.Sprint("guest", i))
+	}
+	for range 2 {
+		if !served("ann", "greetLater", strings.Join(crowd, " ")) {
+			t.Error("one broadcast has used up a player's allowance")
+		}
+		await(crowd)
+	}
+
 	knownbug.Shows(t, "later-runs-create-groups-for-free", func() error {
-		_, err := meetsLimit("mallory", "greetLater")
+		_, err := meetsLimit("trudy", "greetTomorrow")
 		return err
 	})
 }

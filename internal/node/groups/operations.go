@@ -38,6 +38,7 @@ func init() {
 		route.Review:    (*Server).review,
 
 		route.DeliverBatch: withBody((*Server).deliverBatch),
+		route.Charge:       withBody((*Server).charge),
 		route.Request:      withBody(func(s *Server, g *group, c *route.Call, e *route.Errand) { s.outbox.SendOut(g.Replica, c, e) }),
 	}
 }

@@ -12,9 +12,27 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// chargeForReceivers charges a player for the groups that its run's messages may create.
-// A player that would be left with little is charged only for those that the directory doesn't show to exist.
+// chargeForReceivers charges a player for the groups that its run's messages may create, and notes who is to pay for those of later runs.
 func (s *Server) chargeForReceivers(g *group, c *route.Call, effects []function.Effect) verdict {
+	sponsor, solvent := s.outbox.SponsorOf(c, effects)
+	if !solvent {
+		s.Router.Answer(c, route.Refusal(call.Overloaded, "this caller's calls of the method have led to too many new groups just now"))
+		return stop
+	}
+	if v := s.chargeForOwnSends(g, c, effects); v == stop {
+		return stop
+	}
+	s.outbox.NoteSponsor(sponsor, g.Group, effects)
+	return goOn
+}
+
+func (s *Server) charge(g *group, c *route.Call, sponsor *route.Sponsor) {
+	s.outbox.ChargeSponsor(sponsor)
+	s.Router.Answer(c, s.answer(g))
+}
+
+// chargeForOwnSends charges a player that would be left with little only for the receivers that the directory doesn't show to exist.
+func (s *Server) chargeForOwnSends(g *group, c *route.Call, effects []function.Effect) verdict {
 	var found []state.Group
 	asked := c.Found != nil
 	if asked {

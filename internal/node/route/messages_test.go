@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
 )
 
@@ -18,6 +19,18 @@ func FuzzACallKeepsItsCredential(f *testing.F) {
 		sent.Credential = call.Credential{Name: name, Since: since}
 		if err := wire.Decode(wire.Encode(&sent), &got); err != nil || got.Credential != sent.Credential {
 			t.Fatalf("%+v is read as %+v: %v", sent.Credential, got.Credential, err)
+		}
+	})
+}
+
+func FuzzASponsorReadsBack(f *testing.F) {
+	f.Add(uint8(2), uint64(1)<<63, uint32(7), "f/g", []byte{1, 8, 1})
+	f.Fuzz(func(t *testing.T, runs uint8, payer uint64, number uint32, group string, garbage []byte) {
+		var got OutboxMessage
+		_ = wire.Decode(garbage, &got)
+		sent := OutboxMessage{Number: 3, SenderMiB: runs, Sponsor: Sponsor{max(runs, 1), payer, number, state.Group(group)}}
+		if err := wire.Decode(wire.Encode(&sent), &got); err != nil || got != sent {
+			t.Fatalf("%+v is read as %+v: %v", sent, got, err)
 		}
 	})
 }

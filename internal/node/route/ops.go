@@ -37,6 +37,7 @@ const (
 	Flush        Op = 23 // nothing: answer once all of the call's past is saved
 	Attend       Op = 24 // an attendance.Roll
 	Seat         Op = 25 // nothing: the caller is a player who may be due to join or leave. The owner sends it to itself
+	Charge       Op = 28 // a Sponsor, whose call has led to a birth. It needs version.Fifth
 )
 
 // ForOperators reports whether only an operator may ask for the op.
@@ -52,20 +53,43 @@ func (op Op) ForOperators() bool {
 // OutboxMessage says which attempt at a message a call is.
 type OutboxMessage struct {
 	Number          uint64
-	OnlyThatVersion bool  // no later version than the call's may run it
-	Imported        bool  // as state.OutboxMessage has it
-	SenderMiB       uint8 // its size, if that is over the limit
+	OnlyThatVersion bool    // no later version than the call's may run it
+	Imported        bool    // as state.OutboxMessage has it
+	SenderMiB       uint8   // its size, if that is over the limit
+	Sponsor         Sponsor // zero before version.Fifth
 }
 
 // Code implements wire.Value.
 func (l *OutboxMessage) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Number)
-	full := l.SenderMiB != 0
-	if wire.Flags(c, &l.OnlyThatVersion, &l.Imported, &full); full {
+	full, sponsored := l.SenderMiB != 0, l.Sponsor.Runs != 0
+	if wire.Flags(c, &l.OnlyThatVersion, &l.Imported, &full, &sponsored); full {
 		wire.Uint(c, &l.SenderMiB)
 	} else {
 		l.SenderMiB = 0
 	}
+	if sponsored {
+		l.Sponsor.Code(c)
+	} else {
+		l.Sponsor = Sponsor{}
+	}
+}
+
+// A Sponsor is the player's call that has led to a message or a timer. The zero Sponsor is none.
+type Sponsor struct {
+	Runs  uint8       // that have led to it, with that call's own
+	Payer uint64      // a hash of the player, the function and the method
+	Call  uint32      // tells it from the payer's other calls
+	Group state.Group // that was called; in a message, empty for its sender
+}
+
+// Code implements wire.Value.
+func (s *Sponsor) Code(c *wire.Coder) {
+	wire.Uint(c, &s.Runs)
+	wire.Fixed64(c, &s.Payer)
+	wire.Fixed32(c, &s.Call)
+	wire.String(c, &s.Group)
+	c.Require(func() bool { return s.Runs > 0 })
 }
 
 // Renumbering asks for a config with a higher number than one under which a voter was enlisted.

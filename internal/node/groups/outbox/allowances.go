@@ -25,6 +25,8 @@ type allowances struct {
 	setting        []byte
 	perHour, burst float64
 	players        *simplelru.LRU[string, *allowance]
+	payers         *simplelru.LRU[uint64, *allowance] // see sponsors.go
+	paid           *simplelru.LRU[uint64, struct{}]   // calls
 }
 
 type allowance struct {
@@ -46,6 +48,8 @@ func (as *allowances) follow(setting []byte) {
 	if as.setting = setting; perHour != as.perHour || burst != as.burst {
 		as.perHour, as.burst = perHour, burst
 		as.players, _ = simplelru.NewLRU[string, *allowance](rememberedPlayers, nil) // fails only on a size below one
+		as.payers, _ = simplelru.NewLRU[uint64, *allowance](rememberedPlayers, nil)
+		as.paid, _ = simplelru.NewLRU[uint64, struct{}](rememberedPlayers, nil)
 	}
 }
 
@@ -55,14 +59,20 @@ func (as *allowances) of(player string, now time.Duration) *allowance {
 		a = &allowance{as.burst, now}
 		as.players.Add(strings.Clone(player), a)
 	}
+	return as.refill(a, now)
+}
+
+func (as *allowances) refill(a *allowance, now time.Duration) *allowance {
 	a.groups, a.at = min(a.groups+(now-a.at).Hours()*as.perHour, as.burst), now
 	return a
 }
 
-func (o *Outbox) allowanceOf(player string) *allowance {
+func (o *Outbox) limits() *allowances {
 	o.allowances.follow(o.Catalog.Setting(service.PlayersSetting))
-	return o.allowances.of(player, o.Now())
+	return &o.allowances
 }
+
+func (o *Outbox) allowanceOf(player string) *allowance { return o.limits().of(player, o.Now()) }
 
 // MayCreate reports whether a player has any of its allowance left. One call may then take more, or a large one could never be made.
 func (o *Outbox) MayCreate(player string) bool { return o.allowanceOf(player).groups >= 1 }

@@ -26,6 +26,8 @@ type Outbox struct {
 	forgetCountsAt time.Duration
 	errands        errands
 	allowances     allowances
+	sponsoredCalls uint32
+	sponsorships   []sponsorship
 }
 
 // Owner is the way to change a group.

@@ -191,7 +191,7 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 }
 
 // call gives what is sent to a receiver whose function has a version.
-func (p *posting) call(version uint64) *route.Call {
+func (o *Outbox) call(p *posting, version uint64) *route.Call {
 	c := &route.Call{Group: p.to, Caller: call.Caller{Kind: call.FromGroup, ID: string(p.from)}, FunctionVersion: version, Began: p.began}
 	passes := p.batch[0].Passes && !mutant.On("message passes those that a deploy has mended")
 	if passes {
@@ -200,6 +200,7 @@ func (p *posting) call(version uint64) *route.Call {
 	messages := make(route.OutboxMessages, len(p.batch))
 	for i, a := range p.batch {
 		messages[i] = route.Enclosed{OutboxMessage: route.OutboxMessage{Number: a.Number, OnlyThatVersion: passes, Imported: a.OutboxMessage.Imported, SenderMiB: p.senderMiB}, Method: a.OutboxMessage.Method, Argument: a.OutboxMessage.Argument}
+		messages[i].Sponsor = o.sponsorOfMessage(p.from, a.OutboxMessage)
 	}
 	if first := messages[0]; len(messages) == 1 {
 		c.Op, c.OutboxMessage, c.Method, c.Argument = route.Deliver, first.OutboxMessage, first.Method, first.Argument
@@ -228,9 +229,11 @@ func (p *posting) progressIn(result []byte) *state.Progress {
 // post calls the receiver.
 func (o *Outbox) post(g *Group, p *posting) {
 	d := o.Catalog.Current(p.to.Public().Function)
-	c := p.call(d.Version)
+	c := o.call(p, d.Version)
 	o.Router.Send(c, route.Options{Create: d.Manifest.Level, AtDefault: true, Yields: true, Timeout: route.TimeoutFor(len(c.Argument))}, func(answer *route.Answer) {
-		g.settleCharge(p.to, answer)
+		if g.settleCharge(p.to, answer); answer.Created || answer.MayHaveCreated {
+			o.billBirth(p.from, p.batch[0].OutboxMessage)
+		}
 		o.deliveries.note(p.to, answer.Err == nil || answer.Deleted || answer.Level != 0, o.Now())
 		switch {
 		case answer.Deleted:
