@@ -48,6 +48,7 @@ type budget struct {
 	held    map[payer]int
 	stakes  map[stakeholder]stake
 	tenures map[payer]stake // what each player has on all its connections, so that a new one begins no new grace
+	burdens burdens         // unless it lasts
 	evicted int             // bytes on closed connections, and of calls that are to end. They count until they are given back
 
 	ofCalls, ofConnections search
@@ -122,10 +123,14 @@ func (b *budget) add(who stakeholder, n int) {
 	if b.used.Add(int64(n)); b.held == nil {
 		b.held, b.stakes, b.tenures = map[payer]int{}, map[stakeholder]stake{}, map[payer]stake{}
 	}
-	if held := b.held[who.payer] + n; held == 0 {
+	held := b.held[who.payer] + n
+	if held == 0 {
 		delete(b.held, who.payer)
 	} else {
 		b.held[who.payer] = held
+	}
+	if max(held, held-n) > modestBytes && who.role == player && !b.lasts {
+		b.burdens.note(who.name, held)
 	}
 	if who.conn == nil && who.role != player {
 		return

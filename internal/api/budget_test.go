@@ -6,7 +6,10 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/eager"
 	"tagalong/internal/knownbug"
 )
@@ -85,6 +88,43 @@ func TestANewcomerFindsRoomAmongItsEquals(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The crowd fills the room with calls of one size, lets go and takes again each second, and comes back for whatever it loses.
+func TestAFewPlayersCannotKeepOutALargeCall(t *testing.T) {
+	const crowd = 100
+	for _, size := range []int{call.MaxArgumentBytes, 500 << 10, 200 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			b, holds := budget{limit: 24 << 20}, make([]bool, crowd)
+			release := func(i int) {
+				if holds[i] {
+					b.give(callsOf(i), size)
+				}
+				holds[i] = false
+			}
+			pass := func() {
+				for i := range crowd {
+					if holds[i] && b.collect(callsOf(i), size) {
+						release(i)
+					}
+				}
+				time.Sleep(time.Second / 2)
+			}
+			for second := range 600 {
+				for i := range crowd {
+					release(i)
+					holds[i] = b.take(callsOf(i), size)
+				}
+				pass()
+				if newcomer := callsOf(-1 - second); b.take(newcomer, call.MaxArgumentBytes) {
+					b.give(newcomer, call.MaxArgumentBytes)
+				} else if second > 120 {
+					t.Fatalf("after %d s, %d players with calls of %d bytes keep a newcomer out", second, crowd, size)
+				}
+				pass()
+			}
+		})
+	}
 }
 
 func TestEqualsLoseNoCallsToEachOther(t *testing.T) {

@@ -27,7 +27,8 @@ func (s search) rulesOut(weight int, now time.Time) bool {
 
 // evictFor frees room that a larger holder has. Waiting calls go first, since their connections can stay.
 func (b *budget) evictFor(who stakeholder, held, claim int) bool {
-	now, heavy := time.Now(), max(quota.Outweighs(held+claim), modestBytes)
+	now := time.Now()
+	heavy := max(quota.Outweighs(b.weightOf(who.payer, held+claim, now)), modestBytes)
 	if b.evictCalls(heavy, now) {
 		return true
 	}
@@ -35,6 +36,14 @@ func (b *budget) evictFor(who stakeholder, held, claim int) bool {
 		heavy = 2 * (held + claim)
 	}
 	return held < muchBytes && b.evictConnection(heavy, now)
+}
+
+// weightOf gives what a payer weighs with so many bytes, which have been weighed. Its past counts only beside more than a modest holding.
+func (b *budget) weightOf(p payer, bytes int, now time.Time) int {
+	if bytes <= modestBytes {
+		return bytes
+	}
+	return bytes + b.burdens.weight(p, now)
 }
 
 // evictCalls asks those players that hold most, if that is more than so much, to end calls for half of it.
@@ -45,19 +54,20 @@ func (b *budget) evictCalls(above int, now time.Time) bool {
 	}
 	type holder struct {
 		stakeholder
-		bytes, inCalls int
+		weight, bytes, inCalls int
 	}
 	var heavy []holder
 	b.ofCalls = search{at: now}
 	for who, s := range b.stakes {
 		if going := s.owed + s.ending; who.conn == nil && s.bytes > going {
 			bytes := b.held[who.payer] - going
-			if b.ofCalls.largest = max(b.ofCalls.largest, bytes); bytes > above {
-				heavy = append(heavy, holder{who, bytes, s.bytes - going})
+			weight := b.weightOf(who.payer, bytes, now)
+			if b.ofCalls.largest = max(b.ofCalls.largest, weight); weight > above {
+				heavy = append(heavy, holder{who, weight, bytes, s.bytes - going})
 			}
 		}
 	}
-	slices.SortFunc(heavy, func(x, y holder) int { return cmp.Compare(y.bytes, x.bytes) })
+	slices.SortFunc(heavy, func(x, y holder) int { return cmp.Compare(y.weight, x.weight) })
 	enough := b.evicted + int(b.limit/64)
 	for _, h := range heavy {
 		s, half := b.stakes[h.stakeholder], min(h.bytes/2, h.inCalls)
@@ -120,7 +130,7 @@ func (b *budget) evictConnection(above int, now time.Time) bool {
 			h.fullest = who
 		}
 		holders[who.payer] = h
-		if weighed := who.weigh(h.bytes); weighed >= b.ofConnections.largest && (weighed > muchBytes || who.role == 0 || who.role == player) {
+		if weighed := b.weightOf(who.payer, who.weigh(h.bytes), now); weighed >= b.ofConnections.largest && (weighed > muchBytes || who.role == 0 || who.role == player) {
 			b.ofConnections.largest, victim = weighed, h.fullest
 		}
 	}

@@ -8,7 +8,7 @@ The API's budgets once kept their last quarter for small *requests*. A few playe
 
 A call goes on after its connection closes, so a player's calls in flight are [taken back one by one](../../bugs/security/crowd-of-players-fills-room-for-calls.md). So are [its watches](../../bugs/security/crowd-keeps-watches-and-places.md). A server's calls and watches are never evicted, nor are an operator's requests: one player could otherwise end them at will.
 
-A large enough crowd [can still fill a budget](../../bugs/security/crowd-of-small-holders-fills-a-node.md).
+A player's recent past counts towards its weight, so that equals take turns. A large enough crowd [can still fill a budget](../../bugs/security/crowd-of-small-holders-fills-a-node.md).
 
 | option | against it |
 | --- | --- |
