@@ -16,6 +16,7 @@ import (
 
 	"tagalong/internal/api/schema"
 	"tagalong/internal/call"
+	"tagalong/internal/service"
 )
 
 // atRegional is for an endpoint whose work other nodes take only from a regional. An edge passes the request to one, whole, and that checks its token again.
@@ -39,6 +40,22 @@ func (s *Server) groupAtRegional(serve func(*exchange) *call.Error) func(*exchan
 		}
 		return s.pass(x)
 	})
+}
+
+// atAnyRegional is atRegional for an endpoint that asks all nodes. An edge that reaches no regional serves it, and only its own part is answered.
+func (s *Server) atAnyRegional(serve func(*exchange) *call.Error) func(*exchange) *call.Error {
+	if s.cfg.DialRegional == nil {
+		return serve
+	}
+	return func(x *exchange) *call.Error {
+		status, err := Look(x.Context(), s, service.Node.Status)
+		if err == nil && !status.Isolated {
+			if err := s.pass(x); x.consumed {
+				return err
+			}
+		}
+		return serve(x)
+	}
 }
 
 func (s *Server) pass(x *exchange) *call.Error {

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/member"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // A question is what one node's Server asks another's. It has one of its fields.
@@ -29,11 +30,12 @@ type reportQuestion struct {
 }
 
 // Answer serves a peer's Query, within a turn.
-func (s *Server) Answer(n service.Node, _ string, asked []byte) []byte {
+func (s *Server) Answer(n service.Node, from string, asked []byte) []byte {
 	s.learn(n)
 	var q question
 	_ = json.Unmarshal(asked, &q) // what this version can't read gets no answer
 	switch {
+	case (q.Logs != nil || q.Calls != nil || q.Failing != nil) && !s.trustsWithPlayers(from):
 	case q.Report != nil:
 		status := n.Status()
 		status.Down, status.Awaiting, status.RecentMoves = orEmpty(status.Down), orEmpty(status.Awaiting), orEmpty(status.RecentMoves)
@@ -57,6 +59,11 @@ func (s *Server) Answer(n service.Node, _ string, asked []byte) []byte {
 		return mustJSON(s.logs.read(*q.Logs))
 	}
 	return nil
+}
+
+// trustsWithPlayers reports whether a node may ask for what holds players' names and data. An edge may have been stolen.
+func (s *Server) trustsWithPlayers(node string) bool {
+	return node == s.cfg.Self.Name || s.rulesDate.Load().cluster < version.Fifth || s.cfg.Host.IsRegional(node)
 }
 
 // An answer is one node's, or why there is none.

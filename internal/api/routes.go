@@ -90,7 +90,7 @@ func (s *Server) endpoints() []route {
 		at("PUT /v1/functions/{function}/share", adminOnly, s.atRegional(s.setShare)),
 		at("POST /v1/releases", adminOnly, s.atRegional(s.deployModule)),
 		at("PUT /v1/functions/{function}/next-bound", adminOnly, s.atRegional(s.prepareBound)),
-		always("GET /v1/functions/{function}/logs", s.streamLogs),
+		always("GET /v1/functions/{function}/logs", s.atAnyRegional(s.streamLogs)),
 		at("GET /v1/functions/{function}/changes", adminOnly, s.polledAtRegional(s.readFeed)),
 		at("GET /v1/functions/{function}/feed", adminOnly, s.atRegional(s.showFeed)),
 		at("PATCH /v1/functions/{function}/feed", adminOnly, s.atRegional(s.setFeedRetention)),
@@ -104,7 +104,7 @@ func (s *Server) endpoints() []route {
 		at("POST /v1/members/{node}/enrol", adminOnly, s.atRegional(s.enrol)),
 		at("POST /v1/members/{node}/revoke", adminOnly, s.refuseOwnRevocation(s.atRegional(s.revoke))),
 		always("GET /v1/status", s.status),
-		always("GET /v1/calls", s.listCalls),
+		always("GET /v1/calls", s.atAnyRegional(s.listCalls)),
 		always("GET /v1/overview", s.showOverview),
 
 		at("PUT /v1/cluster-version", adminOnly, s.atRegional(s.raiseVersion)),

@@ -50,6 +50,8 @@ type Host interface {
 	Credentials() map[string]int64
 	// Revoked reports whether a node's name is banned. It never blocks.
 	Revoked(node string) bool
+	// IsRegional reports whether a peer's certificate is a regional's. It is called within a turn.
+	IsRegional(node string) bool
 	// Spared lists the nodes whose certificates have outlasted a rotation. It never blocks.
 	Spared() []string
 	// CatchUp learns every change of credentials and settings that was made before now.

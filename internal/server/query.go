@@ -41,6 +41,9 @@ type answer struct {
 	Err  *call.Error `json:"error,omitempty"`
 }
 
+// IsRegional goes by a peer's certificate.
+func (l *life) IsRegional(node string) bool { return l.node.Links().IsRegional(member.IDOf(node)) }
+
 // Answer serves a peer's Query, within a turn.
 func (l *life) Answer(from string, asked []byte) []byte {
 	text, ours := bytes.CutPrefix(asked, questionPrefix)

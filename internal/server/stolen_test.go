@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tagalong/client"
 	"tagalong/internal/api"
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -72,6 +73,31 @@ func TestAStolenEdgeIsNoOperator(t *testing.T) {
 		}
 	}
 	c.add(c.r1, "team", 2)
+}
+
+func TestAStolenEdgeReadsNoOtherNodesLogsOrCalls(t *testing.T) {
+	c := newCluster(t)
+	_, _ = c.r1.admin(c.AdminToken).Call(t.Context(), client.Request{Function: "score", Group: "secret", Method: "none"})
+	for _, path := range []string{"/v1/calls", "/v1/functions/score/logs"} {
+		eventually(t, func() error {
+			if status, body := c.e1.send(c.AdminToken, http.MethodGet, path, nil); status != http.StatusOK || bytes.Contains(body, []byte(`"r2"`)) || path == "/v1/calls" && !bytes.Contains(body, []byte("secret")) {
+				return call.Errorf(call.NoQuorum, "through an edge, the operator's %s gives %d %s", path, status, body)
+			}
+			return nil
+		})
+	}
+	thief := c.e1.steal()
+	for _, question := range []string{`{"calls":{"limit":10}}`, `{"logs":{}}`, `{"failing":{}}`} {
+		var told []byte
+		eventually(t, func() error {
+			var failure *call.Error
+			told, failure = api.Ask(t.Context(), thief, func(n service.Node, done func([]byte, *call.Error)) { n.Query("r1", []byte(question), done) })
+			return asError(failure)
+		})
+		if len(told) > 0 {
+			t.Errorf("%s is answered with %s", question, told)
+		}
+	}
 }
 
 // send makes a request as it is written, and gives the status and the body of its answer.

@@ -230,9 +230,10 @@ func (n *Node) Add(ctx context.Context, credential, adminToken string) (string, 
 	return n.Rotate(ctx, credential, adminToken)
 }
 
-func (n *Node) KnowsTokens() bool   { return true }
-func (n *Node) Revoked(string) bool { return false }
-func (n *Node) Spared() []string    { return nil }
+func (n *Node) IsRegional(string) bool { return true }
+func (n *Node) KnowsTokens() bool      { return true }
+func (n *Node) Revoked(string) bool    { return false }
+func (n *Node) Spared() []string       { return nil }
 
 func (n *Node) Enrol(context.Context, string, string) (string, *call.Error) {
 	return "edge-join_" + rand.Text(), nil

@@ -7,6 +7,9 @@ It is [kept from the platform](../../decisions/clients/containing-a-stolen-edge.
 
 **Cause.** A call between nodes carries no proof of who made it. A seat takes an update from any sender, and the directory takes a config from any.
 
+**What has been taken from it.** It can no longer [vote in others' names](vote-is-believed-from-anyone.md). And from cluster version 9, a node tells only regionals of its functions' logs, its late and failed calls, and its failing groups, which hold players' names and data. An edge passes an operator's `logs` and `calls` to a regional. If it reaches none, they show only that edge's part. `TestAStolenEdgeReadsNoOtherNodesLogsOrCalls` failed without that.
+Status stays open to edges, since an operator needs it most when the regionals are out. To send the admin token along with the question would hand it to every thief.
+
 **What has a fix that has not been built.** Its reach to *any* group is no law of nature, so this bug is not marked "No fix". These need no protocol that bears lying nodes, but each changes the messages between nodes, or their cost:
 
 | it can | a fix |
@@ -14,11 +17,17 @@ It is [kept from the platform](../../decisions/clients/containing-a-stolen-edge.
 | call any method as anyone, or copy any group | Owners check the caller's token, once for each token |
 | overwrite or delete replicas of groups that it has no part in, or their entries | Seats hear only the voters of a config that they hold or the directory confirms, and the directory only a voter of the last |
 | forge messages and a feed's changes in those groups' names | The receiver checks that the sending node is a voter of that group |
-| read the whole directory, and others' logs and status | Only regionals may ask, as for operators' calls |
+| read the whole directory, and others' status | Only regionals may ask, as for operators' calls |
 | fill the directory and the root's list | A quota for each edge |
 | draw players by a false place | An operator approves each change of place |
 | use tokens that pass through it | Clients sign each request, and send no token |
 | set the time ahead, with a second one | Only regionals vouch for the time, at the cost of waiting for them |
+
+The first three were worked through, and count only together, so none was built alone:
+
+- A seat that hears only its group's voters must still follow a group that has moved while it was out. It would ask the directory, which takes a config from any edge.
+- The directory can't ask for a voter of the last config, since moves are published lazily, and a sound owner may be several moves on. Each config would need the signatures of the one before: a new stored format, and signing in every move.
+- With both, the thief still calls a group as the admin until it moves to the thief, who is then its voter by right. So the first check is the keystone. It needs the token, or a proof of it, on each forwarded call, which is several hundred bytes or a cache for each pair of nodes. And the token itself would then reach every owner, so a thief would collect far more of them than it does now, and servers' tokens call any group. Only tokens that are bound to their requests avoid that.
 
 That would confine the edge to its own seats, to the groups that its callers may call, and to the receivers of their messages. The last is still wide: a forged trade can fill any inventory.
 The rest needs a protocol that bears nodes which lie, or keeps edges from holding state.
