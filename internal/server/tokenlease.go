@@ -58,7 +58,7 @@ func (l *life) keepLeases() {
 			l.saveLeases(now)
 		}
 		if wait = 2 * time.Second; !l.KnowsTokens() {
-			wait /= 20
+			wait /= 8
 		}
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The leases' dates were only in memory.
 
-**Fix.** They are written to the file `leases` at each renewal, once a minute, by the cluster's time. A start finds their age by the machine's uptime, or after a boot by its date. If that is before the last renewal, or the file is damaged, the five minutes count as over. A lease that is over is renewed at once, and tried again ten times a second, so a start in touch with the cluster waits for one read of the root.
+**Fix.** They are written to the file `leases` at each renewal, once a minute, by the cluster's time. A start finds their age by the machine's uptime, or after a boot by its date. If that is before the last renewal, or the file is damaged, the five minutes count as over. A lease that is over is renewed at once, and tried again four times a second, so a start in touch with the cluster waits for one read of the root.
 
 The file has no sync, since an older date is safe. A node with no file, as after an upgrade, begins its leases once.
 
