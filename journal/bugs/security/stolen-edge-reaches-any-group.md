@@ -7,7 +7,7 @@ It is [kept from the platform](../../decisions/clients/containing-a-stolen-edge.
 
 **Cause.** A call between nodes carries no proof of who made it. A seat takes an update from any sender, and the directory takes a config from any.
 
-**What has been taken from it.** It can no longer [vote in others' names](vote-is-believed-from-anyone.md). And from cluster version 9, a node tells only regionals of its functions' logs, its late and failed calls, and its failing groups, which hold players' names and data. An edge passes an operator's `logs` and `calls` to a regional. If it reaches none, they show only that edge's part. `TestAStolenEdgeReadsNoOtherNodesLogsOrCalls` failed without that.
+**What has been taken from it.** From cluster version 9, a node tells only regionals of its functions' logs, its late and failed calls, and its failing groups, which hold players' names and data. An edge passes an operator's `logs` and `calls` to a regional. If it reaches none, they show only that edge's part. `TestAStolenEdgeReadsNoOtherNodesLogsOrCalls` failed without that.
 Status stays open to edges, since an operator needs it most when the regionals are out. To send the admin token along with the question would hand it to every thief.
 
 **What has a fix that has not been built.** Its reach to *any* group is no law of nature, so this bug is not marked "No fix". These need no protocol that bears lying nodes, but each changes the messages between nodes, or their cost:
