@@ -1,11 +1,13 @@
 package state
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/session"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
@@ -52,15 +54,24 @@ func TestAGroupRemembersAllSheetsOfASite(t *testing.T) {
 			t.Errorf("%+v stands as %d, not %d", mark, got, want)
 		}
 	}
-	for range rowsRemembered {
-		d.MergeSheet(sheetOf(NextNonce(0, random)))
-	}
-	if MergedCount(d, sheetOf(first).SheetName) != 0 {
-		t.Error("its rows have no bound")
-	}
 	if d.Header.Version != 1 {
 		t.Errorf("one write, on many sheets, has made %d versions", d.Header.Version)
 	}
+}
+
+func TestAGroupRemembersASheetAfterManyRestartsOfItsSites(t *testing.T) {
+	d, random := emptyCausalDraft(), rand.New(rand.NewPCG(1, 1))
+	first := sheetOf(NextNonce(0, random))
+	d.MergeSheet(first)
+	for range rowsRemembered {
+		d.MergeSheet(sheetOf(NextNonce(0, random)))
+	}
+	knownbug.Shows(t, "sheet-is-forgotten-after-many-restarts", func() error {
+		if MergedCount(d, first.SheetName) < first.Count {
+			return errors.New("a saved sheet passes for one that is yet to come")
+		}
+		return nil
+	})
 }
 
 func TestAnArchiveHasNoStamps(t *testing.T) {

@@ -10,4 +10,4 @@
 
 **Test.** The stories in `sheets/deploys.go`, from "a sheet outlasts two deploys, and the end of its process" on, with their mutants. The seeds no longer excuse a lost session after any deploy, but only after a migration, an import, or a request that two releases have run.
 
-**What is left.** A deploy still drops a sheet, and says so, if the cut outlasts the group's request records, or the sheet has over 16,384 writes. Nothing can then show that no request would count twice.
+**What is left.** A deploy [still drops a sheet](deploy-in-long-cut-drops-local-writes.md), and says so, if the cut outlasts the group's request records, or the sheet has over 16,384 writes. Nothing can then show that no request would count twice.
