@@ -103,7 +103,8 @@ const exact = (_: string, part: unknown) => (typeof part === "bigint" ? rawJSON(
 
 function storable(this: any, key: string, part: unknown) {
   const lost = part === undefined ? Array.isArray(this) : part === null ? this[key] instanceof Date : ["function", "symbol"].includes(typeof part);
-  if (lost || [Map, Set, Error].some((each) => part instanceof each) || (typeof part === "number" && !Number.isFinite(part))) throw new TypeError();
+  const hides = part === Math || (part instanceof Object && Object.hasOwn(part, Symbol.iterator));
+  if (lost || hides || [Map, Set, Error].some((each) => part instanceof each) || (typeof part === "number" && !Number.isFinite(part))) throw new TypeError();
   return typeof part === "number" && Math.abs(part) > Number.MAX_SAFE_INTEGER ? rawJSON(part.toExponential()) : exact(key, part);
 }
 
