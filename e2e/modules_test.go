@@ -59,7 +59,7 @@ func TestAModuleOfSeveralFunctionsTakesOneCommand(t *testing.T) {
 	// From here on it is another folder, which dev doesn't watch.
 	source = scaffold(t, "raid")
 	writeModule(t, source, "3", levels)
-	c.Must("deploy", source)
+	wantMatch(t, c.Run("deploy", source).Stderr, `also defines \["bag" "shop"\], which were not shipped`)
 	wantEditions(map[string]string{"bag": "2", "raid": "3", "shop": "2"})
 	c.Must("deploy", source, "--all")
 	wantEditions(map[string]string{"bag": "3", "raid": "3", "shop": "3"})

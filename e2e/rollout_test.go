@@ -85,7 +85,16 @@ func TestAReleaseIsStaged(t *testing.T) {
 	wantMatch(t, r.Stdout, `(?s)staged for 50%, with `+staged[0]+`\n.*shop.buy +[1-9]\d* +0 +0 +\d+ +\d+ \(100%\) +0`)
 	wantMatch(t, r.Stderr, "e4 did not answer")
 	wantMatch(t, c.Must("status"), `(?s)shop.buy crashes: \d+ runs of the staged code of version 3.*rollout withdraw shop`)
+	for _, share := range []string{"51%", "52%", "53%", "54%"} {
+		c.Must("rollout", "set", share)
+		having(c, "bad")
+	}
+	wantMatch(t, c.Must("rollout"), `shop.buy +[1-9]\d* +0 +0 +\d+ +\d+ \(100%\) +0`)
+	wantMatch(t, c.Must("status"), `shop.buy crashes: \d+ runs of the staged code of version 7`)
 	c.Must("rollout", "withdraw")
+	if status := c.Must("status"); strings.Contains(status, "shop.buy crashes") {
+		t.Errorf("code that is withdrawn is still named: %s", status)
+	}
 	wantAll(c, "second")
 	wantFailure(t, c.Run("rollout", "set", "10%"), "nothing is staged")
 
@@ -94,6 +103,10 @@ func TestAReleaseIsStaged(t *testing.T) {
 	c.Fault("start", "e4")
 	awaitHealth(c)
 	c.Must("rollout", "set", "75%")
+	c.Fault("kill", "e3")
+	c.Fault("start", "e3")
+	awaitHealth(c)
+	wantMatch(t, c.Run("rollout").Stderr, "e3.* started since the stage began")
 	wider := having(c, "third")
 	for _, player := range staged {
 		if c.Move("bag/"+player, "e4"); !slices.Contains(wider, player) || !strings.Contains(c.MustCall("e4", "bag/"+player, "buy", "").Body, "third") {
@@ -113,4 +126,31 @@ func TestAReleaseIsStaged(t *testing.T) {
 	fresh := localtest.Up(t, "")
 	fresh.Must("restore", file)
 	wantAll(fresh, "second")
+}
+
+func TestABadReleaseIsShownForWhatItIs(t *testing.T) {
+	const hoards = `.Write("hoard", guest.NoPlayers, func(c *guest.Call) ([]byte, error) {
+	for _, key := range "abcdefghijkl" {
+		c.Put(string(c.Argument())+string(key), make([]byte, 250_000))
+	}
+	return nil, nil
+})
+var _ = define("gifts")`
+	c, source := up(t), scaffold(t, "backend")
+	writeEdition(t, source, "first", "")
+	c.Must("deploy", source)
+	writeEdition(t, source, "second", hoards)
+	c.Must("deploy", source, "--share", "99.999%")
+	for i, want := range []int{200, 200, 422, 422} { // until the group is full
+		if got := c.Insist("e1", "shop/ann", "hoard", fmt.Sprint(i)); got.Status != want {
+			t.Fatalf("write %d gets %v", i, got)
+		}
+	}
+	wantMatch(t, c.Must("rollout"), `shop.hoard +0 +0 +0 +\d+ +[2-9] \(`)
+	wantMatch(t, c.Must("status"), `shop.hoard crashes: .* would grow`)
+
+	const left = `\["gifts"\] came with that release`
+	wantMatch(t, c.Run("rollout", "withdraw").Stderr, left)
+	c.Must("deploy", source)
+	wantMatch(t, c.Run("rollback", "shop", "--all").Stderr, left)
 }

@@ -82,7 +82,7 @@ func (b *logBook) add(line schema.LogLine) {
 	ring.next++
 }
 
-func (b *logBook) read(q logQuestion) (page logPage) {
+func (b *logBook) read(q logQuestion, now time.Time) (page logPage) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	ring := b.rings[q.Function]
@@ -95,7 +95,7 @@ func (b *logBook) read(q logQuestion) (page logPage) {
 		from = max(from, q.From.Next)
 	}
 	for ; from < ring.next; from++ {
-		if line := ring.lines[from%logLinesKept]; q.Name == "" || q.Name == line.Name {
+		if line := ring.lines[from%logLinesKept]; now.Sub(line.Time) < calllog.ShownFor && (q.Name == "" || q.Name == line.Name) {
 			page.Lines = append(page.Lines, line)
 		}
 	}

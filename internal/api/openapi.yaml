@@ -1176,6 +1176,7 @@ components:
         recent: {type: boolean, description: Absent from a version that the first or the second release deployed.}
         listed: {type: boolean, description: Absent from a version that was deployed before cluster version 8.}
         unaware: {$ref: "#/components/schemas/Names", description: "In the answer to a deploy that narrows access, the nodes that may not have heard of it."}
+        left: {$ref: "#/components/schemas/Names", description: "In the first function of an answer: those of the module that a deploy didn't ship, or that go on running it after its rollback or withdrawal."}
         code: {type: object, required: [module, export], properties: {module: {type: string}, export: {type: string}}}
         rollback: {type: boolean, description: A rollback or a restore made it.}
         stage:
@@ -1278,6 +1279,7 @@ components:
       required: [name, loads, reloads, load_ns, methods]
       properties:
         name: {type: string}
+        counted_from: {$ref: "#/components/schemas/Count", description: "The version that was current when the node started, or the first."}
         loads: {$ref: "#/components/schemas/Count"}
         reloads: {$ref: "#/components/schemas/Count"}
         load_ns: {$ref: "#/components/schemas/Count"}

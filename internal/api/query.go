@@ -54,9 +54,9 @@ func (s *Server) Answer(n service.Node, from string, asked []byte) []byte {
 	case q.Catalog:
 		return mustJSON(n.CatalogVersion())
 	case q.Calls != nil:
-		return mustJSON(s.calls.Find(*q.Calls))
+		return mustJSON(s.calls.Find(*q.Calls, s.now()))
 	case q.Logs != nil:
-		return mustJSON(s.logs.read(*q.Logs))
+		return mustJSON(s.logs.read(*q.Logs, s.now()))
 	}
 	return nil
 }

@@ -84,6 +84,7 @@ func (s *Server) Deploy(ctx context.Context, module []byte, share float64, next 
 				if next[i], err = versions[len(versions)-1].WithShare(d, share); err != nil {
 					return nil, err
 				}
+				next[i].Left = d.Left
 				if err := all.follow(&next[i], d.Version); err != nil {
 					return nil, err
 				}
@@ -107,13 +108,17 @@ func (s *Server) setShare(x *exchange) *call.Error {
 		if versions := all.of(name); len(versions) > 0 && versions[len(versions)-1].Stage == nil {
 			return nil, call.Errorf(call.Conflict, "%q has no staged code", name)
 		}
-		return all.changeModule(name, becomes, func(versions []function.Deployment) (function.Deployment, *call.Error) {
+		next, err := all.changeModule(name, becomes, func(versions []function.Deployment) (function.Deployment, *call.Error) {
 			current := versions[len(versions)-1]
 			if current.Stage == nil {
 				return function.Deployment{}, nil
 			}
 			return current.WithShare(current.Staged(), *body.Share)
 		})
+		if err == nil && *body.Share > 0 {
+			next[0].Left = nil // that code is meant to stay
+		}
+		return next, err
 	}))
 }
 
@@ -145,7 +150,7 @@ func (s *Server) rollBack(x *exchange) *call.Error {
 	}))
 }
 
-// rollBackModule leaves a function that has had no other code.
+// rollBackModule leaves a function that has had no other code, and names it.
 func (s *Server) rollBackModule(x *exchange) *call.Error {
 	var becomes uint64
 	if err := cmp.Or(x.decode(&struct{}{}), x.query("version", &becomes)); err != nil { // a body that names a version must not be passed over
@@ -167,7 +172,7 @@ func errNoOlderCode(name string) *call.Error {
 	return call.Errorf(call.Conflict, "function %q has no earlier version to go back to. Code that was rolled back comes back only by its number", name)
 }
 
-// release plans within a turn.
+// release plans within a turn. What the first of a plan has as Left goes to the first of the answer, and not to the catalog.
 func (s *Server) release(ctx context.Context, plan func(deployments) ([]function.Deployment, *call.Error)) ([]function.Deployment, *call.Error) {
 	return Ask(ctx, s, func(n service.Node, done func([]function.Deployment, *call.Error)) {
 		next, err := plan(n.Functions())
@@ -175,10 +180,16 @@ func (s *Server) release(ctx context.Context, plan func(deployments) ([]function
 			done(nil, err)
 			return
 		}
+		left := next[0].Left
 		for i := range next {
-			next[i].Secret = function.NewSecret()
+			next[i].Secret, next[i].Left = function.NewSecret(), nil
 		}
-		n.Release(next, done)
+		n.Release(next, func(deployed []function.Deployment, err *call.Error) {
+			if deployed = slices.Clone(deployed); len(deployed) > 0 {
+				deployed[0].Left = left
+			}
+			done(deployed, err)
+		})
 	})
 }
 
@@ -210,7 +221,7 @@ func (all deployments) follow(next *function.Deployment, asked uint64) *call.Err
 	return nil
 }
 
-// changeModule plans the next version of each function whose newest code is in the same module as one's. A change that has no name is none.
+// changeModule plans the next version of each function whose newest code is in the same module as one's. A change that has no name is none, and leaves its function.
 func (all deployments) changeModule(name string, becomes uint64, change func(versions []function.Deployment) (function.Deployment, *call.Error)) (release []function.Deployment, _ *call.Error) {
 	newest := func(d function.Deployment) string { return d.Modules()[len(d.Modules())-1] }
 	own := all.of(name)
@@ -219,6 +230,7 @@ func (all deployments) changeModule(name string, becomes uint64, change func(ver
 	} else if becomes != 0 && becomes != uint64(len(own))+1 {
 		return nil, call.Errorf(call.Conflict, "%q is at version %d here, not %d", name, len(own), becomes-1)
 	}
+	var left []string
 	for i, d := range all {
 		if current := i+1 == len(all) || all[i+1].Name != d.Name; !current || newest(d) != newest(own[len(own)-1]) {
 			continue
@@ -228,7 +240,10 @@ func (all deployments) changeModule(name string, becomes uint64, change func(ver
 			return nil, err
 		} else if next.Version = d.Version + 1; next.Name != "" {
 			release = append(release, next)
+		} else {
+			left = append(left, d.Name)
 		}
 	}
+	release[0].Left = left
 	return release, nil
 }

@@ -44,7 +44,9 @@ With --share only that share of players gets the new code. See "tagalong rollout
 		}
 		var shipped []client.Deployment
 		report := func(d client.Deployment) error {
-			shipped = append(shipped, d)
+			if shipped = append(shipped, d); *name == "" && *export == "" {
+				warnOfUnshipped(cmd, d)
+			}
 			return printDeployment(cmd, d, *asJSON)
 		}
 		if *name != "" || *export != "" {
@@ -63,6 +65,12 @@ With --share only that share of players gets the new code. See "tagalong rollout
 		return errors.Join(err, checkAware(cmd, cluster, shipped...))
 	})
 	return cmd
+}
+
+func warnOfUnshipped(cmd *cobra.Command, d client.Deployment) {
+	if len(d.Left) > 0 {
+		cmd.PrintErrf("Warning: only %q has the folder's name. The module also defines %q, which were not shipped: add --all\n", d.Name, d.Left)
+	}
 }
 
 func allFlag(cmd *cobra.Command) *bool {

@@ -57,6 +57,7 @@ func redeployOnSave(cmd *cobra.Command, ships shipper, source string) {
 			go followCosts(cmd, ships.cluster, d.Name)
 			go followLogs(cmd, ships.cluster, d.Name)
 		}
+		warnOfUnshipped(cmd, d)
 		return printDeployment(cmd, d, false)
 	}
 	deploy := func() error {

@@ -84,6 +84,9 @@ func printRelease(cmd *cobra.Command, deployed []client.Deployment, asJSON bool)
 		warnIfUnaware(cmd, d)
 		err = cmp.Or(err, printDeployment(cmd, d, asJSON))
 	}
+	if len(deployed) > 0 && len(deployed[0].Left) > 0 { // no error, for the reason that warnIfUnaware gives
+		cmd.PrintErrf("Warning: %q came with that release, and went live for everyone. With no earlier code to go back to, it still runs there. To stop that, deploy code that refuses, with --export\n", deployed[0].Left)
+	}
 	return err
 }
 

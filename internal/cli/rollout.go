@@ -59,6 +59,9 @@ func rolloutCommand() *cobra.Command {
 		if len(r.Silent) > 0 {
 			cmd.PrintErrf("Warning: %s did not answer, so the runs there are missing\n", printable(strings.Join(r.Silent, ", ")))
 		}
+		if len(r.Restarted) > 0 {
+			cmd.PrintErrf("Warning: %s started since the stage began, so any earlier runs there are missing\n", printable(strings.Join(r.Restarted, ", ")))
+		}
 		if *asJSON {
 			return printJSON(cmd, r)
 		}

@@ -78,6 +78,9 @@ type Deployment struct {
 	Listed bool `json:"listed,omitempty"`
 	// Unaware, in the answer to a deploy that narrows access, names the nodes that may not have heard of it.
 	Unaware []string `json:"unaware,omitempty"`
+	// Left, in the answer to a deploy, names the functions of its module that it didn't ship.
+	// In the answer to a module's rollback or a withdrawal, it names those that go on running that module.
+	Left []string `json:"left,omitempty"`
 	// Barrier is that of the restore that asks for it, if one does. It isn't kept.
 	Barrier uint64 `json:"-"`
 	// Unlisted has a restore bring back a version that wasn't Listed. It isn't kept.
@@ -214,6 +217,8 @@ type Runner interface {
 	// Run runs a call beside the node with its full limits, and calls done in a later turn.
 	// The invocation's State is safe on another goroutine.
 	Run(inv *Invocation, done func(Outcome))
+	// Overturn says that the node has dropped a run which succeeded. It then counts as a crash if why is one, and otherwise not at all.
+	Overturn(inv *Invocation, why *call.Error)
 }
 
 // Opens reports whether the caller may use any method of the named group.

@@ -118,6 +118,20 @@ func obstacleToStaging(stable, next Deployment) string {
 	return ""
 }
 
+// StagedSince gives the first version of the rollout that some versions end with, each of whose steps is one. With no stage, that is the last.
+// Versions of other functions may come before them.
+func StagedSince(versions []Deployment) uint64 {
+	last := &versions[len(versions)-1]
+	since := last.Version
+	for _, d := range slices.Backward(versions) {
+		if last.Stage == nil || d.Stage == nil || d.Name != last.Name || d.Code != last.Code || d.Stage.Code != last.Stage.Code {
+			break
+		}
+		since = d.Version
+	}
+	return since
+}
+
 // Previous gives what a plain rollback brings back, of a function's versions: the stable code if there is a stage, and otherwise the code before.
 // It passes over all that a rollback has left, so rollbacks in a row go further back.
 func Previous(versions []Deployment) (_ Deployment, ok bool) {

@@ -17,6 +17,8 @@ type Usage struct {
 // FunctionUsage is one function's part of a Usage.
 type FunctionUsage struct { //nolint:revive // Usage is the whole
 	Name string `json:"name"`
+	// CountedFrom is the version that was current when the node started, or the first.
+	CountedFrom uint64 `json:"counted_from,omitempty"`
 	// Loads counts the times that its module was brought into memory. Reloads are those after a lack of room had put it out.
 	Loads    uint64        `json:"loads"`
 	Reloads  uint64        `json:"reloads"`
@@ -28,7 +30,7 @@ type FunctionUsage struct { //nolint:revive // Usage is the whole
 type MethodUsage struct {
 	Name string `json:"name"`
 	Cost
-	Versions []Outcomes `json:"versions,omitempty"` // the last few that have run
+	Versions []Outcomes `json:"versions,omitempty"` // the last few that have run, and all of a rollout that is under way
 }
 
 // Outcomes counts how the runs of one version of a method have ended.
@@ -43,7 +45,7 @@ type Outcomes struct {
 // CrashShowsFor is how long after its last crash a method counts as Crashing.
 const CrashShowsFor = 5 * time.Minute
 
-// Crashing is a method whose version in use has crashed lately.
+// Crashing is a method whose code in use has crashed lately, perhaps under an earlier version than the current one, which it names.
 type Crashing struct {
 	Function string        `json:"function"`
 	Method   string        `json:"method"`

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"maps"
 	"os"
 	"slices"
@@ -40,10 +41,10 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 	current, before := map[string]bool{}, r.deployed
 	r.deployed = map[string]function.Deployment{}
 	clear(r.superseded)
-	kept := map[string]int{}
+	kept, stagedSince := map[string]int{}, map[string]uint64{}
 	for i, d := range slices.Backward(deployments) {
 		if _, superseded := r.deployed[d.Name]; !superseded {
-			r.deployed[d.Name] = d
+			r.deployed[d.Name], r.metAt[d.Name], stagedSince[d.Name] = d, cmp.Or(r.metAt[d.Name], d.Version), function.StagedSince(deployments[:i+1])
 		} else if kept[d.Name] < keptBeforeMigrations && deployments[i+1].AddsMigration(&d) {
 			kept[d.Name]++
 		} else {
@@ -66,6 +67,7 @@ func (r *Runner) SetDeployed(deployments []function.Deployment) {
 		if r.deployed[name.function].Code != before[name.function].Code {
 			m.MostScanned = 0 // the new code may have mended it
 		}
+		m.outcomes.trim(stagedSince[name.function])
 		_, declared := r.deployed[name.function].Manifest.Methods[name.method]
 		return !declared
 	})

@@ -63,6 +63,7 @@ type Runner struct {
 
 	cfg        Config
 	deployed   map[string]function.Deployment
+	metAt      map[string]uint64 // the first version of each function that was current
 	modules    map[string]*module
 	superseded map[string]bool // modules that only versions out of use have
 	uses       uint64
@@ -100,6 +101,7 @@ func New(cfg Config) (*Runner, error) {
 	r := &Runner{
 		cfg:        cfg,
 		deployed:   map[string]function.Deployment{},
+		metAt:      map[string]uint64{},
 		modules:    map[string]*module{},
 		superseded: map[string]bool{},
 		methods:    map[methodName]*method{},
@@ -181,7 +183,7 @@ func (r *Runner) tryUnlocked(im *image, inv *function.Invocation, fuel int64) re
 // conclude learns from a run that has an outcome.
 func (r *Runner) conclude(m *method, inv *function.Invocation, done report, took time.Duration) {
 	m.Runs++
-	m.outcomes.note(inv, done.Err)
+	m.outcomes.note(inv, &done.Outcome)
 	m.noteTime(took)
 	m.Fuel, m.MostScanned = m.Fuel+uint64(done.fuel), max(m.MostScanned, uint64(done.scanned))
 	r.forecast.note(m, inv.Group.Name, weigh(done, took))

@@ -43,7 +43,7 @@ func (r *Runner) Usage() function.Usage {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.deployed)) {
 		d := r.deployed[name]
-		usage := function.FunctionUsage{Name: name, Methods: []function.MethodUsage{}}
+		usage := function.FunctionUsage{Name: name, CountedFrom: r.metAt[name], Methods: []function.MethodUsage{}}
 		if m := r.modules[d.Code.Module]; m != nil {
 			usage.Loads, usage.Reloads, usage.LoadTime = m.loads, max(m.loads, 1)-1, m.loadTime
 		}

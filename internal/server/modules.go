@@ -31,8 +31,9 @@ func (l *life) Upload(ctx context.Context, module []byte, functions []function.D
 	if err != nil {
 		return nil, asRefusal(err)
 	}
+	exports := slices.Sorted(maps.Keys(checked.Functions))
 	if len(functions) == 0 {
-		for _, name := range slices.Sorted(maps.Keys(checked.Functions)) {
+		for _, name := range exports {
 			functions = append(functions, function.Deployment{Name: name})
 		}
 	}
@@ -45,6 +46,9 @@ func (l *life) Upload(ctx context.Context, module []byte, functions []function.D
 			return nil, call.Errorf(call.BadRequest, "the module has no function %.200q, only %q", export, d.Code.Export)
 		}
 	}
+	functions[0].Left = slices.DeleteFunc(exports, func(export string) bool {
+		return slices.ContainsFunc(functions, func(d function.Deployment) bool { return d.Code.Export == export })
+	})
 	if failure := l.checkImports(ctx, checked); failure != nil {
 		return nil, failure
 	}

@@ -17,6 +17,9 @@ const (
 	maxTextBytes = 256  // of what is only shown, and never searched for
 )
 
+// ShownFor is how long a node shows a call or a function's log line. Either may quote a player who has since been erased.
+const ShownFor = 24 * time.Hour
+
 // A Log may be used from any goroutine.
 type Log struct {
 	mu    sync.Mutex
@@ -86,13 +89,13 @@ func (r *ring) newest(followers int) *logged {
 }
 
 // Find gives the newest calls that a query picks, which must have a limit.
-func (l *Log) Find(q schema.CallQuery) (found []schema.LoggedCall) {
+func (l *Log) Find(q schema.CallQuery, now time.Time) (found []schema.LoggedCall) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i := range l.rings {
 		r, room := &l.rings[i], q.Limit
 		for n := 0; n < len(r.calls) && room > 0; n++ {
-			if c := r.newest(n); c.matches(&q) {
+			if c := r.newest(n); now.Sub(c.Time) < ShownFor && c.matches(&q) {
 				found, room = append(found, c.spelled()), room-1
 			}
 		}

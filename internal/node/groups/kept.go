@@ -63,7 +63,11 @@ func (s *Server) retryKept(g *group, c *route.Call, k *state.Kept) {
 			if d.Merge(run, now); outcome.Observed != 0 {
 				d.Reach(outcome.Observed, now)
 			}
-			s.endRetry(g, c, k, d, cmp.Or(outcome.Err, invoke.CheckSize(g.Group, &g.Header, &d.Header), invoke.CheckSends(g.Group, &g.Header, g.Keys(), outcome.Effects)))
+			err := cmp.Or(outcome.Err, invoke.CheckSize(g.Group, &g.Header, &d.Header), invoke.CheckSends(g.Group, &g.Header, g.Keys(), outcome.Effects))
+			if err != outcome.Err {
+				s.Invoker.Overturn(job, err)
+			}
+			s.endRetry(g, c, k, d, err)
 		}
 		s.run(g, c, job)
 	}

@@ -69,6 +69,7 @@ func (s *Server) checkLimits(g *group, c *route.Call, job *invoke.Job, d *state.
 	after -= d.FreeTombstones(effects)
 	tooLarge := invoke.CheckGrowth(g.Group, before, after)
 	if tooLarge != nil && s.mayFitAfterExpiry(d, after-call.MaxGroupBytes) {
+		s.Invoker.Overturn(job, nil)
 		s.putOffForExpiry(g, c, job)
 		return stop
 	}
@@ -77,6 +78,7 @@ func (s *Server) checkLimits(g *group, c *route.Call, job *invoke.Job, d *state.
 		// This ends the attempt with no outcome, so that its sender's next wake makes it again. The answer shows that the group is in reach.
 		a := s.answer(g)
 		a.Err = call.Errorf(call.Overloaded, "the message waits for room in %q", g.Group)
+		s.Invoker.Overturn(job, a.Err)
 		s.Router.Answer(c, a)
 		return stop
 	}
@@ -88,10 +90,15 @@ func (s *Server) checkLimits(g *group, c *route.Call, job *invoke.Job, d *state.
 		err = s.checkRoom(state.Size(d.Changes()) + len(run.Result))
 	}
 	if err != nil {
+		s.Invoker.Overturn(job, err)
 		s.refuse(g, c, job, function.Outcome{Err: err})
 		return stop
 	}
-	return s.chargeForReceivers(g, c, effects)
+	v := s.chargeForReceivers(g, c, effects)
+	if v == stop {
+		s.Invoker.Overturn(job, nil)
+	}
+	return v
 }
 
 // checkFeed refuses a write that a complete feed might have to drop. A message is sent again, and a timer stays due.

@@ -46,6 +46,7 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 		a.Err = err
 		s.replyFromRecords(g, c, a)
 	default:
+		s.Invoker.Overturn(job, err)
 		s.refuse(g, c, job, function.Outcome{Err: err})
 	}
 	return stop

@@ -23,6 +23,8 @@ func (r *runner) Run(inv *function.Invocation, done func(function.Outcome)) {
 
 var result = []byte(`{"count":1234}`)
 
+func (*runner) Overturn(*function.Invocation, *call.Error) {}
+
 func (*runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	outcome := function.Outcome{Result: result, Shareable: true}
 	switch presence := inv.Group.Function == "presence"; {

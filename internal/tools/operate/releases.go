@@ -117,11 +117,12 @@ func (c *Cluster) asNextVersions(ctx context.Context, names []string, attempt fu
 	return err
 }
 
-// A Rollout is how the functions that have a stage are faring, since each last changed its share.
+// A Rollout is how the functions that have a stage are faring, since that code was first staged.
 type Rollout struct {
 	Functions []client.Deployment `json:"functions"`
 	Methods   []StagedMethod      `json:"methods"` // those that have run
 	Silent    []string            `json:"silent,omitempty"`
+	Restarted []string            `json:"restarted,omitempty"` // nodes that have started since, and know no earlier runs
 }
 
 // A StagedMethod has the runs of a method's two codes, at the nodes that answered.
@@ -135,21 +136,29 @@ type StagedMethod struct {
 // Staged lists the functions that have a stage.
 func (c *Cluster) Staged(ctx context.Context) ([]client.Deployment, error) {
 	all, err := c.Functions(ctx)
-	return slices.DeleteFunc(Latest(all), func(d client.Deployment) bool { return d.Stage == nil }), err
+	return stagedAmong(all), err
+}
+
+func stagedAmong(all []client.Deployment) []client.Deployment {
+	return slices.DeleteFunc(Latest(all), func(d client.Deployment) bool { return d.Stage == nil })
 }
 
 // Rollout asks every node.
 func (c *Cluster) Rollout(ctx context.Context) (r Rollout, err error) {
-	r.Methods = []StagedMethod{}
-	if r.Functions, err = c.Staged(ctx); err != nil || len(r.Functions) == 0 {
+	all, err := c.Functions(ctx)
+	if r.Functions, r.Methods = stagedAmong(all), []StagedMethod{}; err != nil || len(r.Functions) == 0 {
 		return r, err
+	}
+	type steps struct{ first, last uint64 }
+	rollouts := map[string]steps{}
+	for _, d := range r.Functions {
+		rollouts[d.Name] = steps{function.StagedSince(versionsOf(all, d.Name)), d.Version}
 	}
 	status, err := Get(ctx, c, func(a *client.Admin) (client.ClusterStatus, error) {
 		return a.Status(ctx, client.StatusQuery{Functions: true})
 	})
 	type code struct {
 		function, method string
-		version          uint64
 		staged           bool
 	}
 	sums := map[code]function.Outcomes{}
@@ -158,18 +167,23 @@ func (c *Cluster) Rollout(ctx context.Context) (r Rollout, err error) {
 			r.Silent = append(r.Silent, n.Name)
 		}
 		for _, f := range n.Usage.Functions {
+			rollout, staged := rollouts[f.Name]
+			if staged && f.CountedFrom >= rollout.first && !slices.Contains(r.Restarted, n.Name) {
+				r.Restarted = append(r.Restarted, n.Name)
+			}
 			for _, m := range f.Methods {
 				for _, v := range m.Versions {
-					key := code{f.Name, m.Name, v.Version, v.Staged}
-					v.Runs, v.Crashes, v.Refusals = v.Runs+sums[key].Runs, v.Crashes+sums[key].Crashes, v.Refusals+sums[key].Refusals
-					sums[key] = v
+					if key := (code{f.Name, m.Name, v.Staged}); v.Version >= rollout.first && v.Version <= rollout.last {
+						sum := sums[key]
+						sums[key] = function.Outcomes{Version: rollout.last, Staged: v.Staged, Runs: sum.Runs + v.Runs, Crashes: sum.Crashes + v.Crashes, Refusals: sum.Refusals + v.Refusals}
+					}
 				}
 			}
 		}
 	}
 	for _, d := range r.Functions {
 		for _, name := range slices.Sorted(maps.Keys(d.Manifest.Methods)) {
-			if m := (StagedMethod{d.Name, name, sums[code{d.Name, name, d.Version, false}], sums[code{d.Name, name, d.Version, true}]}); m.Stable.Runs+m.Staged.Runs > 0 {
+			if m := (StagedMethod{d.Name, name, sums[code{d.Name, name, false}], sums[code{d.Name, name, true}]}); m.Stable.Runs+m.Staged.Runs > 0 {
 				r.Methods = append(r.Methods, m)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/env"
 	"tagalong/internal/function"
 )
@@ -204,6 +205,8 @@ func (l *laneWorld) Try(inv *function.Invocation) (function.Outcome, bool) {
 func (l *laneWorld) Run(inv *function.Invocation, done func(function.Outcome)) {
 	l.atReturn(func() { l.runner.Run(inv, done) })
 }
+
+func (*laneWorld) Overturn(*function.Invocation, *call.Error) {}
 
 func (l *laneWorld) Load(module string, done func(error)) {
 	l.atReturn(func() { l.runner.Load(module, done) })

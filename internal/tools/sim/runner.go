@@ -42,6 +42,8 @@ func (r *runner) Load(module string, done func(error)) {
 	})
 }
 
+func (*runner) Overturn(*function.Invocation, *call.Error) {}
+
 func (r *runner) Try(inv *function.Invocation) (function.Outcome, bool) {
 	r.mustBeInTurn()
 	return r.try(inv, r.Chance(r.SlowCalls))
