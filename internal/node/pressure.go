@@ -24,7 +24,9 @@ func (n *Node) feelPressure(now time.Duration) {
 	if n.planner.Follows() && !m.Health.Regional { // or its clients' calls would only come back by a longer way
 		m.Health.ConsiderDiverting(wait, overloaded)
 	}
-	n.planner.NoteSync(max(m.SyncTime-m.Health.RecentWait(), 0)) // the end of a sync waits in the queue too
+	if m.KnowsSyncTime() {
+		n.planner.NoteSync(m.SyncTime)
+	}
 	strain, pressed := n.planner.Feel(wait, m.Stalled(), now)
 	// A load passes, but the groups that were born without a voter here would lack their standby for good.
 	if pressed = pressed && !m.Health.Loading() || voters > n.config.voters() || n.shortOfSpace(); m.Health.Regional {
@@ -35,7 +37,7 @@ func (n *Node) feelPressure(now time.Duration) {
 	}
 	m.Links.OwnStrain, m.Links.Pressed = max(strain, m.Health.RecentWait()), pressed
 	for _, l := range n.lanes {
-		l.Router.Overloaded = overloaded
+		l.Router.Overloaded, l.Groups.Wait = overloaded, wait
 	}
 }
 

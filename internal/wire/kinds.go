@@ -79,6 +79,7 @@ const (
 
 	// liveness
 	Callers Kind = 52
+	Inquest Kind = 63
 
 	// copies
 	SheetInquiry Kind = 60

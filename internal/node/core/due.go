@@ -32,8 +32,9 @@ type dueLine struct {
 	allowance int // for the rest of the tick. While it has any, a chore is waking them
 }
 
-// Wake visits, as chores, the voters whose work is due: up to limit of each function. Each is woken again later for as long as it has work.
-func (t *Table) Wake(limit int, visit func(*Replica)) {
+// Wake visits, as chores, the voters whose work is due: up to limit of each function. Each is woken again later for as long as it has work,
+// but seldom if it is only unsettled, and visit says that it is stuck.
+func (t *Table) Wake(limit int, visit func(*Replica) (stuck bool)) {
 	d, now := &t.due, t.Time.Now().UnixMilli()
 	// The clock may also have gone back since the last run, so lastWake starts at the end of time.
 	if now < t.lastWake-ownerGrace {
@@ -88,7 +89,7 @@ func (d *dueVoters) add(group state.Group) {
 	d.listed[group], d.lines[at].groups = true, append(d.lines[at].groups, group)
 }
 
-func (t *Table) wakeListed(limit int, visit func(*Replica)) {
+func (t *Table) wakeListed(limit int, visit func(*Replica) (stuck bool)) {
 	d := &t.due
 	if d.lines = slices.DeleteFunc(d.lines, func(l *dueLine) bool { return len(l.groups) == 0 }); len(d.lines) == 0 {
 		d.listed = nil // a map never shrinks
@@ -110,16 +111,20 @@ func (t *Table) wakeListed(limit int, visit func(*Replica)) {
 	}
 }
 
-func (t *Table) wake(group state.Group, visit func(*Replica)) {
-	r, now := t.Get(group), t.Time.Now().UnixMilli()
+func (t *Table) wake(group state.Group, visit func(*Replica) (stuck bool)) {
+	r := t.Get(group)
 	if r == nil {
 		return
 	}
-	if at := r.wanted(now); r.Unsettled() || at != 0 && at <= now {
-		visit(r)
+	stuck := r.Overdue() && visit(r)
+	if r.dropped {
+		return
 	}
-	if !r.dropped {
+	if stuck && r.Header.Wake == 0 {
+		r.setWake((t.Time.Now().UnixMilli() + stuckGrace) | soonBit)
+		r.hearsay().sleeps = true
+	} else {
 		r.setWake(0)
-		r.save()
 	}
+	r.save()
 }

@@ -71,6 +71,7 @@ type hearsay struct {
 	leftOutOf uint64       // a config in the directory that lacks this voter; it doesn't stand with an older one
 	bid       *heldBid     // may be nil
 	deferral  deferral
+	sleeps    bool // a wake in this turn has set the next
 }
 
 // deferral keeps a voter that has given way to another candidate from outbidding it at once, and so for ever.

@@ -8,7 +8,6 @@ import (
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
-	"tagalong/internal/version"
 	"tagalong/internal/wire"
 )
 
@@ -17,6 +16,7 @@ import (
 // a longer way. docs/internals/protocol.md has the rules, and journal/decisions/outages/second-hand.md the figures.
 const (
 	ownersCatchUpIn = 10 * time.Second // after a return
+	ownersHearIn    = time.Second      // of it
 	searchedAtOnce  = 32               // replicas
 	// A bid brings a voter what it lacks, so only the candidate is in a hurry. A check of any other counts as this many.
 	costOfAnotherVoter = 8
@@ -24,22 +24,18 @@ const (
 
 type secondHand struct {
 	table     *Table
-	absences  []absentNode
-	searches  []*lagSearch
+	outages   []*outage
 	unsettled map[state.Group]bool // includes all that the guard's EarlyPromises would give. It is nil between searches
+	ration    ration
 }
 
-// A lagSearch is for the groups of owners that are out which may have been written while another node was, the latest first.
-type lagSearch struct {
-	absentNode
-	next   *Replica // nil at the end
-	ration ration
-}
-
-// absentNode is out, or has just come back.
-type absentNode struct {
+// An outage of a node is kept until the owners have had the time to make up for it. Its search is for the groups
+// of owners that are out which were used meanwhile, the latest first. That is begun once for each such owner, however they flap.
+type outage struct {
 	node        member.ID
-	from, until time.Duration
+	from, until time.Duration // until is zero while it lasts
+	searchedFor []member.ID
+	next        *Replica // nil unless it is being searched
 }
 
 // lagCheck asks a voter whether it is behind a position. One that is sends it back, with its own base.
@@ -58,39 +54,36 @@ func (m *lagCheck) Code(c *wire.Coder) {
 
 func (s *secondHand) onVerdict(node member.ID, up bool) {
 	t, now := s.table, s.table.Now()
-	s.absences = slices.DeleteFunc(s.absences, func(a absentNode) bool { return a.until != 0 && now-a.until > ownersCatchUpIn })
-	i := slices.IndexFunc(s.absences, func(a absentNode) bool { return a.node == node })
-	switch {
-	case i >= 0 && up:
-		s.absences[i].until = now
-	case i >= 0:
-		s.absences[i].until = 0
-	case !up:
-		s.absences = append(s.absences, absentNode{node, now, 0})
+	s.outages = slices.DeleteFunc(s.outages, func(a *outage) bool { return a.until != 0 && now-a.until > ownersCatchUpIn && a.next == nil })
+	if i := slices.IndexFunc(s.outages, func(a *outage) bool { return a.node == node && a.until == 0 }); i >= 0 && up {
+		s.outages[i].until = now
+	} else if i < 0 && !up {
+		s.outages = append(s.outages, &outage{node: node, from: now})
 	}
-	if t.Links.Version() < version.Fourth || !slices.ContainsFunc(s.absences, func(a absentNode) bool { return a.until == 0 }) {
-		return
-	}
-	for _, a := range s.absences {
-		if a.until != 0 && (!up || a.node == node) && t.Health.Timely(a.node) { // no call waits for a node that is far
-			s.begin(a)
+	t.resident.cursors = t.resident.cursors[:0]
+	for _, a := range s.outages {
+		if s.begin(a); a.next != nil {
+			t.resident.cursors = append(t.resident.cursors, &a.next)
 		}
 	}
-	if len(s.searches) > 0 {
+	if len(t.resident.cursors) > 0 {
 		s.unsettled = t.Guard.EarlyPromises()
 	}
 	s.tick(t.Part(ReturnsPerTick))
 }
 
-// begin starts a node's search, or starts it again.
-func (s *secondHand) begin(a absentNode) {
-	residents := &s.table.resident
-	i := slices.IndexFunc(s.searches, func(search *lagSearch) bool { return search.node == a.node })
-	if i < 0 {
-		i, s.searches = len(s.searches), append(s.searches, new(lagSearch))
-		residents.cursors = append(residents.cursors, &s.searches[i].next)
+// begin starts an outage's search if an owner is out that it hasn't been made for, and ends one whose node is out again.
+func (s *secondHand) begin(a *outage) {
+	t := s.table
+	if a.until == 0 || !t.Health.Up(a.node) || !t.Health.Timely(a.node) { // no call waits for a node that is far
+		a.next = nil
+		return
 	}
-	s.searches[i].absentNode, s.searches[i].next = a, residents.last
+	for _, out := range s.outages {
+		if out.until == 0 && t.Now()-a.until <= ownersCatchUpIn && !slices.Contains(a.searchedFor, out.node) {
+			a.searchedFor, a.next = append(a.searchedFor, out.node), t.resident.last
+		}
+	}
 }
 
 func (s *secondHand) noteEarlyPromise(group state.Group) {
@@ -99,29 +92,42 @@ func (s *secondHand) noteEarlyPromise(group state.Group) {
 	}
 }
 
+// searching gives the latest outage that is being searched, or nil.
+func (s *secondHand) searching() *outage {
+	for _, a := range slices.Backward(s.outages) {
+		if a.next != nil {
+			return a
+		}
+	}
+	return nil
+}
+
 func (s *secondHand) tick(amount int) {
-	if !slices.ContainsFunc(s.searches, func(search *lagSearch) bool { return search.next != nil }) {
-		s.searches, s.unsettled, s.table.resident.cursors = nil, nil, nil
+	if s.searching() == nil {
+		s.unsettled, s.table.resident.cursors = nil, nil
+		return
 	}
-	for _, search := range s.searches {
-		search.ration.give(s.table.Agenda, amount, func() (int, bool) {
-			cost := s.checkNext(search)
-			return cost, search.next != nil
-		})
-	}
+	s.ration.give(s.table.Agenda, amount, func() (cost int, more bool) {
+		if a := s.searching(); a != nil {
+			return s.checkNext(a), true
+		}
+		return 0, false
+	})
 }
 
 // checkNext asks the node about the search's next group, if one is near.
-func (s *secondHand) checkNext(search *lagSearch) (cost int) {
+func (s *secondHand) checkNext(a *outage) (cost int) {
 	t := s.table
 	for range searchedAtOnce {
-		r := search.next
-		if r == nil || r.used+lazyAllowance < search.from {
-			search.next = nil
+		r := a.next
+		if r == nil || r.used+lazyAllowance < a.from {
+			a.next = nil
 			break
 		}
-		search.next = r.before
-		if voter := s.laggard(r, search.node); voter.Node != 0 {
+		if a.next = r.before; r.used > a.until+ownersHearIn { // its owner has since sent the node an update
+			continue
+		}
+		if voter := s.laggard(r, a.node); voter.Node != 0 {
 			t.Links.Send(voter.Node, &lagCheck{address: address{r.Group, voter, r.Header.Position.Ballot}, Position: r.Header.Position})
 			if cost = 1 + int(min(r.Header.SnapshotBytes(), maxBidBytes)/(4*returnBytes)); t.Successor(&r.Header.Config, 0) != voter.Node {
 				cost *= costOfAnotherVoter
@@ -168,10 +174,18 @@ func (s *secondHand) onLagCheck(from frames.Sender, m *lagCheck) {
 		})
 	} else if t.Cold(m.Group) {
 		return // it has had no call here for long
-	} else if r := t.Get(m.Group); r != nil && r.ID == m.Voter && r.Header.Position.Less(m.Position) && !m.Ballot.Less(r.Promised) {
+	} else if r := t.unused(m.Group); r != nil && r.ID == m.Voter && r.Header.Position.Less(m.Position) && !m.Ballot.Less(r.Promised) {
 		m.Held = new(r.Header.Base)
 		t.Links.Send(from.ID, m)
 	}
+}
+
+// unused is Get, but leaves a resident replica where it is in the order of use, or each check would bring it into this node's own searches.
+func (t *Table) unused(group state.Group) *Replica {
+	if r := t.resident.get(group); r != nil {
+		return r
+	}
+	return t.Get(group)
 }
 
 // send waits for the disk, so that the count of syncs which the other voter stores would expose an old copy of it.

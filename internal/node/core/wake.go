@@ -11,7 +11,10 @@ import (
 
 // An idle group has no timer. One with work to come is listed by time on the disk of each of its voters,
 // so the work gets done whichever of them survive. Times are in milliseconds.
-const ownerGrace = 3000 // how long other voters leave the work to the owner
+const (
+	ownerGrace = 3000    // how long other voters leave the work to the owner
+	stuckGrace = 300_000 // its errand has a clock of its own, and this entry is for a restart
+)
 
 // Unsettled reports whether the voter may be needless, or its config unknown to the directory.
 func (s *Voter) Unsettled() bool {
@@ -37,8 +40,20 @@ func (r *Replica) wanted(now int64) int64 {
 	return at
 }
 
+// Overdue reports whether a wake would find the voter with work.
+func (r *Replica) Overdue() bool {
+	now := r.table.Time.Now().UnixMilli()
+	at := r.wanted(now)
+	return r.Unsettled() || at != 0 && at <= now
+}
+
 // indexWake only ever brings an entry forward: waking too early costs less than rewriting the index with every write.
 func (r *Replica) indexWake() {
+	if r.heard != nil && r.heard.sleeps {
+		if r.heard.sleeps = false; r.Header.Wake == 0 {
+			return
+		}
+	}
 	if r.Header.Wake == 0 && (!r.Unsettled() || mutant.On("unsettled voter sleeps")) || mutant.On("only the owner wakes") && !r.Owns() {
 		return
 	}

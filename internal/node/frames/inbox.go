@@ -122,7 +122,7 @@ func (in *Inbox) Dispatch(from Sender, messages []byte) error {
 
 // express is true of the frequent messages whose handlers change nothing that a lane reads, except through its twin. They may overtake the lanes' messages.
 func express(kind wire.Kind) bool {
-	return watchful(kind) || kind == wire.Resting || kind == wire.Follow || kind == wire.Callers ||
+	return watchful(kind) || kind == wire.Resting || kind == wire.Follow || kind == wire.Inquest || kind == wire.Callers ||
 		kind == wire.Introduce && mutant.On("a node vouches during a lane's turn")
 }
 

@@ -73,4 +73,8 @@ func (s *Server) Stored(r *core.Replica) {
 	s.noteTime(r)
 	s.Failures.Stored(r)
 	s.Attendance.Stored(r)
+	s.Repairs.Stored(r)
+	if s.audits.Has(r.Group) && !r.Overdue() {
+		s.audits.Drop(r.Group)
+	}
 }

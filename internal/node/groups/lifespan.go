@@ -190,6 +190,6 @@ func (s *Server) end(g *group, c *route.Call) {
 		return
 	}
 	s.markDeleted(g)
-	s.publish(g, nil)
+	s.publishSoon(g)
 	s.replyAfterRead(g, c, core.Committed, route.Ended(c.Group))
 }

@@ -10,27 +10,40 @@ import (
 	"tagalong/internal/node/state"
 )
 
-// publish tells the directory of a committed config, and then releases the voters that it leaves out. Done may be nil.
-// Of a deleted group it tells the end. But that may have to wait for long, so a new config goes first, unless the end is awaited.
-func (s *Server) publish(g *group, done func(ok bool)) {
-	header, awaited := g.Header, done != nil
-	if done == nil {
-		newConfig := !header.Settled() && !header.Config.Joint()
-		if newConfig && !mutant.On("a deleted group's new voters stay unlisted") {
-			header.Deleted = false
-		}
-		if !newConfig && !header.Deleted || g.publishing || s.publications >= s.Throttled(maxPublications) || header.Deleted && s.shedsCounts(g) {
-			return
-		}
-		done = func(bool) {}
+// publishSoon sees to it that the directory hears what it has yet to of a group.
+func (s *Server) publishSoon(g *group) {
+	if _, owed := s.unpublished(g); owed {
+		s.publications.Add(g.Group, 0)
 	}
+}
+
+// unpublished gives what to tell the directory next. A deleted group's end may have to wait for long, so a new config goes first.
+func (s *Server) unpublished(g *group) (header state.Header, owed bool) {
+	header = g.Header
+	newConfig := !header.Settled() && !header.Config.Joint()
+	if newConfig && !mutant.On("a deleted group's new voters stay unlisted") {
+		header.Deleted = false
+	}
+	return header, (newConfig || header.Deleted) && (!header.Deleted || !s.shedsCounts(g))
+}
+
+func (s *Server) publishInTurn(name state.Group, _ int, end func(over bool)) {
+	if r := s.Table.Get(name); r == nil || !r.Owns() {
+		end(true)
+	} else if header, owed := s.unpublished(s.group(r)); owed {
+		s.publishHeader(s.group(r), header, false, end)
+	} else {
+		end(true)
+	}
+}
+
+// publish tells the directory at once of a committed config, or of a deleted group's end, and then releases the voters that it leaves out.
+func (s *Server) publish(g *group, done func(ok bool)) { s.publishHeader(g, g.Header, true, done) }
+
+func (s *Server) publishHeader(g *group, header state.Header, awaited bool, done func(ok bool)) {
 	entry, remains := directory.EntryOf(&header), state.Remains(&header, g.Keys())
-	g.publishing = true
-	s.publications++
 	g.Pins++
 	finish := func(ok bool) {
-		g.publishing = false
-		s.publications--
 		g.Pins--
 		done(ok)
 	}
@@ -119,5 +132,5 @@ func (s *Server) published(g *group, header *state.Header, entry *directory.Entr
 		d.Header.Published, d.Header.Former = now.Config.Number, nil
 		s.write(g, d, nil)
 	}
-	s.publish(g, nil)
+	s.publishSoon(g)
 }

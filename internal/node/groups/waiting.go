@@ -195,7 +195,9 @@ func (s *Server) attend(g *group) {
 // RoleChanged implements core.Listener.
 func (s *Server) RoleChanged(r *core.Replica) {
 	g := s.group(r)
-	s.outbox.RoleChanged(&g.outbox)
+	if s.outbox.RoleChanged(&g.outbox); r.Owns() {
+		s.audits.Drop(r.Group) // whatever held it up as a follower
+	}
 	if first := slices.IndexFunc(g.waiting, waiter.countsAsStalled); first >= 0 {
 		stall := &s.Counters.MoveStall
 		if g.waiting[first].Path&call.Failover != 0 {

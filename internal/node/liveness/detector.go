@@ -14,7 +14,7 @@ import (
 
 // Geography says whom to watch and measure. The placement planner is one.
 type Geography interface {
-	Observe(peer member.ID, roundTrip time.Duration)
+	Observe(peer member.ID, roundTrip, strain time.Duration)
 	RoundTrip(a, b member.ID) time.Duration
 	Neighbours() []member.ID
 	Regionals() []member.ID

@@ -9,7 +9,8 @@ import (
 )
 
 // Nobody waits to hear that a node without work has failed. So it rests: it beats seldom, and tells its watchers not to expect more.
-// Once the nodes that it watches rest too, it also ticks seldom.
+// Once the nodes that it watches rest too, it also ticks seldom. A warning about a peer is no work: a woken node has less time for its own beats,
+// so on hosts that stall the warnings would keep each other going.
 const (
 	restAfter   = 3 * time.Second
 	restingTick = 4 * turn.Tick

@@ -40,7 +40,7 @@ func (d *Detector) sampleStalls(late time.Duration) {
 
 // compareStalls asks the next entries how they fare, and sends all clients away once they would be far better off.
 func (d *Detector) compareStalls() {
-	if d.stalled < comparedFrom && d.tardiness < stallsFrom && d.forStalls == 0 {
+	if (d.stalled < comparedFrom && d.tardiness < stallsFrom || d.Resting()) && d.forStalls == 0 {
 		return
 	}
 	refuge, asked := d.refuge(), d.nextEntries()

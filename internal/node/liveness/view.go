@@ -18,6 +18,8 @@ type opinions interface {
 	Doubtful(member.ID) bool
 	InDoubt() bool
 	Out() []member.ID
+	OutFor(member.ID) time.Duration
+	Disputed(member.ID) bool
 	Lost(member.ID) bool
 	Full(member.ID) bool
 	Down() []string

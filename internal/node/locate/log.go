@@ -14,6 +14,8 @@ import (
 const (
 	batchEvery     = 500 * time.Millisecond
 	askAgain       = 10 * time.Second // an ask waits at its regional until there is news, so this is only for one that was lost
+	leaveAfter     = 3 * time.Second  // of its regional's silence, an edge turns to another
+	replayed       = 10 * time.Second // of that one's log, which covers what it has missed
 	pageBytes      = 4096 * sightingBytes
 	readPerTick    = 512 // sightings: about half a millisecond
 	mostUnreported = 4 * pageBytes
@@ -77,6 +79,7 @@ type follower struct {
 type log struct {
 	dropped uint64 // bytes
 	latest  sightings
+	ends    [replayed / batchEvery]uint64 // where it ended at each of the last batches, the oldest first
 	waiting []waiter
 }
 
@@ -95,6 +98,8 @@ func (l *Locator) Tick() {
 	}
 	if now >= l.batchAt {
 		l.batchAt = now + batchEvery
+		copy(l.ends[:], l.ends[1:])
+		l.ends[len(l.ends)-1] = l.end()
 		l.chooseSource()
 		l.reportOwn()
 		turn.Visit(&l.waiting, func(w waiter) bool { return !l.answer(w) })
@@ -110,13 +115,13 @@ func (l *Locator) Tick() {
 	}
 }
 
-// chooseSource keeps to a regional for as long as it is up, since another's table must be copied whole.
+// chooseSource keeps to a regional until it has been out for a while. The table is only a hint, so it is kept even then, and the next log goes back a little.
 func (l *Locator) chooseSource() {
 	if borough := l.regionals.Borough(); borough != l.borough {
 		l.borough, l.follower = borough, follower{}
 	}
 	regionals := l.regionals.BoroughRegionals()
-	if slices.Contains(regionals, l.source) && l.Health.Up(l.source) || l.Health.Isolated() {
+	if slices.Contains(regionals, l.source) && l.Health.OutFor(l.source) < leaveAfter || l.Health.Isolated() {
 		return
 	}
 	if i := slices.IndexFunc(regionals, l.Health.Up); i >= 0 {
@@ -161,7 +166,9 @@ func (l *Locator) onAsk(from frames.Sender, a *ask) {
 // answer sends a node the next page that it lacks, and reports whether there is one.
 func (l *Locator) answer(w waiter) bool {
 	n := news{From: w.has, To: w.has}
-	if n.To.Run != l.Run || n.To.Offset < l.dropped || n.To.Offset > l.end() {
+	if n.To.Run != l.Run && n.To.Bucket == buckets {
+		n.To.Run, n.To.Offset = l.Run, max(l.ends[0], l.dropped)
+	} else if n.To.Run != l.Run || n.To.Offset < l.dropped || n.To.Offset > l.end() {
 		n.To = cursor{Run: l.Run, Offset: l.end()}
 	}
 	switch unseen := l.latest[n.To.Offset-l.dropped:]; {
@@ -171,7 +178,7 @@ func (l *Locator) answer(w waiter) bool {
 	case len(unseen) > 0:
 		n.Sightings = unseen[:min(len(unseen), pageBytes)]
 		n.To.Offset += uint64(len(n.Sightings))
-	default:
+	case n.To == n.From:
 		return false
 	}
 	if len(n.Sightings)+len(n.Page.Buckets) >= pageBytes/4 {

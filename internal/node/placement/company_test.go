@@ -63,7 +63,7 @@ func TestAnOwnerWhoseGaugesAreMisledKeepsItsOwnCallersGroup(t *testing.T) {
 		for _, peer := range p.Neighbours() {
 			queue := time.Duration(w.random.IntN(4)) * 5 * time.Millisecond
 			for range 16 {
-				p.Observe(peer, w.roundTrip(edge, peer)+queue)
+				p.Observe(peer, w.roundTrip(edge, peer)+queue, 0)
 			}
 		}
 		for range 100 {

@@ -203,18 +203,31 @@ func TestQueuesDoNotLengthenAPathButANewRouteDoes(t *testing.T) {
 	p, peer := w.planner(home), w.edgesFrom(home)[5]
 	quiet := p.RoundTrip(home, peer)
 	for range 300 {
-		p.Observe(peer, quiet+time.Duration((2+30*w.random.ExpFloat64())*float64(time.Millisecond)))
+		p.Observe(peer, quiet+time.Duration((2+30*w.random.ExpFloat64())*float64(time.Millisecond)), 0)
 		if got := p.RoundTrip(home, peer); (got - quiet).Abs() > quiet/100 {
 			t.Fatalf("under load, %v became %v", quiet, got)
 		}
 	}
 	for _, path := range []time.Duration{40 * time.Millisecond, 2 * time.Millisecond} {
 		for range 8 {
-			p.Observe(peer, path+time.Duration(w.random.Int64N(int64(time.Millisecond))))
+			p.Observe(peer, path+time.Duration(w.random.Int64N(int64(time.Millisecond))), 0)
 		}
 		if got := p.RoundTrip(home, peer); got < path || got > path+time.Millisecond {
 			t.Errorf("a path of %v is taken for %v", path, got)
 		}
+	}
+}
+
+func TestAStandingQueueDoesNotLengthenAPath(t *testing.T) {
+	const strain, wait = 6 * time.Millisecond, 15 * time.Millisecond
+	w := newWorld(t, city.Far, 96, placement.Follow)
+	p, peer := w.planner(home), w.edgesFrom(home)[5]
+	quiet := p.RoundTrip(home, peer)
+	for range 1000 {
+		p.Observe(peer, quiet+wait, strain)
+	}
+	if got := p.RoundTrip(home, peer); (got - quiet).Abs() > quiet/100 {
+		t.Errorf("%v became %v", quiet, got)
 	}
 }
 

@@ -77,6 +77,26 @@ func TestAnIdleGroupKeepsNearerWhereCallsWaitLonger(t *testing.T) {
 	}
 }
 
+func TestSyncsThatALoadHasSlowedMoveNoGroup(t *testing.T) {
+	moves := func(loaded time.Duration) (moves int) {
+		w := newWorld(t, city.Far, 1200, placement.Follow)
+		for _, sync := range []time.Duration{time.Millisecond, loaded} {
+			for range 1000 {
+				w.planner(downtown).NoteSync(sync)
+			}
+		}
+		for _, entry := range w.edgesFrom(downtown)[:100] {
+			g := w.born(downtown, call.Strict)
+			g.approach(entry, time.Second)
+			moves += g.moves
+		}
+		return moves
+	}
+	if usual, loaded := moves(time.Millisecond), moves(4*time.Millisecond); loaded != usual {
+		t.Errorf("%d groups move, and %d with the same disk and no load", loaded, usual)
+	}
+}
+
 func TestACallerWhoseReturnsGoUnannouncedIsNoCrowd(t *testing.T) {
 	w := newWorld(t, city.Far, 96, placement.Follow)
 	g := w.born(home, call.Strict)

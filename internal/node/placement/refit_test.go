@@ -13,7 +13,7 @@ func TestSteadyRoundTripsSeldomVoidTheLayoutsAndAChangeSoonDoes(t *testing.T) {
 	fitsIn := func(pings int, trip time.Duration) int {
 		before := p.fits
 		for range pings {
-			p.Observe(2, trip)
+			p.Observe(2, trip, 0)
 		}
 		return p.fits - before
 	}

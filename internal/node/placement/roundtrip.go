@@ -17,6 +17,7 @@ const (
 	gaugeAgree   = 6   // samples of a window that must agree before the estimate rises
 	gaugeMemory  = 512 // samples after which a floor that none came near is given up
 	strayDoubts  = 3   // doubts by which a gauge may exceed the model by chance
+	waitsPerPing = 4   // times the strain: a ping waits at both ends to be read and to leave, and long turns meet more pings
 	trustedAfter = 3   // samples; the first ones pay for a handshake
 
 	// Each fit voids the layouts that are remembered. A gauge that moves brings one at once, so the others get rarer as the gauges settle.
@@ -24,7 +25,7 @@ const (
 )
 
 // gauge estimates the length of the path to one peer, without its queues: moving a group cures only the first,
-// and adds to the second. Queues only ever add delay, and never the same twice. So the estimate falls to any
+// and adds to the second. Queues only ever add delay, and seldom the same twice. So the estimate falls to any
 // lower sample, and rises only when recent samples agree on a higher one.
 type gauge struct {
 	samples [gaugeWindow]float64
@@ -37,14 +38,15 @@ type gauge struct {
 
 func alike(ms, floor float64) bool { return ms <= floor+1+floor/20 }
 
-func (g *gauge) add(ms float64) {
-	g.samples[g.count%gaugeWindow] = ms
+// add takes a sample, of which so much may have been queues. A node whose every turn is full adds the same wait to each.
+func (g *gauge) add(ms, queued float64) {
+	g.samples[g.count%gaugeWindow] = max(ms-queued, min(ms, g.least))
 	if g.count++; g.count == 1 {
 		g.least, g.second = ms, never
 	} else {
 		g.least, g.second = min(g.least, ms), min(g.second, max(g.least, ms))
 	}
-	if alike(ms, g.least) {
+	if alike(ms-queued, g.least) {
 		g.metAt = g.count
 	}
 	if g.count-g.metAt < gaugeWindow {
@@ -57,8 +59,8 @@ func (g *gauge) add(ms float64) {
 	}
 }
 
-// Observe records a measured round trip to a peer.
-func (p *Planner) Observe(peer member.ID, roundTrip time.Duration) {
+// Observe records a measured round trip to a peer, and the strain of both ends together.
+func (p *Planner) Observe(peer member.ID, roundTrip, strain time.Duration) {
 	n := p.atlas().byID[peer]
 	if n == nil || peer == p.selfID || roundTrip < 0 {
 		return
@@ -68,7 +70,7 @@ func (p *Planner) Observe(peer member.ID, roundTrip time.Duration) {
 		p.gauges[peer] = n.gauge
 	}
 	g := n.gauge
-	g.add(milliseconds(roundTrip))
+	g.add(milliseconds(roundTrip), waitsPerPing*milliseconds(strain))
 	if p.pings++; g.count <= trustedAfter || p.pings >= p.refitAt || math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 {
 		p.refit()
 	}

@@ -18,22 +18,26 @@ const (
 
 // waits are this node's, which it takes for its peers' too.
 type waits struct {
-	sync float64 // lately, on average
+	sync, floor float64 // lately, on average, and the least that this has been
 
 	overhead     float64 // of a call, beyond its round trips
 	shortcutFrom float64 // of two round trips in a row, followers answer the entry itself
 }
 
-// NoteSync takes a tick's sample of the time of a sync.
+// NoteSync takes a tick's sample of the time of a sync. Only the disk's floor counts: a load slows every node's syncs, so no move cures that, and each adds some.
 func (p *Planner) NoteSync(sync time.Duration) {
 	const (
 		samples     = 200 // five seconds' worth
 		leastChange = 0.5 // since each voids the layouts that are remembered
 	)
 	w := &p.waits
-	w.sync += (sync.Seconds()*1000 - w.sync) / samples
-	if overhead := min(max(ownWork+syncsPerWrite*w.sync, leastOverhead), mostOverhead); math.Abs(overhead-w.overhead) >= leastChange {
-		w.overhead, w.shortcutFrom = overhead, longWay-4*max(w.sync-quickSync, 0)
+	if w.floor == 0 {
+		w.sync, w.floor = milliseconds(sync), milliseconds(sync)
+	}
+	w.sync += (milliseconds(sync) - w.sync) / samples
+	w.floor = min(w.floor, w.sync)
+	if overhead := min(max(ownWork+syncsPerWrite*w.floor, leastOverhead), mostOverhead); math.Abs(overhead-w.overhead) >= leastChange {
+		w.overhead, w.shortcutFrom = overhead, longWay-4*max(w.floor-quickSync, 0)
 		p.fits++
 	}
 }

@@ -67,7 +67,7 @@ func (w *world) planner(id member.ID) *placement.Planner {
 		for _, peer := range p.Neighbours() {
 			for range 8 {
 				noise := w.random.Float64()*float64(w.city.Jitter()) + w.random.ExpFloat64()*float64(time.Millisecond/2+w.queues)
-				p.Observe(peer, w.roundTrip(id, peer)+time.Duration(noise))
+				p.Observe(peer, w.roundTrip(id, peer)+time.Duration(noise), 0)
 			}
 		}
 		w.planners[id] = p

@@ -313,9 +313,7 @@ func (e *pendingCall) finish(a *Answer) {
 	delete(e.router.pendingCalls, e.call.Number)
 	a.Path, a.Created, a.Unanswered = e.call.Path|a.Path&finalFlags(), e.created, e.unanswered > 0
 	if r := e.router; e.options.Due != 0 {
-		if r.CalledAt = r.Now(); r.CalledAt > e.options.Due {
-			r.LateAt = r.CalledAt
-		}
+		r.CalledAt = r.Now()
 		r.Health.NoteCall(r.CalledAt > e.options.Due)
 	}
 	if e.call.Timed {

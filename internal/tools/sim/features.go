@@ -14,6 +14,7 @@ type Feature struct {
 
 	plan   func(Plan, *rand.Rand) Plan
 	ending func(*World) // is played once the faults have been judged, with faults and a judge of its own
+	last   bool         // of the endings, since it leaves many groups behind
 }
 
 // The plays that take the place of clients amid faults. Their judges expect writes to be lost, or the time to stand still.
@@ -44,6 +45,7 @@ var Features = []Feature{
 	{Name: "config", chance: 0.12, ending: (*World).PlayConfig},
 	{Name: "stages", chance: 0.14, ending: (*World).PlayStages},
 	{Name: "attendance", chance: 0.08, ending: (*World).playAttendance},
+	{Name: "strain", chance: 0.08, from: StrainFrom, ending: (*World).playSomeStrains, last: true},
 }
 
 // RulesOut reports whether no seed has both features.
@@ -71,12 +73,15 @@ func FeaturesOf(seed uint64) (drawn []Feature) {
 
 // playEndings takes them in any order, each in a whole cluster that has all that the others have left.
 func (w *World) playEndings(features []Feature) {
-	for _, i := range w.Rand.Perm(len(features)) {
-		if f := features[i]; f.ending != nil {
-			w.Await(RepairWithin, w.Weakness)
-			w.Tracef("world", "ENDING: %s", f.Name)
-			f.ending(w)
-			w.catchUpWithEnding()
+	order := w.Rand.Perm(len(features))
+	for _, last := range [...]bool{false, true} {
+		for _, i := range order {
+			if f := features[i]; f.ending != nil && f.last == last {
+				w.Await(RepairWithin, w.Weakness)
+				w.Tracef("world", "ENDING: %s", f.Name)
+				f.ending(w)
+				w.catchUpWithEnding()
+			}
 		}
 	}
 }

@@ -6,11 +6,11 @@ import (
 
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/errands"
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/locate"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
-	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
 
@@ -25,12 +25,11 @@ type Mover struct {
 	owner      Owner
 	traceBytes int
 	arrivals
-	sampleAt      time.Duration    // of the next takeover to note
-	reviews       int              // left in this tick. While there are any, a chore is under way
-	unplaced      [2][]state.Group // see putOff
-	reviewed      uint64           // Verdicts, as of the last review
-	partnersOut   []member.ID      // as of the last tick
-	troubledUntil time.Duration    // until when a call may show that its group needs other voters
+	sampleAt      time.Duration // of the next takeover to note
+	called, idle  *errands.Line // see putOff
+	reviewed      uint64        // Verdicts, as of the last review
+	partnersOut   []member.ID   // as of the last tick
+	troubledUntil time.Duration // until when a call may show that its group needs other voters
 }
 
 // Owner is what serves the groups.
@@ -45,7 +44,6 @@ type Group struct {
 	*core.Replica
 	tally          placement.Tally
 	company        placement.Company
-	putOff         [2]bool
 	itsTurn        bool // see Repair
 	lastEntry      member.ID
 	cameFrom       member.ID
@@ -60,6 +58,7 @@ type Group struct {
 func New(node *parts.Node, owner Owner, locator *locate.View, traceBytes int) *Mover {
 	m := &Mover{Node: node, owner: owner, traceBytes: node.Part(min(traceBytes, mostTraceBytes))}
 	m.arrivals = arrivals{locator: locator, listed: node.Table.Store.Voters == 0, hearsayPaid: map[member.ID]time.Duration{}}
+	m.openLines()
 	return m
 }
 

@@ -8,6 +8,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/errands"
 	"tagalong/internal/node/groups/parts"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
@@ -19,14 +20,13 @@ const (
 	planEvery      = 100 * time.Millisecond
 	reversalWithin = time.Minute
 	// RecentKept is how many moves a status shows.
-	RecentKept     = 32
-	sampleEvery    = 50 * time.Millisecond
-	troubleLasts   = time.Minute // after a verdict
-	maxPutOff      = 1 << 16     // groups in each queue
-	reviewedVoters = 1 << 15     // the most lately used
-	mostTraceBytes = 8 << 20
-	reviewsPerTick = 256
-	hurriedMark    = 1 // begins a handoff's note
+	RecentKept       = 32
+	sampleEvery      = 50 * time.Millisecond
+	troubleLasts     = time.Minute // after a verdict
+	reviewedVoters   = 1 << 15     // the most lately used
+	mostTraceBytes   = 8 << 20
+	reviewsPerSecond = 80_000 // most lead to no move
+	hurriedMark      = 1      // begins a handoff's note
 )
 
 // NoteCall counts a call toward where the group should be.
@@ -197,13 +197,26 @@ func (mv *Mover) countDown(nodes []member.ID) (down int) {
 // putOff queues a group whose place can't be seen to now. A tramful of players, or a cell that is back, asks for
 // many moves at once, and nothing else would bring those groups up again before a call that is then late.
 func (mv *Mover) putOff(g *Group) {
-	queue := 1
 	if g.tally.Called() {
-		queue = 0
+		mv.called.Add(g.Group, turn.Tick)
+	} else {
+		mv.idle.Add(g.Group, turn.Tick)
 	}
-	if !g.putOff[queue] && len(mv.unplaced[queue]) < maxPutOff {
-		g.putOff[queue] = true
-		mv.unplaced[queue] = append(mv.unplaced[queue], g.Group)
+}
+
+func (mv *Mover) openLines() {
+	open := func(ready func() bool) *errands.Line {
+		return mv.Errands.Open(&errands.Line{PerSecond: reviewsPerSecond, AtOnce: mv.Lanes, Ready: ready, Do: mv.review})
+	}
+	hasRoom := func() bool { return !mv.Crowded() && !mv.Guard.Leaving() && !mv.Planner.Spent(mv.Now()) }
+	mv.called = open(hasRoom)
+	mv.idle = open(func() bool { return !mv.called.Behind() && hasRoom() })
+}
+
+func (mv *Mover) review(name state.Group, _ int, end func(over bool)) {
+	end(true)
+	if r := mv.Table.Resident(name); r != nil {
+		mv.Place(mv.owner.Moving(r, true))
 	}
 }
 
@@ -236,30 +249,8 @@ func (mv *Mover) votersDown(r *core.Replica) (down int) {
 	return down
 }
 
-// Tick works through the groups that were put off, first those that are being called.
+// Tick does the timed work.
 func (mv *Mover) Tick() {
 	mv.announceOld()
 	mv.reviewAfterVerdicts()
-	if len(mv.unplaced[0])+len(mv.unplaced[1]) == 0 {
-		return
-	}
-	if mv.reviews == 0 {
-		mv.AddChore("", mv.reviewNext)
-	}
-	mv.reviews = mv.Part(reviewsPerTick)
-}
-
-func (mv *Mover) reviewNext() (more bool) {
-	queue := slices.IndexFunc(mv.unplaced[:], func(groups []state.Group) bool { return len(groups) > 0 })
-	if queue < 0 || mv.Crowded() || mv.Planner.Spent(mv.Now()) {
-		mv.reviews = 0
-		return false
-	}
-	if r := mv.Table.Resident(turn.Shift(&mv.unplaced[queue])); r != nil {
-		g := mv.owner.Moving(r, true)
-		g.putOff[queue] = false
-		mv.Place(g)
-	}
-	mv.reviews--
-	return mv.reviews > 0
 }

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/node/core"
+	"tagalong/internal/node/groups/errands"
 	"tagalong/internal/node/invoke"
 	"tagalong/internal/node/placement"
 	"tagalong/internal/node/route"
@@ -25,6 +26,9 @@ type Node struct {
 	Catalog *catalog.View
 	Invoker *invoke.Invoker
 	Planner *placement.Planner
+	Errands *errands.Queue
+
+	Wait time.Duration // of work for the processor, at the last tick
 
 	Counters service.Counters // those that only work on groups knows
 }

@@ -24,7 +24,7 @@ func (rp *Repairer) DisksLeft(was, is *member.Member) {
 	}
 	rp.entries.again()
 	rp.replicaGC.afterRest()
-	rp.hurryRepair() // one that is stalled may have lacked this node
+	rp.Errands.Hurry(0) // one that is stuck may have lacked this node
 }
 
 // tickDepartures goes on looking until the next search, since a voter may yet be sent a config from before the news.

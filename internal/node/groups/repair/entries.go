@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/member"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/directory"
+	"tagalong/internal/node/groups/errands"
 	"tagalong/internal/node/groups/sweep"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
@@ -30,6 +31,7 @@ type entrySearch struct {
 	due, searching bool
 	at, pause      time.Duration
 	last           findings
+	wakes          *errands.Line
 	whole          bool // the next search must be
 }
 
@@ -55,15 +57,15 @@ func (g *strandedGroups) add(name state.Group) {
 }
 
 func (e *entrySearch) again()        { e.due, e.whole, e.at, e.pause = true, true, 0, 0 }
-func (e *entrySearch) pending() bool { return e.due || e.searching }
+func (e *entrySearch) pending() bool { return e.due || e.searching || e.wakes.Len() > 0 }
 
 // Stranded counts the groups in some lanes' shards, or with voters there, that can never have a quorum again, and names a few.
 func Stranded(lanes ...*Repairer) (count int, some []string) {
 	var listed, remnants int // of those that aren't named
 	for _, rp := range lanes {
-		found := rp.entries.last.stranded
-		some = slices.Concat(some, found.named, rp.remnants.named)
-		listed, remnants = listed+found.count-len(found.named), remnants+rp.remnants.count-len(rp.remnants.named)
+		found, own := rp.entries.last.stranded, rp.strandedRemnants()
+		some = slices.Concat(some, found.named, own.named)
+		listed, remnants = listed+found.count-len(found.named), remnants+own.count-len(own.named)
 	}
 	slices.Sort(some)
 	some = slices.Compact(some)
@@ -82,12 +84,13 @@ func (rp *Repairer) Vacated(node member.ID, revision uint32) bool {
 func (rp *Repairer) tickEntries() {
 	e := &rp.entries
 	// Most entries are of living groups, which need no waking once this node's own repair is over.
-	if !e.due || e.searching || rp.Now() < e.at || rp.repairing() {
+	if !e.due || e.searching || rp.Now() < e.at || rp.repairing() || e.wakes.Behind() {
 		return
 	}
 	followed, members := e.last.followed, rp.roster()
 	if e.whole {
 		followed = nil
+		e.wakes.Clear()
 	}
 	e.due, e.whole, e.searching = false, false, true
 	found := findings{vacated: map[member.ID]uint32{}, followed: map[state.Group][]state.Group{}}
@@ -96,7 +99,6 @@ func (rp *Repairer) tickEntries() {
 			found.vacated[m.ID] = m.Revision
 		}
 	}
-	var wake []state.Group // of several shards, if each has few
 	rp.sweeper.Begin(&sweep.Pass{
 		AtOnce: 1, Below: afterSystemGroups,
 		Pick: func(name state.Group, _ *core.Voter) bool {
@@ -109,19 +111,18 @@ func (rp *Repairer) tickEntries() {
 				return
 			}
 			rp.searchShard(g, followed, members, &found, func(groups []state.Group) {
-				var due []state.Group
-				if wake = append(wake, groups...); len(wake) >= repairsAtOnce {
-					due, wake = wake, nil
+				for _, name := range groups {
+					e.wakes.Add(name, 0)
 				}
-				rp.touchEach(due, done)
+				done()
 			})
 		},
-		End: func() { rp.touchEach(wake, func() { rp.endSearch(found, followed == nil) }) },
+		End: func() { rp.endSearch(found, followed == nil) },
 	})
 }
 
 func (rp *Repairer) endSearch(found findings, whole bool) {
-	const leastPause, mostPause = repairPause / 4, 4 * repairPause
+	const leastPause, mostPause = time.Second / 4, 4 * time.Second
 	e := &rp.entries
 	if !whole && !maps.Equal(found.vacated, e.last.vacated) {
 		e.searching = false
@@ -192,21 +193,13 @@ func (rp *Repairer) note(found *findings, name state.Group, config *state.Config
 	return true
 }
 
-// touchEach goes a batch at a time: a shard may have a thousand such groups, and the node counts as repairing until the last.
-func (rp *Repairer) touchEach(groups []state.Group, done func()) {
-	if len(groups) == 0 {
-		rp.Later(done)
-		return
-	}
-	batch := groups[:min(len(groups), rp.Throttled(repairsAtOnce/2))]
-	left := len(batch)
-	for _, name := range batch {
-		// Most are alive, and their owners are repairing them already.
-		rp.Router.Send(&route.Call{Group: name, Op: route.Touch, Lazy: true}, route.Options{Bulk: true}, func(a *route.Answer) {
-			rp.entries.due = rp.entries.due || a.Err != nil && !a.Deleted
-			if left--; left == 0 {
-				rp.touchEach(groups[len(batch):], done)
-			}
-		})
-	}
+// wakeListed touches a group that an entry has shown to be weak. Most are alive, and their owners are repairing them already.
+func (rp *Repairer) wakeListed(name state.Group, tries int, end func(over bool)) {
+	rp.Router.Send(&route.Call{Group: name, Op: route.Touch, Lazy: true}, route.Options{Bulk: true}, func(a *route.Answer) {
+		if over := a.Err == nil || a.Deleted || a.Absent; over || tries == 0 {
+			end(over)
+		} else {
+			rp.AskStranded(name, end)
+		}
+	})
 }

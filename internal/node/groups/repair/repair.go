@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,29 +10,20 @@ import (
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/groups/sweep"
 	"tagalong/internal/node/mutant"
-	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 )
 
 const (
-	repairsAtOnce  = 64
-	repairPause    = time.Second
-	maxRepairPause = 30 * time.Second
-	recheckEvery   = 15 * time.Second
+	repairsAtOnce = 64
+	recheckEvery  = 15 * time.Second
 )
 
-// search is the state of the passes that look for weak groups.
+// search is the state of the passes that look for weak groups. One follows each piece of news, and gives those that it finds an errand (mend.go).
 type search struct {
 	due, passing bool
-	passAt       time.Duration
+	passAt       time.Duration // a rest as long as the last
 	recheckAt    time.Duration
-	pause        time.Duration
 	rootGrown    bool
-	found        int64                // by the last pass
-	mine         int64                // of those, the ones that this node must see to
-	remnants     strandedGroups       // of which it has voters, and which count as neither
-	isRemnant    map[state.Group]bool // by the last pass
-	stalled      bool                 // the last pass found no fewer than the one before
 }
 
 // Repair starts a search for groups that are under strength.
@@ -42,23 +34,19 @@ func (rp *Repairer) Repair() {
 
 // CheckDomains is Repair when no voter has been lost, but some may now be badly placed.
 func (rp *Repairer) CheckDomains() {
-	rp.due, rp.found, rp.stalled = true, 0, false
+	rp.due = true
 	rp.entries.again()
-	rp.hurryRepair()
 }
 
-func (rp *Repairer) hurryRepair() {
-	rp.passAt, rp.pause, rp.backlog.recountAt = min(rp.passAt, rp.Now()+repairPause), repairPause, 0
-}
-
-func (rp *Repairer) repairing() bool { return (rp.due || rp.passing) && !rp.stalled }
+func (rp *Repairer) repairing() bool { return rp.due || rp.passing || rp.known() > 0 && !rp.stalled() }
 
 // UnderStrength counts the groups that this node has yet to repair. It is at least one while the node is looking,
 // or knows of a weak group that another should repair: that one may not think so.
 func UnderStrength(lanes ...*Repairer) int64 {
 	var mine, least int64
 	for _, rp := range lanes {
-		if mine += rp.mine; rp.due || rp.passing || rp.entries.pending() || rp.narrow || rp.RootIsShort() || rp.Table.Damaged() {
+		mine += int64(rp.urgent.Len() + rp.patient.Len())
+		if rp.due || rp.passing || rp.others.Len() > 0 || rp.entries.pending() || rp.narrow || rp.RootIsShort() || rp.Table.Damaged() {
 			least = 1
 		}
 	}
@@ -66,12 +54,17 @@ func UnderStrength(lanes ...*Repairer) int64 {
 }
 
 // Remnants counts this node's voters in groups that can never have a quorum again.
-func (rp *Repairer) Remnants() int64 { return int64(rp.remnants.count) }
+func (rp *Repairer) Remnants() int64 { return int64(len(rp.remnants)) }
 
 // weak reports whether a voter should be replaced.
 func (rp *Repairer) weak(voter state.VoterID) bool {
+	return rp.unlisted(voter) || rp.Health.Lost(voter.Node)
+}
+
+// unlisted is weak by the catalog, which all nodes come to share.
+func (rp *Repairer) unlisted(voter state.VoterID) bool {
 	m := rp.Catalog.Member(voter.Node)
-	return rp.Table.Retired(voter) || rp.Health.Lost(voter.Node) || m != nil && m.Standing != member.Active
+	return rp.Table.Retired(voter) || m != nil && m.Standing != member.Active
 }
 
 // misplaced reports whether a group has a voter to replace, or most of its voters in one domain though its owner could do better.
@@ -114,94 +107,24 @@ func (rp *Repairer) recheckStranded() {
 
 func (rp *Repairer) tickRepair() {
 	rp.recheckStranded()
-	if !rp.due || rp.passing || rp.Now() < rp.passAt || rp.Now() < rp.backlog.recountAt && rp.HasCallers() {
+	if !rp.due || rp.passing || rp.Now() < rp.passAt {
 		return
 	}
 	rp.due, rp.passing, rp.departed = false, true, nil
 	rp.Table.ForgetFellows()
-	suspect := rp.mayNeedRepair()
-	var found, mine, waiting int64
-	var backlog []state.Group
-	rp.backlog.recountAt = -1
-	var remnants strandedGroups
-	isRemnant := map[state.Group]bool{}
+	for _, line := range rp.lines() {
+		line.Clear()
+	}
+	suspect, began := rp.mayNeedRepair(), rp.Now()
 	rp.sweeper.Begin(&sweep.Pass{
-		AtOnce: repairsAtOnce, Sieve: func() func(*core.Voter) bool { return suspect },
+		AtOnce: 1, Sieve: func() func(*core.Voter) bool { return suspect },
 		Pick: func(name state.Group, voter *core.Voter) bool {
-			if h := &voter.Header; !rp.misplaced(name, &h.Config, voter.Promised.Owner) && !movedUnlisted(h) {
-				return false
-			}
-			if found++; rp.seemsStranded(name, voter) {
-				return true
-			}
-			responsible := rp.responsible(voter)
-			if responsible {
-				mine++
-				rp.mine = max(rp.mine, mine)
-			}
-			// When nothing improves, this voter's idea of the owner may be what is wrong.
-			wanted := responsible || rp.stalled
-			if !rp.MayWait(name, &voter.Header.Config, voter.Promised.Owner) {
-				return wanted
-			}
-			if waiting++; wanted {
-				backlog = append(backlog, name)
-			}
+			rp.enlist(name, voter)
 			return false
 		},
-		Start: func(g *core.Replica, done func()) {
-			name, counted := g.Group, !rp.seemsStranded(g.Group, &g.Voter) && rp.responsible(&g.Voter)
-			rp.repair(g, false, func(stranded bool) {
-				if stranded {
-					found, isRemnant[name] = found-1, true
-					if remnants.add(name); counted {
-						mine = max(mine-1, 0)
-					}
-				}
-				done()
-			})
-		},
-		End: func() {
-			rp.stalled, rp.isRemnant = rp.found > 0 && found >= rp.found, isRemnant
-			if rp.passing, rp.found, rp.mine, rp.remnants = false, found, mine, remnants; rp.stalled {
-				rp.pause = min(2*rp.pause, maxRepairPause)
-			}
-			rp.due, rp.passAt = rp.due || found > 0, rp.Now()+rp.pause
-			rp.backlog.refill(backlog, waiting, rp.Now())
-		},
+		End: func() { rp.passing, rp.passAt, rp.progressAt = false, 2*rp.Now()-began, rp.Now() },
 	})
-}
-
-// seemsStranded goes by the last pass too, since a voter that has missed its group's last config takes several to find that out.
-func (rp *Repairer) seemsStranded(name state.Group, voter *core.Voter) bool {
-	return rp.isRemnant[name] || rp.Router.Stranded(&voter.Header.Config)
-}
-
-// repair wakes a group. Other nodes are asked whether it is stranded, since this voter may be out of date either way.
-func (rp *Repairer) repair(g *core.Replica, lazy bool, done func(stranded bool)) {
-	name := g.Group
-	touch := func(then func(*route.Answer)) {
-		if rp.stalled {
-			rp.audit(g, nil)
-		}
-		rp.Router.Send(&route.Call{Group: name, Op: route.Touch, Lazy: lazy}, route.Options{}, then)
+	for _, name := range slices.Sorted(maps.Keys(rp.remnants)) {
+		rp.urgent.Add(name, 0)
 	}
-	if !rp.seemsStranded(name, &g.Voter) {
-		touch(func(a *route.Answer) {
-			if a.Err != nil && rp.stalled {
-				rp.AskStranded(name, done)
-			} else {
-				done(false)
-			}
-		})
-		return
-	}
-	g.Pins++
-	rp.AskStranded(name, func(stranded bool) {
-		if g.Pins--; stranded {
-			done(true)
-		} else {
-			touch(func(*route.Answer) { done(false) })
-		}
-	})
 }

@@ -11,6 +11,7 @@ import (
 
 const (
 	replicaGCPause = time.Second
+	replicaGCRetry = 5 * time.Second
 	replicaGCLasts = 4 * time.Hour // or less, on a node with few voters
 	replicaGCBurst = 64            // voters that a pass begins with
 	replicaGCRests = 5             // times as long as a pass took, unless a fellow voter's disk is lost
@@ -24,6 +25,7 @@ type replicaGC struct {
 	cursor                  state.Group
 	at, beganAt, restsUntil time.Duration
 	hurried                 bool // the next pass follows no rest
+	failing                 bool // so one request finds out whether the directory is back
 }
 
 // again asks for a whole pass from now on. The one under way goes on first, or frequent losses would keep it from its end.
@@ -45,11 +47,21 @@ func (rp *Repairer) tickReplicaGC() {
 		batch = max(batch, replicaGCBurst)
 		c.beganAt, c.restsUntil, c.hurried = rp.Now(), 0, false
 	}
+	if c.failing {
+		batch = 1
+	}
 	var names []state.Group
 	next, failed := rp.Table.Scan(c.cursor, rp.Part(batch), func(name state.Group, _ *core.Voter) { names = append(names, name) }), false
 	finish := func(ok bool) {
 		failed = failed || !ok
-		if c.asking--; c.asking > 0 || failed {
+		if c.asking--; c.asking > 0 {
+			return
+		}
+		if failed {
+			c.at = rp.Now() + replicaGCRetry
+		}
+		if failed || c.failing {
+			c.failing = failed
 			return
 		}
 		if c.cursor = next; next == "" {

@@ -18,18 +18,22 @@ type soundness struct {
 // A roster is the members as a pass found them. It never changes, so all of the pass's searches may read it at once.
 type roster struct {
 	members []member.Member
-	lost    []string
+	lost    []member.ID
 }
 
 func (rp *Repairer) roster() roster {
-	return roster{rp.Catalog.Members(), slices.DeleteFunc(rp.Health.Down(), func(name string) bool { return !rp.Health.Lost(member.IDOf(name)) })}
+	return roster{rp.Catalog.Members(), rp.lostNodes()}
+}
+
+func (rp *Repairer) lostNodes() []member.ID {
+	return slices.DeleteFunc(rp.Health.Out(), func(node member.ID) bool { return !rp.Health.Lost(node) })
 }
 
 func (r roster) soundness() map[member.ID]soundness {
 	all := make(map[member.ID]soundness, len(r.members))
 	for _, m := range r.members {
 		v := soundness{m.Incarnation, m.Domain}
-		if m.Standing != member.Active || slices.Contains(r.lost, m.Name) {
+		if m.Standing != member.Active || slices.Contains(r.lost, m.ID) {
 			v.firstSound = math.MaxUint32
 		}
 		all[m.ID] = v

@@ -59,7 +59,11 @@ var _ = Stories.Tell(
 		s.Demand("draining", func(at *node.Node, done func(*call.Error)) { at.SetStanding(drained.Name, member.Draining, done) })
 		s.Pass(10 * time.Second)
 		for _, m := range s.Machines {
-			if m.CrashKeeping(len(m.Disk.TurnEnds)); m != drained && m != s.B {
+			m.CrashKeeping(len(m.Disk.TurnEnds))
+		}
+		s.Pass(3 * time.Second) // which only their clocks can tell
+		for _, m := range s.Machines {
+			if m != drained && m != s.B {
 				m.Start()
 			}
 		}

@@ -86,6 +86,13 @@ var _ = Stories.Tell(
 		}
 		loseProbes(s, 30*time.Second, frozen...)
 		s.FreezeTogether(frozen)
+		woke := s.Now
+		s.Net.Lag = func(from, _ *sim.Machine, _ int) time.Duration { // so that the edges are heard first
+			if from.Kind == member.Regional && s.Now < woke+200*ms {
+				return 40 * ms
+			}
+			return 0
+		}
 		startsForGood(a, s.Owner, sent)
 	}, Catches: []string{"corroborators of one kind will do"}},
 

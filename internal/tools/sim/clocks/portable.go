@@ -138,7 +138,9 @@ var _ = Stories.Tell(
 			q.MustWork(q.Command(q.Owner, q.PlacesDeployment(sim.MovedRelease)))
 		})
 		q.Look(q.At(q.Owner, "")) // which catches the voter up
-		q.Pass(20 * ms)
+		q.Within(time.Second, func() bool {
+			return q.A.Disk.VoterOf(q.Plaza.Group).Header.Position == q.Owner.Disk.VoterOf(q.Plaza.Group).Header.Position
+		})
 		clearUnaware(q)
 		q.Sleep(16 * time.Minute) // so the first write's record is forgotten
 		q.Pass(5 * time.Second)

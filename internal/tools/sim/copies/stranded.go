@@ -22,4 +22,11 @@ var _ = Stories.Tell(stage.Story{Name: "a group leaves two disks that are then l
 		}
 		return ""
 	})
+	s.Heal()
+	s.Await(sim.RepairWithin, func() string {
+		if slices.ContainsFunc(s.Machines, func(m *sim.Machine) bool { return stage.Status(m).Stranded > 0 }) {
+			return "the group is still taken for lost"
+		}
+		return ""
+	})
 }, Catches: []string{"a group that was found lost stays so"}})

@@ -60,7 +60,7 @@ var _ = Stories.Tell(
 		if s.Pass(4 * time.Second); born != len(names) {
 			s.Failf("%d are born", born)
 		}
-	}, Catches: []string{"a slow request leaves the relay", "a slow shard is sent ever more batches"}},
+	}, Catches: []string{"a slow shard is sent ever more batches"}},
 
 	stage.Story{Name: "a request stays in the relay while its hubs answer and its shard does not", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		g, ended := s.NameInShardOf(s.G), false
@@ -73,5 +73,5 @@ var _ = Stories.Tell(
 			}
 		}
 		lift()
-	}, Catches: []string{"a hub gives no receipt"}},
+	}, Catches: []string{"a hub gives no receipt", "a slow request leaves the relay"}},
 )
