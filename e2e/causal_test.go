@@ -23,7 +23,7 @@ func TestRunsOfOneCausalWriteShareTheirMapOrder(t *testing.T) {
 	c.Create("r1", "shuffle/a", "causal")
 	c.Create("r1", "shuffle/b", "causal")
 	draw := func(node, group string, id []string) (hash, random string) {
-		r := c.Insist(node, group, "refuse", `{}`, id...)
+		r := c.Insist(node, group, "refuse", `{}`, localtest.Fresh(id)...) // no earlier attempt has written
 		wantRefusal(t, r, http.StatusUnprocessableEntity, "function_error")
 		hash, random, _ = strings.Cut(r.Detail, " ")
 		return hash, random
