@@ -18,6 +18,11 @@ const (
 	logLinesKept    = 500 // for each function, at each node
 	maxLogLineBytes = 4 << 10
 	minLogPoll      = 250 * time.Millisecond
+	// One node's page of lines, and all the pages that are asked for at once, are about so large at most.
+	logPageBytes, logPagesBytes = 32 << 10, 1 << 20
+	logLineOverhead             = 160 // beside its text and its group's name
+	// A follower names a node that has missed so many rounds in a row, and then asks it only in one round of some.
+	logPatience, silentLogRounds = 3, 8
 )
 
 // A logBook keeps each function's last lines in memory, for whoever asks.
@@ -41,12 +46,14 @@ type logCursor struct {
 type logQuestion struct {
 	call.Group           // with no Name for all of the function's groups
 	From       logCursor `json:"from"`
+	Bytes      int       `json:"bytes"` // after which the page ends, unless zero
 }
 
 type logPage struct {
 	Lines  []schema.LogLine `json:"lines"`
 	Missed uint64           `json:"missed"`
 	Cursor logCursor        `json:"cursor"`
+	More   bool             `json:"more"`
 }
 
 // LogLine is what Log takes.
@@ -94,12 +101,12 @@ func (b *logBook) read(q logQuestion, now time.Time) (page logPage) {
 		page.Missed = from - min(from, q.From.Next)
 		from = max(from, q.From.Next)
 	}
-	for ; from < ring.next; from++ {
+	for bytes := 0; from < ring.next && (bytes < q.Bytes || q.Bytes == 0); from++ {
 		if line := ring.lines[from%logLinesKept]; now.Sub(line.Time) < calllog.ShownFor && (q.Name == "" || q.Name == line.Name) {
-			page.Lines = append(page.Lines, line)
+			page.Lines, bytes = append(page.Lines, line), bytes+logLineOverhead+len(line.Name)+len(line.Text)
 		}
 	}
-	page.Cursor = logCursor{ring.run, ring.next}
+	page.Cursor, page.More = logCursor{ring.run, from}, from < ring.next
 	return page
 }
 
@@ -139,11 +146,9 @@ func (s *Server) streamLogs(x *exchange) *call.Error {
 		next := time.After(round)
 		wait, patience := statusWait, 1
 		if follow {
-			wait, patience = max(round, glanceWait), 3 // a node that misses one round is asked for the same lines in the next
+			wait, patience = max(round, glanceWait), logPatience // a node that misses one round is asked for the same lines in the next
 		}
-		for _, a := range s.gather(x.Context(), nodes, r.questionFor, wait) {
-			r.hear(a, s.now())
-		}
+		s.readLogs(r, r.worthAsking(nodes), wait)
 		r.noteSilent(nodes, patience, s.now())
 		if !r.write() || !follow {
 			break
@@ -157,15 +162,34 @@ func (s *Server) streamLogs(x *exchange) *call.Error {
 	return nil
 }
 
-func (r *logReader) questionFor(node string) question {
-	return question{Logs: &logQuestion{r.group, r.cursors[node]}}
+// worthAsking counts a round as missed for the others.
+func (r *logReader) worthAsking(nodes []string) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
+		spared := r.missed[node] >= logPatience && r.missed[node]%silentLogRounds != 0
+		if spared {
+			r.missed[node]++
+		}
+		return spared
+	})
 }
 
-func (r *logReader) hear(a answer, now time.Time) {
-	var page logPage
+// readLogs asks each node for one page after another, until it has no more or has given as many lines as it keeps.
+func (s *Server) readLogs(r *logReader, nodes []string, wait time.Duration) {
+	for heard := map[string]int{}; len(nodes) > 0; {
+		bytes := min(logPageBytes, 1+logPagesBytes/len(nodes))
+		answers := s.gather(r.x.Context(), nodes, func(node string) question { return question{Logs: &logQuestion{r.group, r.cursors[node], bytes}} }, wait)
+		nodes = slices.DeleteFunc(nodes, func(node string) bool {
+			page := r.hear(answers[node], s.now())
+			heard[node] += max(len(page.Lines), 1)
+			return !page.More || heard[node] >= logLinesKept
+		})
+	}
+}
+
+func (r *logReader) hear(a answer, now time.Time) (page logPage) {
 	if a.decode(&page) != nil {
 		r.missed[a.node]++
-		return
+		return logPage{}
 	}
 	delete(r.missed, a.node)
 	if page.Missed > 0 {
@@ -175,6 +199,7 @@ func (r *logReader) hear(a answer, now time.Time) {
 		r.lines = append(r.lines, schema.LogLine{Time: now, Node: a.node, Group: r.group, Text: fmt.Sprintf("(%d lines came too fast to keep)", page.Missed)})
 	}
 	r.lines, r.cursors[a.node] = append(r.lines, page.Lines...), page.Cursor
+	return page
 }
 
 // noteSilent names a node once in each silence, when that has lasted for some rounds.

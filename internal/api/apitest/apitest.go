@@ -78,6 +78,8 @@ type Node struct {
 	Approaches []call.Request
 	Attended   []call.Request // each player of each roll
 
+	Queries, LargestAnswer int // that it has been asked, and in bytes
+
 	OnContinueExport func(done func([]byte, *call.Error)) // by default, an archive has one part
 	Exported         []byte                               // if set, every group's archive
 	OnCatchUp        func() error                         // runs outside turns; by default, there is no news
@@ -411,11 +413,13 @@ func (inner) RaiseVersion(_ version.Cluster, _ []string, done func(*call.Error))
 
 func (n inner) Query(node string, question []byte, done func([]byte, *call.Error)) {
 	peer := n.Nodes[slices.IndexFunc(n.Nodes, func(p *Node) bool { return p.Name == node })]
-	if peer.Mute {
+	if peer.Queries++; peer.Mute {
 		done(nil, call.Errorf(call.Timeout, "%s is silent", node))
-	} else {
-		done(peer.API.Answer(inner{peer}, n.Name, question), nil)
+		return
 	}
+	answer := peer.API.Answer(inner{peer}, n.Name, question)
+	peer.LargestAnswer = max(peer.LargestAnswer, len(answer))
+	done(answer, nil)
 }
 
 func (n inner) CatalogVersion() uint64           { return n.version }

@@ -15,7 +15,11 @@ import (
 	"tagalong/internal/wire"
 )
 
-const queryTimeout = 2 * time.Second
+const (
+	queryTimeout = 2 * time.Second
+	// A host's answer that is larger than this gives way to calls, beats and votes.
+	promptAnswerBytes = 16 << 10
+)
 
 // queries carries the hosts' own questions to each other, such as for status and logs, and roll calls.
 type queries struct {
@@ -86,7 +90,11 @@ func (s *Service) startQueries() {
 		case unmark(blankMark, q.Body, &empty):
 			answer(marked(blankMark, s.answerBlank(from.ID, &empty)))
 		default:
-			answer(s.mesh.Host.Answer(s.mesh.Links.Name(from.ID), q.Body))
+			if body := s.mesh.Host.Answer(s.mesh.Links.Name(from.ID), q.Body); len(body) > promptAnswerBytes {
+				s.mesh.Links.SendBulk(from.ID, &queryAnswer{query{Number: q.Number, Body: body}})
+			} else {
+				answer(body)
+			}
 		}
 	})
 	frames.Handle(s.mesh.Links.Inbox, func(from frames.Sender, a *queryAnswer) {
