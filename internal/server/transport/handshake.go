@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ const joinProtocol = "tagalong-join/1"
 const (
 	handshakeTimeout  = 5 * time.Second
 	redialAfter       = 40 * time.Millisecond
+	longestRedial     = time.Second // from one dial's start to the next, while they keep being needed
 	redialAfterNo     = time.Second // one of the two refuses the other, or the peer's host has no address
 	unacknowledgedFor = 3 * time.Second
 )
@@ -151,7 +153,7 @@ func (n *Network) dial(l *link, address string, notBefore time.Duration) {
 		time.Sleep(began + 2*n.cfg.Conditions.roundTrip(l.peer.name) - loop.Now())
 	}
 	ended := func() {
-		l.dialing, l.redialAt = false, loop.Now()+pause
+		l.dialing, l.redialAt = false, max(loop.Now()+pause, began+l.nextSpacing(began))
 		if n.noteDial(l, began, err); c != nil {
 			n.noteWidth(l, a)
 		} else if l.narrowDials = 0; l.conn == nil {
@@ -163,6 +165,14 @@ func (n *Network) dial(l *link, address string, notBefore time.Duration) {
 		return
 	}
 	n.serve(c, ended)
+}
+
+// nextSpacing doubles for as long as one dial soon follows another, even if they succeed. It is random, so that a node's peers don't all come at once.
+func (l *link) nextSpacing(began time.Duration) time.Duration {
+	if l.spacing = min(2*l.spacing, longestRedial); l.spacing == 0 || began > l.redialAt+longestRedial {
+		l.spacing = redialAfter
+	}
+	return l.spacing - rand.N(l.spacing/2)
 }
 
 // isRefusal tells a failure that an operator should hear of from a peer that is merely down.
