@@ -27,6 +27,7 @@ import (
 const (
 	// A node at work keeps its idle groups longer: an outage needs thousands at once, and reading them back delays its calls.
 	idleResidence, residenceAtWork = 3 * time.Minute, time.Hour
+	unusedPerTick                  = 256 // are evicted at most, since all may be due at once when work ends
 
 	recencyGrain = 100 * time.Millisecond // a replica that was used this lately keeps its place in the order of use
 	replicaBytes = 1500                   // with its leadership and its listener
@@ -316,9 +317,9 @@ func (t *Table) Evict() {
 	if t.Health.Unneeded() {
 		residence = idleResidence
 	}
-	for tries := t.resident.count; tries > 0; tries-- {
+	for tries, unused := t.resident.count, unusedPerTick; tries > 0; tries-- {
 		r := t.resident.first
-		if !t.OverBudget() && t.Now()-r.used < residence {
+		if unused--; !t.OverBudget() && (t.Now()-r.used < residence || unused < 0) {
 			return
 		}
 		if r.busy() {

@@ -12,9 +12,11 @@ import (
 // evictFor refuses half of what the player that holds most of a pool has waiting, unless the claim's would hold as much.
 // A busy group takes no room from others. It reports whether that freed anything.
 func (s *Server) evictFor(g *group, pool *intake.Pool, claim intake.Claim) bool {
-	among, evictsAt := s.attended, &s.evictsAt
+	among, evictsAt := slices.Values(s.attended), &s.evictsAt
 	if pool.Busy(claim) {
-		among, evictsAt = []*group{g}, &g.evictsAt
+		among, evictsAt = slices.Values([]*group{g}), &g.evictsAt
+	} else if pool == &s.watchRoom {
+		among = s.watched.All()
 	}
 	if s.Now() < *evictsAt {
 		return false
@@ -37,7 +39,7 @@ func (s *Server) evictFor(g *group, pool *intake.Pool, claim intake.Claim) bool 
 		evicted, wanted = append(evicted, c), wanted-theirs.Size()
 		return true
 	}
-	for _, g := range among {
+	for g := range among {
 		if pool == &s.watchRoom {
 			g.watching = slices.DeleteFunc(g.watching, evicts)
 		} else {

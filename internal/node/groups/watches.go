@@ -30,11 +30,12 @@ const (
 
 // watches are a group's held reads. Those that a change has made due are all served together, in a showing.
 type watches struct {
+	booking  turn.Booking[*group] // which pins the group
 	watching []*route.Call
 	stirred  bool // some may be due
 	showAt   time.Duration
 	showing  *showing      // nil outside one
-	checked  time.Duration // the last period in which checkOwnership ran
+	checked  time.Duration // the last period in which its voters were probed
 
 	shownBy   uint64        // the function's version, as of the watchers' results
 	followed  uint64        // the last for which followDeploy has raised the version here
@@ -44,6 +45,12 @@ type watches struct {
 
 	memos      *invoke.Memos
 	memosUntil time.Duration
+}
+
+// watchers is what a node keeps for all groups' held reads.
+type watchers struct {
+	watched  turn.Calendar[*group]
+	probedIn map[member.ID]time.Duration // a period
 }
 
 // A showing lets reads that ask the same share a run. Each has passed its own checks, arrived before the run, and gets its own confirmation.
@@ -97,7 +104,7 @@ func (s *Server) serveWatch(g *group, c *route.Call, job *invoke.Job) {
 func (s *Server) memosOf(g *group) *invoke.Memos {
 	if g.memosUntil = s.Now() + memosLast; g.memos == nil {
 		g.memos = new(invoke.Memos)
-		s.attend(g)
+		s.bookWatches(g, g.memosUntil)
 	}
 	return g.memos
 }
@@ -136,7 +143,18 @@ func (s *Server) watch(g *group, c *route.Call) {
 		g.shownBy = c.FunctionVersion
 	}
 	g.watching, g.heldUntil = append(g.watching, c), s.Now()+c.Watch.For+time.Second
-	s.attend(g)
+	s.bookWatches(g, min(dueOf(c), (g.checked+1)*checkingPace))
+}
+
+// dueOf is when a held read must be looked at again, if its group doesn't change.
+func dueOf(c *route.Call) time.Duration { return turn.Sooner(c.Arrived+c.Watch.For, c.RerunAt) }
+
+// bookWatches has reviewWatches called at a time, if not before.
+func (s *Server) bookWatches(g *group, at time.Duration) {
+	if !g.booking.Listed() {
+		g.Pins++
+	}
+	s.watched.Book(&g.booking, g, at)
 }
 
 // replaces reports whether an attempt at a read takes the place of a held one.
@@ -179,6 +197,8 @@ func (s *Server) stirWatches(g *group) {
 	if g.stirred = true; s.Now() >= g.showAt && g.showing == nil {
 		g.showing = &showing{}
 		s.addChore(g, func() bool { return s.showNext(g) })
+	} else if g.showing == nil {
+		s.bookWatches(g, g.showAt)
 	}
 }
 
@@ -207,7 +227,9 @@ func (s *Server) showNext(g *group) (more bool) {
 	return false
 }
 
-func (s *Server) expireWatches(g *group, now time.Duration) {
+func (s *Server) reviewWatches(g *group) {
+	now := s.Now()
+	g.Pins--
 	if g.stirred || slices.ContainsFunc(g.watching, func(c *route.Call) bool { return rerunIsDue(c, now) }) {
 		s.stirWatches(g)
 	}
@@ -215,7 +237,6 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 		g.memos = nil
 	}
 	s.awaitDeploy(g, now)
-	// All groups check in one tick, so that they share their probes.
 	if period := now / checkingPace; period != g.checked && g.watched() && g.Owns() {
 		if g.checked = period; s.probeVoters(g) {
 			s.soon(g, s.checkOwnership)
@@ -226,17 +247,28 @@ func (s *Server) expireWatches(g *group, now time.Duration) {
 	if expired := func(c *route.Call) bool { return now-c.Arrived >= c.Watch.For }; slices.ContainsFunc(g.watching, expired) {
 		s.endWatches(g, expired, s.serveAgain)
 	}
+	if g.watched() || g.memos != nil {
+		due := turn.Sooner(now.Truncate(checkingPace)+checkingPace, g.deployAt)
+		for _, c := range g.watching {
+			due = min(due, dueOf(c))
+		}
+		s.bookWatches(g, due)
+	}
 }
 
 // awaitDeploy has a node's watched groups follow a deploy within a second.
 func (s *Server) awaitDeploy(g *group, now time.Duration) {
 	switch {
 	case !g.watched() || g.shownBy == s.VersionOf(g.Group):
+		g.deployAt = 0
 	case g.deployAt == 0:
-		g.deployAt = now + time.Duration(1+s.Rand.Int64N(int64(time.Second)))
-	case now >= g.deployAt && !g.following && g.mayFollowDeploy():
+		g.deployAt = now + time.Duration(1+s.Rand.Int64N(int64(time.Second-checkingPace)))
+	case now < g.deployAt:
+	case !g.following && g.mayFollowDeploy():
 		g.following = true
 		s.soon(g, s.followDeploy)
+	default:
+		g.deployAt = now + checkingPace
 	}
 }
 
@@ -255,10 +287,13 @@ func (s *Server) followDeploy(g *group) {
 	}
 }
 
-// probeVoters reports whether any is down.
+// probeVoters reports whether any is down. All groups share a period's probes.
 func (s *Server) probeVoters(g *group) (doubtful bool) {
 	for _, voter := range g.Header.Config.AllVoters() {
-		s.Health.Probe(voter.Node)
+		if s.probedIn[voter.Node] != g.checked {
+			s.probedIn[voter.Node] = g.checked
+			s.Health.Probe(voter.Node)
+		}
 		doubtful = doubtful || s.Down(voter.Node)
 	}
 	return doubtful

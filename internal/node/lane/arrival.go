@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/intake"
 	"tagalong/internal/node/reuse"
 	"tagalong/internal/node/route"
@@ -75,12 +76,12 @@ func (l *Lane) Call(req *call.Request, done func(call.Reply)) {
 	}
 }
 
-// Serve implements route.Groups. What finishes work already begun doesn't wait: pushes, the directory, and this node's own admitted calls.
+// Serve implements route.Groups. What finishes work already begun doesn't wait: pushes, publications, and this node's own admitted calls.
 func (d *door) Serve(c *route.Call) {
 	source := intake.Peer
 	if c.Op == route.Deliver || c.Op == route.Seat || c.Lazy && (c.Op == route.Import || c.Op == route.Export || c.Op == route.Hold) { // those are in bulk
 		source = intake.OutboxMessage
-	} else if c.Op != route.Invoke || c.Entry == d.lane.Self || c.Group.System() {
+	} else if c.Op != route.Invoke || c.Entry == d.lane.Self || c.Group.System() && !asksDirectory(c) {
 		d.Groups.Serve(c)
 		return
 	}
@@ -95,6 +96,11 @@ func (d *door) Serve(c *route.Call) {
 	} else {
 		l.Intake.Add(&a.job)
 	}
+}
+
+// asksDirectory is true of a birth or a lookup, which is new work: it waits its turn, and may be refused or outlast its caller.
+func asksDirectory(c *route.Call) bool {
+	return (c.Method == directory.Birth || c.Method == directory.Get) && c.Group.Public().Function == directory.ShardFunction
 }
 
 // coldGroup gives the name of a group whose voter, if it has one here, should be prefetched, and otherwise "".

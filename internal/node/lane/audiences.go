@@ -24,8 +24,8 @@ const maxPersonal = 4096
 type audiences struct {
 	gathering map[request]*audience
 	inOrder   []*audience
-	personal  map[uint64]struct{} // by topic
-	causal    []*heldRead         // those that a site might answer
+	personal  map[uint64]struct{}      // by topic
+	causal    turn.Calendar[*heldRead] // those that a site might answer
 }
 
 // request is all of a watching read but its caller.
@@ -85,7 +85,7 @@ func (l *Lane) watch(p *passage, c *route.Call, req *call.Request, level call.Le
 }
 
 func (l *Lane) tickAudiences() {
-	l.tickHeldReads(l.Now())
+	l.audiences.causal.Tick(l.Agenda, l.lookAtSite)
 	turn.Visit(&l.audiences.inOrder, func(a *audience) bool {
 		delete(l.audiences.gathering, a.request)
 		l.send(a)
@@ -133,7 +133,7 @@ func (l *Lane) readFor(r request, watchers []*watcher) {
 		}))
 	}
 	if r.past != "" || l.Copies.Has(r.group) {
-		l.audiences.causal = append(l.audiences.causal, h)
+		l.audiences.causal.Book(&h.booking, h, now)
 		l.Copies.Watched(r.group)
 	}
 	l.Router.SendIn(&h.room, &h.call, options, func(a *route.Answer) { h.end(a, false) })

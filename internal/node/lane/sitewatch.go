@@ -10,18 +10,23 @@ import (
 	"tagalong/internal/node/turn"
 )
 
-// ownersLead is how long a site leaves it to the owner to tell a watcher of news that the site has too.
-const ownersLead = 100 * time.Millisecond
+const (
+	// ownersLead is how long a site leaves it to the owner to tell a watcher of news that the site has too.
+	ownersLead = 100 * time.Millisecond
+	// lookingPace is how often a held read looks at a site that hears from its owner.
+	lookingPace = 500 * time.Millisecond
+)
 
 // A heldRead waits at its group's owner. An owner knows only what has committed, and may be out of reach,
 // so in a causal group this node's site answers in its place if it has more to show.
 type heldRead struct {
-	room  route.Room
-	call  route.Call
-	first *watcher
-	began time.Duration
-	until time.Duration // the end of its window
-	done  func(a *route.Answer, bySite bool)
+	booking turn.Booking[*heldRead]
+	room    route.Room
+	call    route.Call
+	first   *watcher
+	began   time.Duration
+	until   time.Duration // the end of its window
+	done    func(a *route.Answer, bySite bool)
 
 	several     bool          // watchers wait for it
 	behindSince time.Duration // when the site was first seen to have news, or zero
@@ -34,6 +39,7 @@ type heldRead struct {
 func (h *heldRead) end(a *route.Answer, bySite bool) {
 	if done := h.done; done != nil {
 		h.done = nil
+		h.booking.Leave()
 		done(a, bySite)
 	}
 }
@@ -51,32 +57,32 @@ func (l *Lane) lookForEnds(h *heldRead, now time.Duration) {
 	}
 }
 
-func (l *Lane) tickHeldReads(now time.Duration) {
-	turn.Visit(&l.audiences.causal, func(h *heldRead) bool {
-		if h.done == nil {
+func (l *Lane) lookAtSite(h *heldRead) {
+	now, cutOff := l.Now(), l.Copies.CutOff(h.call.Group)
+	version, open := l.Copies.SiteVersion(h.call.Group)
+	if open {
+		l.lookForEnds(h, now)
+	}
+	// The time alone may change a result. An owner that is in reach sees to that.
+	aged := h.call.Watch.Shown != "" && now-max(h.began, h.askedAt) >= time.Second && cutOff
+	switch {
+	case !open || h.asking || !aged && !h.isNews(version, now) || mutant.On("a watch waits for the owner alone"):
+	case h.behindSince == 0 && !cutOff:
+		h.behindSince = now
+	case cutOff && now-h.began >= ownersLead || h.behindSince != 0 && now-h.behindSince >= ownersLead:
+		h.asking, h.askedAt = true, now
+		l.AddChore(h.call.Group.Public().Function, func() bool {
+			if h.done != nil {
+				l.askSite(h, l.Now())
+			}
 			return false
-		}
-		version, open := l.Copies.SiteVersion(h.call.Group)
-		if open {
-			l.lookForEnds(h, now)
-		}
-		// The time alone may change a result. An owner that is in reach sees to that.
-		aged := h.call.Watch.Shown != "" && now-max(h.began, h.askedAt) >= time.Second && l.Copies.CutOff(h.call.Group)
-		switch {
-		case !open || h.asking || !aged && !h.isNews(version, now) || mutant.On("a watch waits for the owner alone"):
-		case h.behindSince == 0:
-			h.behindSince = now
-		case now-h.behindSince >= ownersLead:
-			h.asking, h.askedAt = true, now
-			l.AddChore(h.call.Group.Public().Function, func() bool {
-				if h.done != nil {
-					l.askSite(h, l.Now())
-				}
-				return false
-			})
-		}
-		return true
-	})
+		})
+	}
+	next := min(now+lookingPace, h.until)
+	if cutOff || h.behindSince != 0 || now >= h.until {
+		next = now + ownersLead
+	}
+	l.audiences.causal.Book(&h.booking, h, next)
 }
 
 func (l *Lane) askSite(h *heldRead, now time.Duration) {

@@ -4,5 +4,5 @@ package route
 func (room *Room) Abandon() {
 	e := &room.pendingCall
 	e.done = nil
-	delete(e.router.pendingCalls, e.call.Number)
+	e.router.strike(e)
 }

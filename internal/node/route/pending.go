@@ -12,6 +12,7 @@ import (
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 	"tagalong/internal/session"
+	"tagalong/internal/wire"
 )
 
 const (
@@ -27,12 +28,16 @@ const (
 )
 
 // pendingCall is a call at its entry, from the first attempt to the final answer.
-// Its Room is then used again, so only a lookup may hold on to it: all else finds it by its number.
+// Its Room is then used again, so only a lookup and its ledger may hold on to it: all else finds it by its number.
 type pendingCall struct {
 	router  *Router
 	call    Call
 	options Options
 	done    func(*Answer) // nil once finished
+
+	bucket   wire.Bucket
+	inBucket turn.Link[*pendingCall]
+	booking  turn.Booking[*pendingCall]
 
 	answer   Answer
 	answered func(*Answer) // done, once finished
@@ -47,7 +52,6 @@ type pendingCall struct {
 
 	began, probeAt, retryAt, lookAt time.Duration
 	askedAllAt                      time.Duration // see askRegionals
-	hearAt                          time.Duration // from the owner that holds it
 	attempts, failures              int
 	unanswered                      int // attempts that may yet run
 	tainted, looking, created       bool
@@ -64,6 +68,7 @@ type pendingCall struct {
 // attempt sends the call to the most promising node, or asks where the group is.
 func (e *pendingCall) attempt() {
 	r, now := e.router, e.router.Now()
+	e.book(now)
 	// A route whose nodes are all down is likelier to be old than the group is to be out.
 	if e.target = e.choose(); e.target != 0 && !r.Health.Up(e.target) && !r.Health.Isolated() {
 		if e.dropGuess(); r.lookups < maxDoubts {
@@ -166,6 +171,9 @@ func finalFlags() call.Path { return mutant.Zero("a lost write's stops are repor
 func (e *pendingCall) onAnswer(a *Answer) {
 	r := e.router
 	e.tainted, e.call.Path = e.tainted || a.Tainted, e.call.Path|a.Path&^finalFlags()
+	if a.Outcome != Final || a.Err != nil {
+		e.book(r.Now())
+	}
 	if a.Outcome == Pending && a.Wait == 0 {
 		if e.heldBy == a.Node { // or the next holder has spoken first
 			e.heldBy, e.retryAt = 0, min(e.retryAt, r.Now()+max(4*r.Health.Timeout(a.Node), leastRepeat))
@@ -174,7 +182,6 @@ func (e *pendingCall) onAnswer(a *Answer) {
 	}
 	if a.Outcome == Pending {
 		e.retryAt, e.heldBy = max(e.retryAt, r.Now()+a.Wait+r.Health.Timeout(a.Node)), a.Node
-		e.hearAt = nextHeldProbe(r.Now())
 		e.route.Owner = a.Node // which a voter may have passed the call to
 		// Neither a verdict on the holder nor a gap in its frames would show that an answer was lost at a third node.
 		if a.Relayed && e.call.Watch.For > 0 && !mutant.On("an entry trusts a held read's way back") {
@@ -243,16 +250,44 @@ func (e *pendingCall) onAnswer(a *Answer) {
 	}
 }
 
-func (e *pendingCall) tick(now time.Duration) {
-	r := e.router
-	// A held call seldom probes, so its entry must be told if the owner fails.
-	if e.heldBy != 0 && e.heldBy == e.route.Owner {
-		r.Health.Follow(e.heldBy)
-		if e.call.Watch.For > 0 && now >= e.hearAt { // all in one tick, so that they share a probe
-			e.hearAt = nextHeldProbe(now)
-			r.Health.Probe(e.heldBy)
-		}
+func (e *pendingCall) awaits(peer member.ID) bool { return e.target == peer || e.heldBy == peer }
+
+// hurry has the call repeated to the same voter within a time.
+func (e *pendingCall) hurry(within time.Duration) {
+	e.retryAt, e.hurried = min(e.retryAt, e.router.Now()+within), true
+	e.book(e.retryAt)
+}
+
+func (e *pendingCall) tick() {
+	now := e.router.Now()
+	e.doWhatIsDue(now)
+	due := min(e.began+e.options.Timeout, e.retryAt)
+	if e.target != 0 {
+		due = min(due, e.probeAt)
 	}
+	if e.heldBy != 0 && e.heldBy == e.route.Owner {
+		due = min(due, e.heedHolder(now))
+	}
+	if e.refusal != nil || e.options.Eviction != nil || e.options.Recalls != nil {
+		due = now
+	}
+	e.book(due)
+}
+
+// heedHolder has this node told if the owner fails, since a held call seldom probes. All that it holds share one probe.
+func (e *pendingCall) heedHolder(now time.Duration) (again time.Duration) {
+	r := e.router
+	r.Health.Follow(e.heldBy)
+	again = now.Truncate(heldProbePace) + heldProbePace
+	if e.call.Watch.For > 0 && r.hearsAt[e.heldBy] < again {
+		r.hearsAt[e.heldBy] = again
+		r.Health.Probe(e.heldBy)
+	}
+	return again
+}
+
+func (e *pendingCall) doWhatIsDue(now time.Duration) {
+	r := e.router
 	switch {
 	case e.refusal != nil:
 		e.refuseIfSettled()
@@ -291,10 +326,6 @@ func (e *pendingCall) refuseIfSettled() {
 	}
 }
 
-func nextHeldProbe(now time.Duration) time.Duration {
-	return now.Truncate(heldProbePace) + heldProbePace
-}
-
 func (e *pendingCall) timedOut() *call.Error {
 	switch {
 	case e.router.Health.Isolated():
@@ -310,7 +341,7 @@ func (e *pendingCall) timedOut() *call.Error {
 func (e *pendingCall) finish(a *Answer) {
 	e.answer, e.answered, e.done = *a, e.done, nil
 	a = &e.answer
-	delete(e.router.pendingCalls, e.call.Number)
+	e.router.strike(e)
 	a.Path, a.Created, a.Unanswered = e.call.Path|a.Path&finalFlags(), e.created, e.unanswered > 0
 	if r := e.router; e.options.Due != 0 {
 		r.CalledAt = r.Now()
@@ -348,15 +379,10 @@ func (e *pendingCall) lookUp() {
 		e.askAround(r.Health.Neighbours())
 	}
 	method, request, unsure := e.question()
+	wasBearing, timeLeft := e.bearing, max(e.began+e.options.Timeout-now, 1)
 	e.looking, e.lookAt, e.bearing = true, now+spacing, e.bearing || method == directory.Birth
-	consult, doubts := r.Consult, 1
-	if e.options.Bulk {
-		consult, doubts = r.ConsultLazily, 0
-	}
-	r.lookups += doubts
-	consult(method, &request, e.began+e.options.Timeout-now, func(entry *directory.Entry, err *call.Error) {
-		r.lookups -= doubts
-		e.bearing = e.bearing && err != nil
+	onEntry := func(entry *directory.Entry, err *call.Error) {
+		e.bearing = e.bearing && err != nil && (wasBearing || err.Code != call.Overloaded || err.MaybeApplied)
 		if entry != nil && entry.Born == request.Entry.Born && !state.BornMinted(entry.Born) {
 			e.created = true
 			r.Births++
@@ -367,11 +393,26 @@ func (e *pendingCall) lookUp() {
 		if e.looking, e.lookAt = false, r.Now()+spacing+e.backoff(); e.done != nil {
 			e.onEntry(entry, err, unsure)
 		}
+	}
+	if e.options.Bulk {
+		r.ConsultLazily(method, &request, timeLeft, onEntry)
+		return
+	}
+	r.lookups++
+	r.consult(method, &request, Options{Timeout: timeLeft, Recalls: func() bool { return e.done == nil }}, func(entry *directory.Entry, err *call.Error) {
+		r.lookups--
+		onEntry(entry, err)
 	})
 }
 
 func (e *pendingCall) onEntry(entry *directory.Entry, err, unsure *call.Error) {
 	switch {
+	case err != nil && err.Code == call.Overloaded:
+		if e.lookAt += err.RetryAfter; e.target == 0 && e.options.Due != 0 { // a player is told when to come back
+			refusal := *err
+			refusal.MaybeApplied = false // only the call itself counts
+			e.giveUp(&refusal)
+		}
 	case err != nil:
 		if e.lastError == nil {
 			e.lastError = call.Errorf(call.NoQuorum, "the directory is out of reach: %s", err.Detail)

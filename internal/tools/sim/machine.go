@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/bits"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"tagalong/internal/call"
@@ -47,6 +48,7 @@ type Machine struct {
 	OnAlarm   func(peer string)
 	OnCallers func(peer string, players []call.PlayerHash)
 
+	Visits                atomic.Int64 // see env.Env.Visited
 	FramesSent, BytesSent int64
 	SentTo                map[*Machine]bool // if not nil
 }
@@ -99,7 +101,8 @@ func (m *Machine) Boot(found bool) {
 		FeedShardBytes: m.FeedShardBytes, MostListed: m.MostListed}
 	runner := &runner{Process: p, loaded: map[string]bool{}}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: runner, Host: p, OldDiskNote: p, Authority: p, Outbound: p.wayOut(),
-		Rand: rand.New(rand.NewPCG(m.Rand.Uint64(), m.Rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.TrustsDisks, MostSteps: 1 << 19}
+		Rand: rand.New(rand.NewPCG(m.Rand.Uint64(), m.Rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.TrustsDisks, MostSteps: 1 << 19,
+		Visited: func() { m.Visits.Add(1) }}
 	if p.Lanes > 1 {
 		t := p.drawThreads(runner)
 		p.threads, e.Threads, e.Disk = t, t, outsideDisk{p}

@@ -45,7 +45,7 @@ So 32 changes now count as one more wake towards a tick's 256. A node removes ab
 **Options that were not built.** Chores could have been jobs of the intake. But those are refused, reordered and counted towards overload, and none of that suits a timer.
 Sending all such runs to the workers would have left the commits and answers unsliced, and cost a snapshot for each.
 
-**Left as they were.** A causal site's queued calls, and calls that an entry repeats or times out in one tick. A chore for the second was built, and left out with no gain shown.
+**Left as they were.** A causal site's queued calls. Calls that an entry repeats or times out have since got a [calendar](calendars.md).
 [One large write](../../bugs/serving/large-write-stalls-node.md) can't be sliced.
 
 **Tests.** `TestATurnDoesASliceOfItsChores`, and `crowds_test.go` in the simulator, which counts the runs in each turn. The earlier code made up to 400, where 24 are allowed.

@@ -25,6 +25,17 @@ var _ = Stories.Tell(
 		})
 	}},
 
+	stage.Story{Name: "a group moves late in the window of a held read", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.Do(s.C, s.Put())
+		after, end := s.Version(), s.Now+call.WatchWindow
+		reply := s.WatchAs(call.Caller{}, s.C, "dump", after, "")
+		s.Pass(7 * time.Second)
+		s.SettleOn(s.A, s.Owner, s.B)
+		if s.Pass(max(end-s.Now, 0) + 500*ms); reply.Err != nil || reply.Version != after {
+			s.Failf("after its window, the read has got %+v", reply)
+		}
+	}},
+
 	stage.Story{Name: "the node that a held read is answered through stops", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		watchThrough(s, func(via *sim.Machine) { s.StopCleanly(via) })
 	}},
