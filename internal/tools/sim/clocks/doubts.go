@@ -84,15 +84,12 @@ var _ = Stories.Tell(
 		if s.Chance(0.5) {
 			frozen, sent = append(frozen, sim.Pick(s.Rand, s.AllOf(member.Regional)...)), time.Time{}
 		}
-		loseProbes(s, 30*time.Second, frozen...)
-		s.FreezeTogether(frozen)
-		woke := s.Now
-		s.Net.Lag = func(from, _ *sim.Machine, _ int) time.Duration { // so that the edges are heard first
-			if from.Kind == member.Regional && s.Now < woke+200*ms {
-				return 40 * ms
+		for _, m := range s.Machines {
+			if !slices.Contains(frozen, m) { // those that wake may ask each other
+				s.After(30*time.Second+50*ms, s.Drop(m, stage.Anyone, wire.Ping))
 			}
-			return 0
 		}
+		s.FreezeTogether(frozen)
 		startsForGood(a, s.Owner, sent)
 	}, Catches: []string{"corroborators of one kind will do"}},
 
