@@ -3,6 +3,7 @@ package route
 import (
 	"slices"
 
+	"tagalong/internal/member"
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
@@ -55,9 +56,12 @@ func (r *Router) onOffer(from frames.Sender, o *Offer) {
 	}
 }
 
-// OnVote hears that a voter's disk holds a position of the group that a call went to.
-func (r *Router) OnVote(number uint64, voter state.VoterID, position state.Position) {
-	if e := r.pendingCalls[number]; e != nil && len(e.count.votes) < maxVotes {
+// OnVote hears that a voter's disk holds a position of the group that a call went to. Only its own node can say so.
+func (r *Router) OnVote(from member.ID, number uint64, voter state.VoterID, position state.Position) {
+	if from != voter.Node && !mutant.On("a vote is believed from anyone") {
+		return
+	}
+	if e := r.pendingCalls[number]; e != nil && r.hears(from, e.call.Group) && len(e.count.votes) < maxVotes {
 		e.count.votes = append(e.count.votes, vote{voter, position})
 		e.recount()
 	}
