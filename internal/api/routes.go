@@ -57,7 +57,7 @@ func (s *Server) endpoints() []route {
 		at("GET /v1/entries", callers, s.entries),
 		at("POST /v1/names/{function}", callers, s.mintNames),
 
-		at("GET /v1/groups/{function}", adminOnly, s.listGroups),
+		at("GET /v1/groups/{function}", adminOnly, s.atRegional(s.listGroups)),
 		at("PUT /v1/groups/{function}/{group}", adminOnly, onGroup(s.createGroup)),
 		always("GET /v1/groups/{function}/{group}", onGroup(s.inspectGroup)),
 		at("DELETE /v1/groups/{function}/{group}", adminOnly, s.groupAtRegional(onGroup(s.deleteGroup))),

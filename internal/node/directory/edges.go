@@ -21,6 +21,11 @@ func EdgeMayAsk(of state.Group, method string, argument []byte) bool {
 	return false
 }
 
+// Lists reports whether a method gives the names of groups, which the asker needn't know.
+func Lists(method string) bool {
+	return method == List || method == ListDeleted || method == ListRevived
+}
+
 func isShard(g state.Group) bool {
 	n, _ := strconv.Atoi(g.Public().Name)
 	return g == Shard(n) && n >= 0 && n < Shards || mutant.On("any name passes for a shard's")

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // An edge may have been stolen, so it may ask only for what its own work needs. It passes operators' requests to a regional.
@@ -43,6 +44,8 @@ func (s *Server) edgeMayAsk(c *route.Call) bool {
 		return true
 	case c.Op != route.Invoke:
 		return c.Op == route.Touch || mutant.On("an edge sends the root an outbox message")
+	case directory.Lists(c.Method) && s.Links.Version() >= version.Fifth && !mutant.On("an edge lists the directory"):
+		return false
 	case c.Group == directory.Root:
 		return catalog.EdgeMayAsk(c.Edge, c.Method, c.Argument)
 	case c.Group.Public().Function == feed.Function:

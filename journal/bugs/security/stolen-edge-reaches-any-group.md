@@ -7,7 +7,7 @@ It is [kept from the platform](../../decisions/clients/containing-a-stolen-edge.
 
 **Cause.** A call between nodes carries no proof of who made it. A seat takes an update from any sender, and the directory takes a config from any.
 
-**What has been taken from it.** From cluster version 9, a node tells only regionals of its functions' logs, its late and failed calls, and its failing groups, which hold players' names and data. An edge passes an operator's `logs` and `calls` to a regional. If it reaches none, they show only that edge's part. `TestAStolenEdgeReadsNoOtherNodesLogsOrCalls` failed without that.
+**What has been taken from it.** It can no longer [vote in others' names](vote-is-believed-from-anyone.md). From cluster version 9 the directory lists groups only for regionals, so a thief must know or guess each name that it goes for. The story "a stolen edge lists a function's groups" has that rule's mutant. Likewise a node tells only regionals of its functions' logs, its late and failed calls, and its failing groups, which hold players' names and data. An edge passes an operator's `list`, `logs` and `calls` to a regional. If it reaches none, the last two show only that edge's part. `TestAStolenEdgeReadsNoOtherNodesLogsOrCalls` failed without that.
 Status stays open to edges, since an operator needs it most when the regionals are out. To send the admin token along with the question would hand it to every thief.
 
 **What has a fix that has not been built.** Its reach to *any* group is no law of nature, so this bug is not marked "No fix". These need no protocol that bears lying nodes, but each changes the messages between nodes, or their cost:
@@ -17,7 +17,7 @@ Status stays open to edges, since an operator needs it most when the regionals a
 | call any method as anyone, or copy any group | Owners check the caller's token, once for each token |
 | overwrite or delete replicas of groups that it has no part in, or their entries | Seats hear only the voters of a config that they hold or the directory confirms, and the directory only a voter of the last |
 | forge messages and a feed's changes in those groups' names | The receiver checks that the sending node is a voter of that group |
-| read the whole directory, and others' status | Only regionals may ask, as for operators' calls |
+| look up any name in the directory, and read others' status | Only regionals may ask, as for operators' calls |
 | fill the directory and the root's list | A quota for each edge |
 | draw players by a false place | An operator approves each change of place |
 | use tokens that pass through it | Clients sign each request, and send no token |

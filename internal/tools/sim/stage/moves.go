@@ -222,7 +222,16 @@ func (s *Stage) Hush(machines ...*sim.Machine) (lift func()) {
 	}}))
 }
 
+// List has an edge pass the request to a regional, as its API does.
 func (s *Stage) List(at *sim.Machine) (names []string, err *call.Error) {
+	if at.Kind == member.Edge {
+		down := Status(at).Down
+		if i := slices.IndexFunc(s.Machines, func(m *sim.Machine) bool {
+			return m.Kind == member.Regional && m.Process != nil && !slices.Contains(down, m.Name)
+		}); i >= 0 {
+			at = s.Machines[i]
+		}
+	}
 	for cursor, more := "", true; more && err == nil; more = cursor != "" {
 		err = s.Command(at, func(n *node.Node, done func(*call.Error)) {
 			n.List(s.G.Function, cursor, service.LivingGroups, func(page []string, next string, err *call.Error) {
