@@ -170,7 +170,15 @@ func (a *Admin) ImportWith(ctx context.Context, function, group string, archive 
 // HoldMessages keeps a group's messages from leaving or arriving for a time, in place of any earlier hold. Its calls go on.
 // A restore's hold can be ended, but not shortened.
 func (a *Admin) HoldMessages(ctx context.Context, function, group string, d time.Duration) error {
-	return a.do(ctx, http.MethodPut, a.groupURL(function, group)+"/hold", schema.Hold{ForMs: d.Milliseconds()})
+	_, err := a.Hold(ctx, function, group, d)
+	return err
+}
+
+// Hold is HoldMessages, and tells a restore if the group has saved a write since its function was closed.
+func (a *Admin) Hold(ctx context.Context, function, group string, d time.Duration) (late bool, _ error) {
+	answer, err := exchange[[]byte](ctx, a.web, http.MethodPut, a.groupURL(function, group)+"/hold", schema.Hold{ForMs: d.Milliseconds()})
+	var held schema.Held
+	return json.Unmarshal(answer, &held) == nil && held.WrittenLate, err
 }
 
 // Deploy makes a module's export the next version of a function. Export may be empty if the module has one function.

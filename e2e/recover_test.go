@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"tagalong/client"
 	"tagalong/internal/tools/localtest"
 )
 
@@ -23,6 +26,17 @@ func onEdges(t *testing.T, group string) (c *localtest.Cluster, most []string, w
 	return c, append([]string{"n-e01"}, others[:len(voters)/2]...), written
 }
 
+// outwaitTenure waits as the command would, for longer than a test lets one run.
+func outwaitTenure(t *testing.T, c *localtest.Cluster, group string) {
+	function, name, _ := strings.Cut(group, "/")
+	var answer client.Recoveries
+	r := c.Do("n-r1", http.MethodPost, "/v1/recover", fmt.Sprintf(`{"groups":[{"function":%q,"group":%q}]}`, function, name))
+	if json.Unmarshal([]byte(r.Body), &answer) != nil || len(answer.Groups) != 1 || answer.Groups[0].WaitMillis == 0 {
+		t.Fatalf("a recovery just after a removal gives %v", r)
+	}
+	time.Sleep(time.Duration(answer.Groups[0].WaitMillis) * time.Millisecond)
+}
+
 func TestVotersThatWakeAfterARecoveryServeNothingOfTheOldGroup(t *testing.T) {
 	const group = "kv/g"
 	c, most, _ := onEdges(t, group)
@@ -30,6 +44,7 @@ func TestVotersThatWakeAfterARecoveryServeNothingOfTheOldGroup(t *testing.T) {
 	for _, node := range most {
 		c.Must("remove", "--dead", "--lose-groups", node)
 	}
+	outwaitTenure(t, c, group)
 	c.Must("recover", group)
 	wantJSON(t, c.MustCall("n-r1", group, "add", addOne), `{"count":2}`)
 
@@ -72,6 +87,7 @@ func TestGroupsThatLoseTheirMajorityAreHeldBackAndThenRecovered(t *testing.T) {
 		t.Errorf("a dry run: %s", out)
 	}
 	wantUnavailable(t, c.Call(regional, group, "count", countIt, within(500)...))
+	outwaitTenure(t, c, group)
 	c.Must("recover", "--all")
 	after := c.MustCall(last, group, "add", addOne)
 	wantJSON(t, after, `{"count":2}`)

@@ -21,7 +21,13 @@ func bulkImport(n service.Node, item schema.BulkItem, hold time.Duration, barrie
 }
 
 func bulkHold(n service.Node, item schema.BulkItem, hold time.Duration, barrier uint64, done func([]byte, *call.Error)) {
-	n.Under(barrier).BulkHold(item.Group, hold, func(err *call.Error) { done(nil, err) })
+	n.Under(barrier).BulkHold(item.Group, hold, func(late bool, err *call.Error) {
+		if late {
+			done([]byte(schema.WrittenLate), err)
+		} else {
+			done(nil, err)
+		}
+	})
 }
 
 // inBulk serves an endpoint that works on many groups, each of which may take so many bytes to answer.

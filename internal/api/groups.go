@@ -87,7 +87,8 @@ func (s *Server) holdMessages(x *exchange, group call.Group) *call.Error {
 		return call.Errorf(call.BadRequest, `the body must give "for_ms": from 0 to %d`, call.MaxHold.Milliseconds())
 	}
 	d, barrier := time.Duration(body.ForMs)*time.Millisecond, x.barrier()
-	return x.send(body, s.Order(x.Context(), func(n service.Node, done func(*call.Error)) { n.Under(barrier).HoldMessages(group, d, done) }))
+	late, err := Ask(x.Context(), s, func(n service.Node, done func(bool, *call.Error)) { n.Under(barrier).Hold(group, d, done) })
+	return x.send(schema.Held{Hold: body, WrittenLate: late}, err)
 }
 
 func (s *Server) listGroups(x *exchange) *call.Error {

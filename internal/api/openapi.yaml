@@ -208,7 +208,16 @@ paths:
         - $ref: "#/components/parameters/group"
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
       responses:
-        "200": {description: The hold is in force., content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
+        "200":
+          description: The hold is in force.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [for_ms]
+                properties:
+                  for_ms: {type: integer}
+                  written_late: {type: boolean, description: "For a restore: the group has saved a write since its function was closed."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/groups/{function}/{group}/revive:
     post:
@@ -300,7 +309,7 @@ paths:
         - {name: hold_ms, in: query, schema: {type: integer, minimum: 0}, description: "For how long each group's messages are held."}
       requestBody: {required: true, description: "Up to 256 groups. Each is a function, a name and an archive, and each of those follows its length as a varint.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
       responses:
-        "200": {description: "The groups that were done, in the same form.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
+        "200": {description: "The groups that were done, in the same form. For a restore, the archive is `late` if the group has saved a write since its function was closed.", content: {application/octet-stream: {schema: {$ref: "#/components/schemas/Bytes"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/keep-counts:
     post:

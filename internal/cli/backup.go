@@ -29,7 +29,7 @@ func backupCommand() *cobra.Command {
 Each group is saved as it stood at one moment of the backup. That moment differs from group to group,
 but the groups agree on every message between them, so nothing in trade is doubled or lost.
 
-If some groups can't be saved, it names them, saves the rest to FILE` + partialSuffix + `, and exits 1.`,
+If some groups or code can't be saved, it names them, saves the rest to FILE` + partialSuffix + `, and exits 1.`,
 		Args: operands(1, 1),
 	}
 	asJSON := jsonFlag(cmd)
@@ -39,7 +39,7 @@ If some groups can't be saved, it names them, saves the rest to FILE` + partialS
 		path := args[0]
 		mayReplace := func(name string) bool { return *overwrite && name == args[0] || replaceable(name) }
 		err := saveFile(cmd, path, mayReplace, func(w io.Writer) (_ string, err error) {
-			if summary, err = cluster.Backup(cmd.Context(), w); len(summary.Failed) > 0 && path != standardStream {
+			if summary, err = cluster.Backup(cmd.Context(), w); summary.Partial() && path != standardStream {
 				path = partialName(path)
 			}
 			return path, err
@@ -50,10 +50,16 @@ If some groups can't be saved, it names them, saves the rest to FILE` + partialS
 		if path == standardStream {
 			cmd.SetOut(cmd.ErrOrStderr())
 		}
-		if err := printSummary(cmd, "Saved", summary, summary, *asJSON); err != nil || len(summary.Failed) == 0 {
+		if err := printSummary(cmd, "Saved", summary, summary, *asJSON); err != nil {
 			return err
 		}
-		return fmt.Errorf("%d groups were not saved whole, and all that was read is in %s%s", len(summary.Failed), path, listFailures(summary.Failed))
+		if len(summary.Failed) > 0 {
+			err = fmt.Errorf("%d groups were not saved whole, and all that was read is in %s%s", len(summary.Failed), path, listFailures(summary.Failed))
+		}
+		for _, lost := range summary.LostModules {
+			err = errors.Join(err, fmt.Errorf("%s lacks some code: %s", path, printable(lost.Cause)))
+		}
+		return err
 	})
 	return cmd
 }
@@ -156,13 +162,25 @@ Only a new cluster that has no login service gets the backup's.`,
 			printGroupsAhead(cmd, cluster)
 			_, _ = listEndpoints(cmd, cluster) // for its warning
 		}
-		if err != nil || len(result.Failed) == 0 {
-			return err
-		}
-		return fmt.Errorf("%d groups were not restored, and their messages may be held for a day; %s%s",
-			len(result.Failed), operate.AdviceAfterFailures(result.Mendable), listFailures(result.Failed))
+		return errors.Join(err, flawsOf(result))
 	})
 	return cmd
+}
+
+// flawsOf gives what a restore that has ended leaves for its operator to look at.
+func flawsOf(result operate.Restored) error {
+	var flaws []error
+	if len(result.Failed) > 0 {
+		flaws = append(flaws, fmt.Errorf("%d groups were not restored, and their messages may be held for a day; %s%s",
+			len(result.Failed), operate.AdviceAfterFailures(result.Mendable), listFailures(result.Failed)))
+	}
+	if len(result.WrittenLate) > 0 {
+		flaws = append(flaws, fmt.Errorf("%d groups, named above, had saved writes since the restore began. They are restored, so don't run it again for them", len(result.WrittenLate)))
+	}
+	if len(result.Unlisted) > 0 {
+		flaws = append(flaws, fmt.Errorf("a group that no list has named is left as it is, and may keep an item that the restore gave back to another%s", listFailures(result.Unlisted)))
+	}
+	return errors.Join(flaws...)
 }
 
 func abandonRestore(cmd *cobra.Command, cluster *operate.Cluster, asJSON bool) error {
@@ -206,6 +224,7 @@ func printRestored(cmd *cobra.Command, result operate.Restored) {
 	printGroups(cmd, result.Revived, "had ended or been deleted since the backup. They are back")
 	printGroups(cmd, result.Deleted, "have been deleted since the backup. They stay deleted")
 	printGroups(cmd, result.EndedAgain, "that an earlier restore had revived aren't in this backup. They have ended again")
+	printGroups(cmd, result.WrittenLate, "saved writes after their function was closed, at nodes that hadn't heard. Those writes are undone too")
 }
 
 func printGroups(cmd *cobra.Command, groups []call.Group, what string) {

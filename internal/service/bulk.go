@@ -13,3 +13,6 @@ type Bulk interface {
 
 // PartialList is the first cursor of a list that gives what it can, and doesn't say whether that is all.
 const PartialList = "partial"
+
+// ListMayLack begins the error that ends a list which has read all of the directory.
+const ListMayLack = "the list may lack groups that were just born on nodes that are out of reach"

@@ -43,6 +43,8 @@ type Importer interface {
 	Revive(group call.Group, level call.Level, done func(*call.Error))
 	// BulkImport takes an archive of one part, as Bulk would. Unless hold is zero, the group's messages are first held for so long.
 	BulkImport(group call.Group, archive []byte, hold time.Duration, done func(*call.Error))
-	// BulkHold is HoldMessages, as Bulk would.
-	BulkHold(group call.Group, d time.Duration, done func(*call.Error))
+	// Hold is HoldMessages, and tells a restore if the group has saved a write since its function was closed.
+	Hold(group call.Group, d time.Duration, done func(late bool, err *call.Error))
+	// BulkHold is Hold, as Bulk would.
+	BulkHold(group call.Group, d time.Duration, done func(late bool, err *call.Error))
 }

@@ -12,6 +12,10 @@ func (n inner) BulkImport(group call.Group, archive []byte, _ time.Duration, don
 	n.Import(group, archive, done)
 }
 
-func (n inner) BulkHold(group call.Group, d time.Duration, done func(*call.Error)) {
-	n.HoldMessages(group, d, done)
+func (n inner) BulkHold(group call.Group, d time.Duration, done func(bool, *call.Error)) {
+	n.Hold(group, d, done)
+}
+
+func (n inner) Hold(group call.Group, d time.Duration, done func(bool, *call.Error)) {
+	n.HoldMessages(group, d, func(err *call.Error) { done(false, err) })
 }

@@ -42,6 +42,12 @@ type Hold struct {
 	ForMs int64 `json:"for_ms"`
 }
 
+// Held is the answer to a Hold.
+type Held struct {
+	Hold
+	WrittenLate bool `json:"written_late,omitempty"` // as the constant of that name
+}
+
 // GroupPage is part of a function's groups. Next is empty on the last page.
 type GroupPage struct {
 	Groups []string `json:"groups"`

@@ -50,3 +50,6 @@ func ParseBulk(data []byte) (items []BulkItem, _ error) {
 	}
 	return items, nil
 }
+
+// WrittenLate is the Archive of an item that a restore has held, if the group has saved a write since its function was closed.
+const WrittenLate = "late"

@@ -7,13 +7,14 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/function"
 	"tagalong/internal/member"
+	"tagalong/internal/node/directory"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
 )
 
 // BlobFunction is that of the blobs, which are system groups with one value. Modules are stored in them.
-const BlobFunction = "$blob"
+const BlobFunction = directory.BlobFunction
 
 const (
 	blobPut = "put"

@@ -186,7 +186,24 @@ func (s importer) BulkImport(group call.Group, data []byte, hold time.Duration, 
 	s.importPart(group, data, part, hold, route.Options{Timeout: adminTimeout, Create: part.Level, Voters: s.votersInBulk(part), Writes: true, Bulk: true}, done)
 }
 
+// closingSpreads is how many milliseconds a closure may take to reach an owner that is in reach.
+const closingSpreads = 500
+
+// Hold implements service.Importer.
+func (s importer) Hold(group call.Group, d time.Duration, done func(late bool, _ *call.Error)) {
+	s.holdAndDate(group, d, route.Options{Writes: true}, done)
+}
+
 // BulkHold implements service.Importer.
-func (s importer) BulkHold(group call.Group, d time.Duration, done func(*call.Error)) {
-	s.hold(group, d, route.Options{Writes: true, Bulk: true}, done)
+func (s importer) BulkHold(group call.Group, d time.Duration, done func(late bool, _ *call.Error)) {
+	s.holdAndDate(group, d, route.Options{Writes: true, Bulk: true}, done)
+}
+
+func (s importer) holdAndDate(group call.Group, d time.Duration, options route.Options, done func(late bool, _ *call.Error)) {
+	s.sendHold(group, d, options, func(a *route.Answer) {
+		var held route.Held
+		closed, since := s.catalog.LastClosure(group.Function)
+		late := closed && since != 0 && wire.Decode(a.Result, &held) == nil && held.WrittenAt.UnixMilli() >= since+closingSpreads
+		done(late && !mutant.On("a write after the closing goes unnamed"), a.Err)
+	})
 }

@@ -35,7 +35,7 @@ func (s *Service) List(function, after string, which service.Listing, done func(
 		return
 	}
 	if at.shard == directory.Shards {
-		done(nil, "", call.Errorf(call.NoQuorum, "the list may lack groups that were just born on nodes that are out of reach (%s): bring them back or remove them", at.hiding))
+		done(nil, "", call.Errorf(call.NoQuorum, "%s (%s): bring them back or remove them", service.ListMayLack, at.hiding))
 		return
 	}
 	method := directory.List

@@ -151,10 +151,12 @@ func (s *Service) recoverOne(r *recovery, left *remnant) {
 		r.end(service.NotLost, "it has a majority")
 	case len(silent) > 0:
 		r.end(service.NotRecovered, "%s may hold later writes, and gave no answer: bring each back, or give it up with `tagalong remove --dead --lose-groups NODE`", someOf(silent))
-	case r.group.System():
+	case !directory.Recoverable(r.group):
 		r.end(service.NotRecovered, "it is one of the cluster's own records, on which other groups rely: restore a backup into a new cluster")
 	case left.awaitedHeir() != nil && !r.wanted.DryRun:
 		s.handOver(r, left, missing(r, retired))
+	case r.group.System() && (best == nil || best.Header.Version == 0 || r.Damaged):
+		r.end(service.NotRecovered, "it is a piece of a function's code, and no sound replica of it is left")
 	case best == nil && !r.wanted.Force:
 		r.end(service.NotRecovered, "no replica of it is left: --force begins it again with no keys, so that it can be used, imported or deleted")
 	case r.Damaged && !r.wanted.Force:
@@ -275,7 +277,7 @@ func (s *Service) votersForRecovery(group state.Group, left *remnant, best *core
 	} {
 		for i := 0; i < len(members) && len(voters) < recoveredVoters; i++ {
 			m := &members[(first%len(members)+i)%len(members)]
-			if left.answered[m.ID] && m.Standing == member.Active && m.DiskID != 0 && !slices.Contains(voters, diskOf(*m)) && suits(m) {
+			if left.answered[m.ID] && m.Standing == member.Active && m.DiskID != 0 && (m.Kind == member.Regional || !group.System()) && !slices.Contains(voters, diskOf(*m)) && suits(m) {
 				add(m)
 			}
 		}

@@ -65,7 +65,7 @@ func (s *Service) endTenures(force bool, done func(silent []string)) {
 func (s *Service) tenureLeft(voters []state.VoterID, r *recovery) (left time.Duration, unknown string) {
 	const unless = "If it is running behind a cut, so may the nodes that were given up, and the group would have two owners. Make sure that they are all off, and give --force"
 	for _, voter := range voters {
-		if !s.lanes.Retired(voter) {
+		if !s.lanes.Retired(voter) || r.group.System() { // a blob reads the same from any owner
 			continue
 		}
 		if name := s.latelyGivenUp(); name != "" && !r.wanted.Force && !mutant.On("a recovery takes a given-up regional for dead") {

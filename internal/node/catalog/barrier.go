@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/service"
+	"tagalong/internal/version"
 )
 
 // Each step of a restore begins by changing a setting, and is known by that setting's version: its barrier.
@@ -15,13 +17,21 @@ type restoreStep struct {
 	Restore string
 	Step    int
 	Closed  []string `json:",omitempty"` // functions, sorted
+	// Since has the time at which each function was last closed or reopened, in Unix milliseconds. It is empty before version.Fifth.
+	Since map[string]int64 `json:",omitempty"`
 }
 
-// then gives the step that follows. What one restore has closed stays so under the next.
-func (last restoreStep) then(asked service.RestoreStep) restoreStep {
-	next := restoreStep{Restore: asked.Restore, Step: asked.Step}
+// nextStep gives the step that follows. What one restore has closed stays so under the next.
+func (k *Catalog) nextStep(asked service.RestoreStep) restoreStep {
+	last, next := &k.restoreStep, restoreStep{Restore: asked.Restore, Step: asked.Step, Since: map[string]int64{}}
 	if !asked.Reopen {
 		next.Closed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(last.Closed, asked.Close))))
+	}
+	maps.Copy(next.Since, last.Since)
+	for _, name := range slices.Concat(last.Closed, next.Closed) {
+		if slices.Contains(last.Closed, name) != slices.Contains(next.Closed, name) && k.Version() >= version.Fifth {
+			next.Since[name] = k.Time.Now().UnixMilli()
+		}
 	}
 	return next
 }
@@ -63,7 +73,7 @@ func (k *Catalog) RaiseBarrier(asked service.RestoreStep, done func(uint64, *cal
 		case last.Restore != asked.Restore && (asked.Step > 1 || k.Barrier() != asked.After):
 			done(0, call.Errorf(call.Conflict, "another restore has begun"))
 		default:
-			k.SwapSetting(barrierSetting, k.settings[barrierSetting], toJSON(last.then(asked)), func(err *call.Error) {
+			k.SwapSetting(barrierSetting, k.settings[barrierSetting], toJSON(k.nextStep(asked)), func(err *call.Error) {
 				if err != nil && err.Code != call.Conflict {
 					done(0, err)
 				} else {

@@ -21,3 +21,8 @@ func (k *Catalog) ClosureOf(function string) *call.Error {
 	}
 	return call.Errorf(call.NoQuorum, "%q is closed until a restore has ended", function)
 }
+
+// LastClosure says whether a function is closed, and since when it has been as it is, in Unix milliseconds. That is zero if no restore has dated it.
+func (k *Catalog) LastClosure(function string) (closed bool, since int64) {
+	return slices.Contains(k.restoreStep.Closed, function), k.restoreStep.Since[function]
+}

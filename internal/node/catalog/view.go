@@ -39,6 +39,7 @@ type contents interface {
 	Barrier() uint64
 	MayLackBarrier(above uint64) bool
 	ClosureOf(function string) *call.Error
+	LastClosure(function string) (closed bool, since int64)
 	KeepsCounts() bool
 	MayBearUnlisted(state.Group) bool
 	MintedBeforeThisRun(state.Group) bool

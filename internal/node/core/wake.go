@@ -17,8 +17,16 @@ const (
 )
 
 // Unsettled reports whether the voter may be needless, or its config unknown to the directory.
-func (s *Voter) Unsettled() bool {
-	return !s.Header.Settled() || !s.Header.Config.Keeps(s.ID) || s.Header.Config.Number < s.MintedUnder || s.Header.Deleted
+func (s *Voter) Unsettled() bool { return s.unplaced() || s.Header.Deleted }
+
+func (s *Voter) unplaced() bool {
+	return !s.Header.Settled() || !s.Header.Config.Keeps(s.ID) || s.Header.Config.Number < s.MintedUnder
+}
+
+// awaitsFeed is true of a deleted group whose changes have been slow to leave. Its owner tells of its end once they have, so it sleeps as a living one would.
+func (r *Replica) awaitsFeed(now int64) bool {
+	h := &r.Header
+	return h.Deleted && !h.Backlog.Empty() && now-h.Time > 2*ownerGrace && !r.unplaced() && !r.floored() && !mutant.On("an ended group stays awake for its feed")
 }
 
 // Unsettled is also true of a voter that has a floor to reach, or has been born but holds no write: that birth may have come after the group left.
@@ -30,6 +38,9 @@ func (r *Replica) floored() bool { return r.table.floors.of[r.Group] != nil }
 
 // wanted is when the voter should next be woken, or zero.
 func (r *Replica) wanted(now int64) int64 {
+	if r.awaitsFeed(now) {
+		return now + state.BacklogLingers.Milliseconds()
+	}
 	at := r.Header.Due(now)
 	if at != 0 && !r.Owns() {
 		at += ownerGrace
@@ -60,7 +71,7 @@ func (r *Replica) indexWake() {
 	now := r.table.Time.Now().UnixMilli()
 	r.table.lastWake = max(r.table.lastWake, now)
 	at := r.wanted(now)
-	soon := r.Header.Busy || r.Unsettled() || at <= now
+	soon := (r.Header.Busy || r.Unsettled()) && !r.awaitsFeed(now) || at <= now
 	if at <= now && !r.Owns() {
 		at = now + ownerGrace
 	}

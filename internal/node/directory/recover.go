@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/function"
 	"tagalong/internal/node/mutant"
+	"tagalong/internal/node/state"
 	"tagalong/internal/wire"
 )
 
@@ -12,10 +13,16 @@ import (
 // That entry has the number of the config which was found to be lost. It gives the group's entry as it then stands, or nothing.
 const Recover = "recover"
 
+// BlobFunction is that of the system groups in which modules are stored.
+const BlobFunction = "$blob"
+
+// Recoverable is false of the platform's records, on which other groups rely. A blob never changes, and its module's hash shows whether it is right.
+func Recoverable(g state.Group) bool { return !g.System() || g.Public().Function == BlobFunction }
+
 func (r Rules) recover(keys function.State, req *Request, now time.Time) function.Outcome {
 	var last Entry
 	outcome, wanted := r.run(keys, Get, req, now), &req.Entry
-	if wire.Decode(outcome.Result, &last) != nil || last.Deleted() || req.Group.System() || len(wanted.Config.Voters) == 0 || last.Born != wanted.Born {
+	if wire.Decode(outcome.Result, &last) != nil || last.Deleted() || !Recoverable(req.Group) || len(wanted.Config.Voters) == 0 || last.Born != wanted.Born {
 		return outcome
 	}
 	if last.Config.Number != wanted.Config.Number && !mutant.On("a group is recovered twice") {

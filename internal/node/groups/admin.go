@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
 	"tagalong/internal/service"
+	"tagalong/internal/wire"
 )
 
 func (s *Server) inspect(g *group, c *route.Call) {
@@ -94,9 +95,13 @@ func (s *Server) holdMessages(g *group, c *route.Call, hold *route.Holding) {
 	if c.Restores {
 		s.raiseBarrier(d.Draft, state.Barrier{Version: c.Began})
 	}
+	var result []byte
+	if c.Restores && g.Header.WrittenAt != 0 {
+		result = wire.Encode(&route.Held{WrittenAt: g.Header.WrittenAt})
+	}
 	// Recorded, or a late copy of this call could undo the release that followed it.
-	d.Record(c.ID, state.Record{Digest: state.Digest("", nil)})
-	s.commit(g, c, d, nil)
+	d.Record(c.ID, state.Record{Digest: state.Digest("", nil), Result: result})
+	s.commit(g, c, d, func(a *route.Answer) { a.Result = result })
 }
 
 // move serves an operator's request. The call follows the group, and the target answers it.

@@ -42,7 +42,7 @@ func (s *Server) planEnd(g *group, d *state.Draft) {
 		s.noteLife(g, d, versions)
 	}
 	now := s.Time.Now().UnixMilli()
-	end, mortal := endOf(g.Group, &d.Header, d, versions)
+	end, mortal := s.endOf(g.Group, &d.Header, d, versions)
 	switch {
 	case !mortal:
 	case end > now:
@@ -110,7 +110,8 @@ func lastWritten(life state.Life, h *state.Header, versions []function.Deploymen
 
 // endOf gives the time at which a group's life span is over, or zero if that can't be told yet.
 // A group that has never been written ends too if its name was minted under a life span. It would otherwise stay for good.
-func endOf(name state.Group, h *state.Header, keys state.Keys, versions []function.Deployment) (end int64, mortal bool) {
+// No span counts from before the end of a restore, since no caller could reach the group until then.
+func (s *Server) endOf(name state.Group, h *state.Header, keys state.Keys, versions []function.Deployment) (end int64, mortal bool) {
 	life, found := state.LifeOf(keys)
 	if !found {
 		if !h.NeverWritten() {
@@ -126,6 +127,9 @@ func endOf(name state.Group, h *state.Header, keys state.Keys, versions []functi
 		return 0, true
 	}
 	span := function.LifespanSince(versions, lastWritten(life, h, versions))
+	if _, reopened := s.Catalog.LastClosure(name.Public().Function); !mutant.On("a life span counts while its function is closed") {
+		life.Began = max(life.Began, reopened)
+	}
 	return life.Began + span.Milliseconds(), span != 0
 }
 
@@ -135,7 +139,7 @@ func (s *Server) lasts(g *group) (lasting, mortal bool) {
 	if versions == nil {
 		return false, false
 	}
-	_, mortal = endOf(g.Group, &g.Header, g.Keys(), versions)
+	_, mortal = s.endOf(g.Group, &g.Header, g.Keys(), versions)
 	return !mortal, mortal
 }
 
@@ -144,7 +148,10 @@ func (s *Server) isOverdue(g *group) bool {
 	if versions == nil || !s.Time.Known() {
 		return false
 	}
-	end, mortal := endOf(g.Group, &g.Header, g.Keys(), versions)
+	if closed, _ := s.Catalog.LastClosure(g.Group.Public().Function); closed && !mutant.On("a group ends while its function is closed") {
+		return false
+	}
+	end, mortal := s.endOf(g.Group, &g.Header, g.Keys(), versions)
 	return mortal && end != 0 && end <= s.Time.Now().UnixMilli()
 }
 

@@ -29,6 +29,7 @@ func init() {
 		route.Inspect:   (*Server).inspect,
 		route.Move:      withBody((*Server).move),
 		route.Delete:    (*Server).delete,
+		route.Remains:   (*Server).touch,
 		route.End:       (*Server).end,
 		route.Export:    withBody((*Server).export),
 		route.Import:    dated((*Server).importArchive),

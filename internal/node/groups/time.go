@@ -82,7 +82,10 @@ const lastEra = math.MaxUint16
 // stampTime dates a write. It keeps a time that is in doubt out of the header's Time, where it could hold the group up for as long as it was ahead.
 func (s *Server) stampTime(g *group, d *state.Draft) {
 	if d.Header.Version != g.Header.Version && d.Cluster >= version.Fifth && !g.Group.System() {
-		d.Header.WrittenAt = state.SecondOf(s.Time.NoLaterThan())
+		// What an owner writes in a closed function is no caller's, and mustn't pass for that of one which hadn't heard.
+		if closed, _ := s.Catalog.LastClosure(g.Group.Public().Function); !closed || mutant.On("a closed group's own write counts as late") {
+			d.Header.WrittenAt = state.SecondOf(s.Time.NoLaterThan())
+		}
 	}
 	switch {
 	case d.Header.Time == g.Header.Time:

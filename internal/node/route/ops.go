@@ -37,6 +37,7 @@ const (
 	Flush        Op = 23 // nothing: answer once all of the call's past is saved
 	Attend       Op = 24 // an attendance.Roll
 	Seat         Op = 25 // nothing: the caller is a player who may be due to join or leave. The owner sends it to itself
+	Remains      Op = 26 // nothing: a deleted group gives its counts with its refusal. It needs version.Fifth
 	Charge       Op = 28 // a Sponsor, whose call has led to a birth. It needs version.Fifth
 )
 
@@ -134,3 +135,9 @@ type Recalling struct{ Through uint64 }
 
 // Code implements wire.Value.
 func (r *Recalling) Code(c *wire.Coder) { wire.Uint(c, &r.Through) }
+
+// Held is the Result of a restore's Hold, unless the group's last write has no date.
+type Held struct{ WrittenAt state.Second }
+
+// Code implements wire.Value.
+func (h *Held) Code(c *wire.Coder) { wire.Fixed32(c, &h.WrittenAt) }

@@ -114,11 +114,12 @@ func (d *Draft) importMessage(from *Archive, ch Change, now int64) {
 	}
 	sameGroup := from.Born == d.Header.Born
 	sameHistory := sameGroup && own.knowsFateOf(from, &d.Header)
+	mayDescend := d.Header.Restored && bornAs(from.Source, d.Header.Born) // a restore into a new cluster marks no message as imported
 	switch _, held := sameMessage(d, &message); {
 	case from.Exact, !sameGroup && !from.mayPredateRevival(&d.Header) && !message.Unsure && message.Number > own.Own:
 		d.store(ch.Key, ch.Value)
 		d.Header.recheck(now)
-	case !sameHistory && (held == nil || held.Imported != message.Imported):
+	case !sameHistory && (held == nil || held.Imported != message.Imported && !mayDescend):
 		d.keepUnsure(&message, now)
 	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"tagalong/internal/call"
@@ -89,3 +90,17 @@ func TestARecoveredGroupTakesTheReceiptsOfWhatAnImportBringsBack(t *testing.T) {
 }
 
 func (r *replica) clone() *replica { return &replica{r.header, maps.Clone(r.keys)} }
+
+func TestAGroupThatWasRestoredIntoANewClusterKnowsItsBackupsMessage(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	old, restored := calmPair(t, NewBorn(batchSender, random)), calmPair(t, NewBorn(batchSender, random))
+	old.send("1")
+	old.refuse(1)
+	saved := old.sender.export(batchSender)
+	restored.now = old.now
+	restored.take(restored.sender, saved, true)
+	restored.take(restored.sender, saved, false)
+	if unsure := restored.drain(); unsure != "" || !restored.ran["1"] {
+		t.Errorf("%v have run, and %q are unsure", restored.ran, unsure)
+	}
+}

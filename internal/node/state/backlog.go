@@ -2,11 +2,16 @@ package state
 
 import (
 	"encoding/binary"
+	"time"
 
 	"tagalong/internal/wire"
 )
 
 // A group keeps its changes among its keys until its function's feed has them. No archive holds those.
+
+// BacklogLingers is how long a group with a backlog sleeps. Shipped changes are dropped by its next write.
+// If none comes, it wakes: to drop them, or because its owner has died with them.
+const BacklogLingers = 5 * time.Minute
 
 // Backlog is a queue of encoded changes, each of which begins with its version.
 type Backlog struct {

@@ -42,7 +42,7 @@ type Header struct {
 	History    History // the cluster's, when the group was last elected an owner. Zero before version.Fourth
 	TakenAt    Instant // when it was TakenFrom that owner
 	// WrittenAt dates the last write that raised Version, so that a restore or a deploy can tell what came after it.
-	// An owner whose time is in doubt gives the latest that it may be. Zero if that write came before version.Fifth.
+	// An owner that knows its function to be closed leaves it, and one whose time is in doubt gives the latest that it may be. Zero if that write came before version.Fifth.
 	WrittenAt Second
 
 	Epoch, Version  uint64

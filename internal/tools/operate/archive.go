@@ -193,7 +193,7 @@ func IsBackup(r io.Reader) bool {
 // IsPartialBackup reports whether a file is a backup that says it lacks some groups.
 func IsPartialBackup(r io.Reader) bool {
 	c, err := readArchive(r, func(*contents, int, call.Group, []byte) error { return nil })
-	return err == nil && len(c.summary.Failed) > 0
+	return err == nil && c.summary.Partial()
 }
 
 // SavedGroup gives one group's archive from a backup, which must be sound.

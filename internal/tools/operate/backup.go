@@ -25,7 +25,18 @@ type Summary struct {
 	Groups    int64     `json:"groups"`
 	Bytes     int64     `json:"bytes"` // of groups, before compression
 	Failed    []Failure `json:"failed,omitempty"`
+
+	LostModules []LostModule `json:"lost_modules,omitempty"`
 }
+
+// A LostModule is code that a backup could not read.
+type LostModule struct {
+	Module string `json:"module"`
+	Cause  string `json:"cause"`
+}
+
+// Partial reports whether the backup lacks anything.
+func (s *Summary) Partial() bool { return len(s.Failed)+len(s.LostModules) > 0 }
 
 // Backup writes every function and group while calls go on. The summary names any group that it could not save.
 func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
@@ -38,7 +49,7 @@ func (c *Cluster) Backup(ctx context.Context, w io.Writer) (Summary, error) {
 	if err != nil {
 		return summary, err
 	}
-	functions, err := c.backUpCatalog(ctx, archive)
+	functions, err := c.backUpCatalog(ctx, archive, &summary)
 	if err != nil {
 		return summary, err
 	}
@@ -110,7 +121,7 @@ func (c *Cluster) export(ctx context.Context, g call.Group, hold time.Duration) 
 		}
 		// Either code says that the group was born just now, or that the directory has yet to hear of its end.
 		if code != client.Conflict && code != client.NotFound || time.Since(began) > deletionTime || !pause(ctx) {
-			return state, true, err
+			return state, ended || err == nil, err
 		}
 	}
 }
@@ -132,7 +143,8 @@ func (c *Cluster) fetchArchive(ctx context.Context, request func(*client.Admin) 
 	}
 }
 
-func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter) (_ []client.Deployment, err error) {
+// backUpCatalog goes on without a module that it can't read, since the players' groups can't be built again.
+func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter, summary *Summary) (_ []client.Deployment, err error) {
 	m := manifest{Format: backupFormat}
 	if m.Functions, err = c.Functions(ctx); err != nil {
 		return nil, err
@@ -154,11 +166,10 @@ func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter) (_ 
 		saved[d.Code.Module] = true
 		module, err := Get(ctx, c, func(a *client.Admin) ([]byte, error) { return a.Module(ctx, d.Code.Module) })
 		if err != nil {
-			return nil, fmt.Errorf("fetch version %d of %s: %w", d.Version, d.Name, err)
-		}
-		if err := archive.put(modulesPrefix+d.Code.Module, module); err != nil {
+			summary.LostModules = append(summary.LostModules, LostModule{d.Code.Module, fmt.Sprintf("fetch version %d of %s: %v", d.Version, d.Name, err)})
+		} else if err := archive.put(modulesPrefix+d.Code.Module, module); err != nil {
 			return nil, err
 		}
 	}
-	return m.Functions, nil
+	return m.Functions, ctx.Err()
 }

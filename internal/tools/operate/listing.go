@@ -76,9 +76,13 @@ func (c *Cluster) saveListed(ctx context.Context, list lister, function string, 
 			return err
 		}
 	}
-	partial := func(a *client.Admin, ctx context.Context, function, cursor string) ([]string, string, error) {
+	_ = c.eachListed(ctx, partially(list), function, visit) // the function has failed in any case
+	return failed.note(ctx, call.Group{Function: function, Name: everyOther}, err)
+}
+
+// partially has a list leave out the shards of the directory that don't answer.
+func partially(list lister) lister {
+	return func(a *client.Admin, ctx context.Context, function, cursor string) ([]string, string, error) {
 		return list(a, ctx, function, cmp.Or(cursor, service.PartialList))
 	}
-	_ = c.eachListed(ctx, partial, function, visit) // the function has failed in any case
-	return failed.note(ctx, call.Group{Function: function, Name: everyOther}, err)
 }

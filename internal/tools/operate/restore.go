@@ -38,6 +38,10 @@ type Restored struct {
 	KeptLogin bool `json:"kept_login,omitempty"`
 	// Mendable says that another run may put in place some of the groups that failed. The functions then stay closed.
 	Mendable bool `json:"mendable,omitempty"`
+	// WrittenLate are groups that saved writes after their function was closed, since their owners were out of reach. Those are undone too.
+	WrittenLate []call.Group `json:"written_late,omitempty"`
+	// Unlisted are functions of which a newborn group may be on nodes that are out of reach. It is left as it is.
+	Unlisted []Failure `json:"unlisted,omitempty"`
 	// OnlyReleased says that an interrupted restore had put every group in place, so this one only ended its holds.
 	OnlyReleased bool `json:"only_released,omitempty"`
 	// MayMigrateAgain are groups from the first release that will be migrated, and may have been before.
@@ -67,7 +71,8 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 		failures: failures{cluster: c},
 		Cluster:  c, RestoreOptions: options, name: rand.Text(), file: file, backup: backup,
 		held: map[call.Group]bool{}, emptied: map[call.Group]bool{}, undeployed: map[string]error{}, mortal: map[string]bool{},
-		revived: map[call.Group]bool{}, unclosed: map[call.Group]bool{}, result: Restored{Summary: backup.summary},
+		revived: map[call.Group]bool{}, unclosed: map[call.Group]bool{}, unlisted: map[string]string{}, gone: map[call.Group]bool{},
+		result: Restored{Summary: backup.summary},
 	}
 	if !options.Hooks.None {
 		r.result.MayMigrateAgain = inDoubt
@@ -78,7 +83,10 @@ func (c *Cluster) Restore(ctx context.Context, file io.ReadSeeker, options Resto
 	if err := r.run(ctx); err != nil {
 		return Restored{}, r.explain(err)
 	}
-	r.result.Failed = r.list()
+	r.result.Failed, r.result.Unlisted = r.list(), r.unlistedFunctions()
+	r.result.WrittenLate = slices.DeleteFunc(r.result.WrittenLate, func(g call.Group) bool { return r.has(g) || !r.ours(g) && !r.emptied[g] })
+	slices.SortFunc(r.result.WrittenLate, byName)
+	r.result.WrittenLate = slices.Compact(r.result.WrittenLate)
 	for _, f := range r.result.Failed {
 		r.result.Groups -= int64(min(backup.groups[f.Group], 1))
 	}
@@ -150,6 +158,8 @@ type restore struct {
 	undeployed map[string]error         // functions that can't be turned back
 	mortal     map[string]bool          // functions whose groups may end, and mustn't be left out unasked
 	unclosed   map[call.Group]bool      // its hold has failed, so it may go on taking writes
+	gone       map[call.Group]bool      // it was listed as living, and its hold found it deleted
+	unlisted   map[string]string        // functions whose last list may lack a group, and why
 	revived    map[call.Group]bool      // since the backup, or it has tried to
 	standIns   map[string]function.Code // samples that hold the place of a function's first version
 	// dropsTraces says that a group which has forgotten its peers may be linked and is not emptied, so the counts that an import drops are needed.
@@ -338,20 +348,23 @@ func (r *restore) inBulk(ctx context.Context, job bulkJob) *batches {
 
 // holdEach holds the groups' messages for a time, or releases them.
 func (r *restore) holdEach(ctx context.Context, groups []call.Group, d time.Duration) error {
-	return r.holdInBulk(ctx, groups, d, func(ctx context.Context, a *client.Admin, g call.Group) error {
+	return r.holdInBulk(ctx, groups, holdFor(d), func(ctx context.Context, a *client.Admin, g call.Group) error {
 		return unlessGone(a.HoldMessages(ctx, g.Function, g.Name, d))
 	})
 }
 
+type bulkRequest = func(*client.Admin, context.Context, []client.BulkItem) ([]client.BulkItem, error)
+
+func holdFor(d time.Duration) bulkRequest {
+	return func(a *client.Admin, ctx context.Context, items []client.BulkItem) ([]client.BulkItem, error) {
+		return a.BulkHold(ctx, items, d)
+	}
+}
+
 // holdInBulk takes a step for each group that its batch fails to hold.
-func (r *restore) holdInBulk(ctx context.Context, groups []call.Group, d time.Duration, singly step) error {
+func (r *restore) holdInBulk(ctx context.Context, groups []call.Group, hold bulkRequest, singly step) error {
 	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {
-		holds := r.inBulk(ctx, bulkJob{
-			request: func(a *client.Admin, ctx context.Context, items []client.BulkItem) ([]client.BulkItem, error) {
-				return a.BulkHold(ctx, items, d)
-			},
-			single: func(item client.BulkItem) { start(item.Group, singly) },
-		})
+		holds := r.inBulk(ctx, bulkJob{request: hold, single: func(item client.BulkItem) { start(item.Group, singly) }})
 		for i := 0; i < len(groups) && holds.add(client.BulkItem{Group: groups[i]}) == nil; i++ {
 		}
 		return holds.finish()
@@ -363,21 +376,4 @@ func unlessGone(err error) error {
 		return nil
 	}
 	return err
-}
-
-func (c *Cluster) allGroups(ctx context.Context) (groups []call.Group, _ error) {
-	functions, err := c.Functions(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, f := range Latest(functions) {
-		err := c.Groups(ctx, f.Name, func(name string) error {
-			groups = append(groups, call.Group{Function: f.Name, Name: name})
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return groups, nil
 }

@@ -35,7 +35,7 @@ func (r *restore) planDeploys(ctx context.Context, overwrite bool) (deploys []de
 			err := r.Groups(ctx, f.Name, func(name string) error {
 				return fmt.Errorf("the cluster already has groups, such as %q: restore into a fresh one, or give --overwrite", f.Name+"/"+name)
 			})
-			if err != nil {
+			if err != nil && !mayLackNewborn(err) {
 				return nil, err
 			}
 		}
@@ -43,9 +43,14 @@ func (r *restore) planDeploys(ctx context.Context, overwrite bool) (deploys []de
 		if len(have) > 0 && len(want) > 1 && have[0].Code.Module == samples.Hash() && r.backup.beganWithSample(f.Name) {
 			r.standIns[f.Name], want[0].Code = have[0].Code, have[0].Code
 		}
-		missing, err := missingVersions(have, want, r.backup.postponed[f.Name] || r.backup.ahead[f.Name] != 0)
+		byVersion := r.backup.postponed[f.Name] || r.backup.ahead[f.Name] != 0
+		missing, err := missingVersions(have, want, byVersion)
 		if err != nil {
 			return nil, err
+		}
+		// No other code may stand in for a version that is lost, so the numbers can't be kept.
+		if slices.ContainsFunc(missing, r.backup.lacksModule) && !byVersion && !function.MayHaveMigrated(want[len(want)-1:], 0) {
+			missing = []deployStep{{Deployment: f}}
 		}
 		deploys = append(deploys, missing...)
 	}
@@ -94,7 +99,14 @@ func (r *restore) restoreCatalog(ctx context.Context, deploys []deployStep) erro
 	return r.restorePlayers(ctx)
 }
 
+func (c *contents) lacksModule(d deployStep) bool {
+	return slices.ContainsFunc(c.summary.LostModules, func(lost LostModule) bool { return lost.Module == d.Code.Module })
+}
+
 func (r *restore) deployStep(ctx context.Context, d deployStep) (deployed client.Deployment, err error) {
+	if r.backup.lacksModule(d) {
+		return deployed, call.Errorf(call.Conflict, "the backup lacks its module, %s: deploy that yourself, and restore again", d.Code.Module)
+	}
 	saved := d.Deployment
 	saved.Listed = saved.Listed || !d.numbered
 	err = r.asNextVersions(ctx, []string{d.Name}, func(next map[string]uint64) error {

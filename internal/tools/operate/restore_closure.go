@@ -65,18 +65,44 @@ func (r *restore) closeGroups(ctx context.Context) (context.Context, []deploySte
 		return nil, nil, err
 	}
 	// Other functions' groups too, and before the deploys: their messages may be waiting for the backup's functions.
-	ctx, err := r.holdAll(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	deploys, err := r.planDeploys(ctx, r.Overwrite) // an earlier restore may have deployed too
+	next, err := r.holdAll(ctx)
+	var deploys []deployStep
 	if err == nil {
-		err = r.askAboutLinked(ctx)
+		deploys, err = r.planDeploys(next, r.Overwrite) // an earlier restore may have deployed too
+	}
+	if err == nil {
+		err = r.askAgain(next)
 	}
 	if err != nil && stage == schema.Closing && ctx.Err() == nil {
 		r.backedOut = r.giveUp(ctx, slices.Collect(maps.Keys(r.held))) == nil
 	}
-	return ctx, deploys, err
+	return next, deploys, err
+}
+
+// holdAndLook is a restore's hold of many groups, which notes those that were written late.
+func (r *restore) holdAndLook(a *client.Admin, ctx context.Context, items []client.BulkItem) ([]client.BulkItem, error) {
+	held, err := a.BulkHold(ctx, items, call.MaxHold)
+	r.resultLock.Lock()
+	defer r.resultLock.Unlock()
+	for _, item := range held {
+		if string(item.Archive) == schema.WrittenLate {
+			r.result.WrittenLate = append(r.result.WrittenLate, item.Group)
+		}
+	}
+	return held, err
+}
+
+// holdOne is that for a group which its batch has failed to hold.
+func (r *restore) holdOne(ctx context.Context, a *client.Admin, g call.Group) error {
+	late, err := a.Hold(ctx, g.Function, g.Name, call.MaxHold)
+	r.resultLock.Lock()
+	defer r.resultLock.Unlock()
+	if late {
+		r.result.WrittenLate = append(r.result.WrittenLate, g)
+	} else if client.CodeOf(err) == client.NotFound {
+		r.gone[g] = true
+	}
+	return unlessGone(err)
 }
 
 // holdAll holds the messages of every group in the cluster, and gives the context of the next stage.
@@ -97,7 +123,7 @@ func (r *restore) holdAll(ctx context.Context) (context.Context, error) {
 			break
 		}
 		holder := r.look()
-		if err := holder.holdEach(ctx, found, call.MaxHold); err != nil {
+		if err := holder.holdInBulk(ctx, found, r.holdAndLook, r.holdOne); err != nil {
 			return nil, err
 		}
 		for _, f := range holder.list() {
@@ -114,7 +140,7 @@ func (r *restore) holdAll(ctx context.Context) (context.Context, error) {
 // Abandon stops the latest restore, ends its holds and reopens its functions. It leaves every group as it stands,
 // and gives how far that restore had come, and the groups whose holds it could not end.
 func (c *Cluster) Abandon(ctx context.Context) (was client.RestoreProgress, stillHeld []Failure, err error) {
-	r := &restore{Cluster: c, failures: failures{cluster: c}, name: rand.Text()}
+	r := &restore{Cluster: c, failures: failures{cluster: c}, name: rand.Text(), unlisted: map[string]string{}}
 	if err := r.readProgress(ctx); err != nil {
 		return was, nil, err
 	}
@@ -132,7 +158,7 @@ func (c *Cluster) Abandon(ctx context.Context) (was client.RestoreProgress, stil
 	}
 	var held []call.Group
 	if was = r.progress; was.Stage != schema.Restored { // or only those that failed are held, and are to be looked at first
-		if held, err = r.allGroups(ctx); err != nil {
+		if held, err = r.groupsInReach(ctx); err != nil {
 			return was, nil, err
 		}
 	}

@@ -50,14 +50,14 @@ func (r *restore) remainsOf(ctx context.Context, groups []call.Group) (map[call.
 	})
 }
 
-// findDebts looks at the backup's groups that have been deleted since.
-func (r *restore) findDebts(ctx context.Context) (debts []Debt, _ error) {
+// findDebts looks at the backup's groups that have been deleted since. The asker notes the failures.
+func (r *restore) findDebts(ctx context.Context, asker *restore) (debts []Debt, _ error) {
 	functions, err := r.Functions(ctx)
-	var deleted []call.Group
+	deleted := slices.DeleteFunc(slices.Collect(maps.Keys(r.gone)), func(g call.Group) bool { return r.backup.groups[g] == 0 })
 	for _, f := range Latest(functions) {
 		if err == nil && r.hasFunction(f.Name) {
 			err = r.eachListed(ctx, (*client.Admin).ListDeleted, f.Name, func(name string) error {
-				if g := (call.Group{Function: f.Name, Name: name}); r.backup.groups[g] != 0 {
+				if g := (call.Group{Function: f.Name, Name: name}); r.backup.groups[g] != 0 && !r.gone[g] {
 					deleted = append(deleted, g)
 				}
 				return nil
@@ -67,7 +67,7 @@ func (r *restore) findDebts(ctx context.Context) (debts []Debt, _ error) {
 	if err != nil || len(deleted) == 0 {
 		return nil, err
 	}
-	remains, err := r.look().remainsOf(ctx, deleted)
+	remains, err := asker.remainsOf(ctx, deleted)
 	if err != nil {
 		return nil, err
 	}

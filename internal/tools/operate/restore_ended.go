@@ -3,6 +3,7 @@ package operate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,25 +13,54 @@ import (
 	"tagalong/internal/call"
 )
 
-// reprieve is how long groups are kept from ending, from the last look until the restore's own hold.
-const reprieve = time.Minute
+const (
+	reprieve = time.Minute     // for which a look keeps groups from ending, until their function is closed
+	endsTake = 5 * time.Second // to reach the directory, unless a feed is in the way
+)
 
 var errEnded = errors.New("it has ended or been deleted since the restore looked, so what the backup holds of it is left out")
 
 // findUnrevived gives the backup's groups that are gone, and that it would take a revival to turn back with their peers.
-func (r *restore) findUnrevived(ctx context.Context) (groups []call.Group, owed []Debt, _ error) {
-	if r.Revive || r.SkipEnded {
+// If the operator has asked for that, it only makes sure that they can be revived.
+func (r *restore) findUnrevived(ctx context.Context, asker *restore, hold time.Duration) (groups []call.Group, owed []Debt, _ error) {
+	if r.SkipEnded || asker == r && !r.Overwrite { // which had no groups that could end
 		return nil, nil, nil
 	}
-	look := r.look()
-	ended, listed, err := r.findEnded(ctx, look)
-	if err == nil && len(ended.groups) == 0 {
-		err = look.holdInBulk(ctx, listed, reprieve, r.probe(ended, reprieve))
-	}
-	if err != nil {
+	functions, err := r.Functions(ctx)
+	if err != nil || r.Revive && !slices.ContainsFunc(functions, func(d client.Deployment) bool { return d.Manifest.Feed }) {
 		return nil, nil, err
 	}
+	ended, err := r.findEnded(ctx, asker, hold)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case r.Revive:
+		return nil, nil, r.awaitEnds(ctx, ended.groups)
+	}
 	return slices.SortedFunc(maps.Keys(ended.groups), byName), ended.debts, nil
+}
+
+// awaitEnds refuses to revive a group that the directory still lists. That has changes for its feed, and a revival would destroy them.
+func (r *restore) awaitEnds(ctx context.Context, ended map[call.Group]bool) error {
+	functions := map[string]bool{}
+	for g := range ended {
+		functions[g.Function] = true
+	}
+	for _, function := range slices.Sorted(maps.Keys(functions)) {
+		for began := time.Now(); ; {
+			listed, err := r.living(ctx, function)
+			if listed = slices.DeleteFunc(listed, func(g call.Group) bool { return !ended[g] }); err != nil {
+				return err
+			} else if len(listed) == 0 {
+				break
+			}
+			if time.Since(began) > endsTake || !pause(ctx) {
+				return fmt.Errorf("nothing was changed, since %d groups that have ended, such as %q, can't be revived until their feed has taken their last changes: "+
+					"see `tagalong feed %s`, and let its readers catch up, or give it more room", len(listed), listed[0], function)
+			}
+		}
+	}
+	return nil
 }
 
 // endedGroups are those of the backup that are gone, and have a life span or owe messages.
@@ -40,27 +70,31 @@ type endedGroups struct {
 	debts  []Debt
 }
 
-// findEnded gives those that the directory shows, and the listed groups that may be next. The asker notes the failures.
-func (r *restore) findEnded(ctx context.Context, asker *restore) (ended *endedGroups, listed []call.Group, err error) {
+// findEnded holds those that live for a time, since they may be next. The asker notes the failures.
+func (r *restore) findEnded(ctx context.Context, asker *restore, hold time.Duration) (ended *endedGroups, err error) {
 	ended = &endedGroups{groups: map[call.Group]bool{}}
-	if ended.debts, err = r.findDebts(ctx); err != nil {
-		return nil, nil, err
+	if ended.debts, err = r.findDebts(ctx, asker); err != nil {
+		return nil, err
 	}
 	for _, debt := range ended.debts {
 		ended.groups[debt.From] = true
 	}
 	listed, unlisted, err := r.findMortal(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return ended, listed, asker.each(ctx, unlisted, r.probe(ended, 0))
+	if err := asker.each(ctx, unlisted, r.probe(ended, 0)); err != nil {
+		return nil, err
+	}
+	// The directory hears of an end only later.
+	return ended, asker.holdInBulk(ctx, slices.DeleteFunc(listed, r.has), holdFor(hold), r.probe(ended, hold))
 }
 
 // probe notes a group if it is deleted, and otherwise holds it for a time.
 func (r *restore) probe(ended *endedGroups, hold time.Duration) step {
 	return func(ctx context.Context, _ *client.Admin, g call.Group) error {
 		_, deleted, err := r.export(ctx, g, hold)
-		if err == nil && deleted {
+		if deleted { // even if its counts are out of reach
 			ended.lock.Lock()
 			defer ended.lock.Unlock()
 			ended.groups[g] = true
@@ -76,17 +110,17 @@ func (r *restore) findMortal(ctx context.Context) (listed, unlisted []call.Group
 		return nil, nil, err
 	}
 	living := map[call.Group]bool{}
-	for _, f := range functions {
-		if f.Manifest.Lifespan == 0 || r.mortal[f.Name] || !r.hasFunction(f.Name) {
+	for _, f := range Latest(functions) {
+		if !mayEnd(functions, call.Group{Function: f.Name}) || !r.hasFunction(f.Name) {
 			continue
 		}
 		r.mortal[f.Name] = true
-		err := r.Groups(ctx, f.Name, func(name string) error {
-			living[call.Group{Function: f.Name, Name: name}] = true
-			return nil
-		})
+		groups, err := r.living(ctx, f.Name)
 		if err != nil {
 			return nil, nil, err
+		}
+		for _, g := range groups {
+			living[g] = true
 		}
 	}
 	for g := range r.backup.groups {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tagalong/client"
 	"tagalong/internal/call"
@@ -47,25 +48,22 @@ func firstOf(groups []call.Group) string {
 	return list.String()
 }
 
-// askOperator puts all its questions at once, while the functions are still open.
-func (r *restore) askOperator(ctx context.Context) (err error) {
+// askOperator is for while the functions are still open.
+func (r *restore) askOperator(ctx context.Context) error { return r.ask(ctx, r.look(), reprieve) }
+
+// askAgain is for when no more messages can run, and no more groups end. A group that it can't read has failed.
+func (r *restore) askAgain(ctx context.Context) error { return r.ask(ctx, r, call.MaxHold) }
+
+// ask puts all its questions at once. The asker notes the failures.
+func (r *restore) ask(ctx context.Context, asker *restore, hold time.Duration) (err error) {
 	q := new(Question)
-	if q.Linked, err = r.findLinked(ctx, r.look()); err != nil {
+	if q.Linked, err = r.findLinked(ctx, asker); err != nil {
 		return err
 	}
-	if q.Ended, q.Owed, err = r.findUnrevived(ctx); err != nil || len(q.Linked)+len(q.Ended) == 0 {
+	if q.Ended, q.Owed, err = r.findUnrevived(ctx, asker, hold); err != nil || len(q.Linked)+len(q.Ended) == 0 {
 		return err
 	}
 	return q
-}
-
-// askAboutLinked is for when no more messages can run. A group that it can't read has failed.
-func (r *restore) askAboutLinked(ctx context.Context) error {
-	linked, err := r.findLinked(ctx, r)
-	if err != nil || len(linked) == 0 {
-		return err
-	}
-	return &Question{Linked: linked}
 }
 
 // findLinked gives the living groups that --linked must decide on. The asker notes the failures.

@@ -2,7 +2,6 @@ package operate
 
 import (
 	"context"
-	"slices"
 
 	"tagalong/client"
 	"tagalong/internal/archives"
@@ -12,13 +11,8 @@ import (
 // reviveEnded brings back, for the imports to fill, those of the backup's groups that are gone and have a life span or owe messages.
 // All groups must be held, so that no more of them end. Their links must have been read, since a group that is revived loses its counts.
 func (r *restore) reviveEnded(ctx context.Context) error {
-	ended, listed, err := r.findEnded(ctx, r)
-	if err != nil {
-		return err
-	}
-	// The directory hears of an end only after a moment.
-	listed = slices.DeleteFunc(listed, func(g call.Group) bool { return !r.held[g] || r.has(g) })
-	if err := r.holdInBulk(ctx, listed, call.MaxHold, r.probe(ended, call.MaxHold)); err != nil || len(ended.groups) == 0 {
+	ended, err := r.findEnded(ctx, r, call.MaxHold)
+	if err != nil || len(ended.groups) == 0 {
 		return err
 	}
 	return r.batch(ctx, func(ctx context.Context, start func(call.Group, step)) error {

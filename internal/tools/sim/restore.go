@@ -31,6 +31,8 @@ type Restoration struct {
 	lockers []*locker
 	closed  bool // every group has stored the closure, and the step that reopens has yet to be asked for
 	over    bool
+	// lateFrom, unless zero, is when a write is so far beyond the closure that the restore must name its group.
+	lateFrom time.Duration
 }
 
 type locker struct {
@@ -38,6 +40,8 @@ type locker struct {
 	level call.Level
 	// Of the adds that have ended since the closure.
 	saved, unknown int64
+	// savedLate says that an add was saved though it was sent well after the closure, and named that a hold has said so.
+	savedLate, named bool
 }
 
 // playRestore demands that no call is served while the function is closed, and that every write which is saved from then on stays.
@@ -61,9 +65,11 @@ func (w *World) playRestore() {
 
 	r.upset()
 	catchUp := r.keepOwnerBehind(Pick(w.Rand, r.lockers...))
+	r.cutOffTogether()
 	barrier := r.Step(service.RestoreStep{Close: []string{"locker"}})
+	r.lateFrom = w.Now + NamedAfter
 	r.holdAll(barrier, call.MaxHold)
-	r.closed = true
+	r.closed, r.lateFrom = true, 0
 	r.play(r.addLocker("gone", Pick(w.Rand, call.Strict, call.Causal))) // which only the backup has
 	w.After(w.UpTo(2*time.Second), catchUp)
 	barrier = r.Step(service.RestoreStep{})
@@ -125,6 +131,16 @@ func (r *Restoration) upset() {
 	}
 }
 
+// NamedAfter is how long after a closure a write is sure to count as late, if the nodes' times agree.
+const NamedAfter = 2 * time.Second
+
+// cutOffTogether may leave all edges with each other for some seconds.
+func (r *Restoration) cutOffTogether() {
+	if r.Chance(0.3) {
+		r.After(Between(r.Rand, 3*time.Second, 6*time.Second), r.Sever(&Cut{Blocks: func(from, to *Machine) bool { return from.Kind != to.Kind }}))
+	}
+}
+
 // keepOwnerBehind lets the edge that owns a group, if one does, work with its voters but hear no news of the catalog.
 func (r *Restoration) keepOwnerBehind(p *locker) (catchUp func()) {
 	info, _ := r.Inspect(Pick(r.Rand, r.Machines...), &TrackedGroup{Group: p.Group})
@@ -134,10 +150,14 @@ func (r *Restoration) keepOwnerBehind(p *locker) (catchUp func()) {
 func (r *Restoration) play(p *locker) {
 	req := call.Request{Group: p.Group, Method: Pick(r.Rand, "add", "count"), Argument: Encode(Argument{}), ID: r.TimedID(0), Timeout: time.Second}
 	sentWhileClosed, sentAfter := r.closed, r.closed || r.steps > 1
+	sentLate := r.lateFrom != 0 && r.Now >= r.lateFrom
 	r.Send(Pick(r.Rand, r.Machines...), req, func(reply call.Reply) {
 		// A copy may show the state from before the restore, for as long as its level allows.
 		if reply.Err == nil && sentWhileClosed && r.closed && (req.Method == "add" || p.level == call.Strict) {
 			r.Failf("%s ran %s of %s while its function was closed", reply.Node, req.Method, p.Group)
+		}
+		if reply.Err == nil && sentLate && req.Method == "add" && p.level != call.Causal {
+			p.savedLate = true
 		}
 		switch {
 		case req.Method != "add":
@@ -161,6 +181,11 @@ func (r *Restoration) audit(p *locker) {
 		}
 		return ""
 	})
+	if p.savedLate {
+		if r.Stats["writes undone after a closure"]++; !p.named && r.datesWrites() {
+			r.Failf("%s saved a write after its function was closed, and the restore has undone it with no word", p.Group)
+		}
+	}
 	if adds := result.Count - 1; adds < p.saved || adds > p.saved+p.unknown {
 		r.Failf("%s has %d adds, after %d that were saved and %d that may have been", p.Group, adds, p.saved, p.unknown)
 	}
@@ -192,8 +217,24 @@ func (r *Restoration) Step(step service.RestoreStep) (barrier uint64) {
 
 func (r *Restoration) holdAll(barrier uint64, d time.Duration) {
 	for _, p := range r.lockers {
-		r.Order("hold", func(n *node.Node, done func(*call.Error)) { n.Under(barrier).HoldMessages(p.Group, d, done) })
+		p.named = r.Hold(barrier, p.Group, d) || p.named
 	}
+}
+
+// Hold reports whether the group has saved a write since its function was closed.
+func (r *Restoration) Hold(barrier uint64, g call.Group, d time.Duration) (late bool) {
+	r.Order("hold", func(n *node.Node, done func(*call.Error)) {
+		n.Under(barrier).Hold(g, d, func(wasLate bool, err *call.Error) {
+			late = late || wasLate
+			done(err)
+		})
+	})
+	return late
+}
+
+// datesWrites is false of a cluster that may be at an earlier version, or whose clocks differ.
+func (w *World) datesWrites() bool {
+	return !slices.Contains(w.Faults, "upgrade") && !slices.Contains(w.Faults, "step clock") && !w.WrongClocks
 }
 
 // Exported gives the archive of a group that fits one part.

@@ -43,6 +43,8 @@ type Owner interface {
 	Change(r *core.Replica, change func(*state.Draft))
 	// WhenIdle does work as soon as no slow write is running.
 	WhenIdle(r *core.Replica, work func())
+	// Drained says that the feed has all the changes of a deleted group.
+	Drained(name state.Group)
 }
 
 // group is what a Feeder remembers of one that has lately had a backlog. To lose it only repeats changes.

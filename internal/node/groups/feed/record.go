@@ -2,7 +2,6 @@ package feed
 
 import (
 	"bytes"
-	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/node/core"
@@ -17,8 +16,7 @@ const (
 	// Otherwise they go unreported until half of that has left.
 	maxBacklog = 16 << 20
 	copyBytes  = 256 << 10 // of one part of a copy of a group's values
-	// Shipped changes are dropped by the group's next write. If none comes within linger, it wakes: to drop them, or because its owner has died with them.
-	linger = 5 * time.Minute
+	linger     = state.BacklogLingers
 )
 
 // Record adds to a draft, which is about to be written, the changes that report it.

@@ -77,7 +77,10 @@ func (f *Feeder) Drain(r *core.Replica, done func(ok bool)) {
 		return
 	}
 	g := f.group(r)
-	g.wait()
+	if g.wait(); g.queue.offerAt != 0 { // the shard is full, and conclude will see to it
+		done(false)
+		return
+	}
 	g.queue.awaiting = append(g.queue.awaiting, func() { done(f.drained(r)) })
 	g.queue.ship()
 }
@@ -115,6 +118,7 @@ type shipment struct {
 	through  uint64
 	more     bool // were left for a later batch
 	owesCopy bool
+	ended    bool
 }
 
 // A window bounds the bytes that a lane has on their way to shards, since calls share their links.
@@ -216,7 +220,7 @@ func reported(h *state.Header) uint64 {
 }
 
 func (g *group) load(r *core.Replica, batch *wire.Coder) shipment {
-	s, name := shipment{group: g, through: g.shipped, owesCopy: owesCopy(&r.Header)}, g.name.Public().Name
+	s, name := shipment{group: g, through: g.shipped, owesCopy: owesCopy(&r.Header), ended: r.Header.Deleted && !mutant.On("an end waits for its group to wake")}, g.name.Public().Name
 	g.committed = max(g.committed, reported(r.LastCommitted()))
 	r.Header.Backlog.Visit(r.Keys(), func(version uint64, change []byte) bool {
 		switch {
@@ -255,5 +259,7 @@ func (f *Feeder) conclude(s shipment, stored bool) {
 		s.wait()
 	} else if s.owesCopy {
 		f.goOn(s.name)
+	} else if s.ended {
+		f.owner.Drained(s.name)
 	}
 }

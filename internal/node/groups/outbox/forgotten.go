@@ -28,7 +28,7 @@ func (o *Outbox) lookUp(p *posting) {
 		p.finish(nil)
 		return
 	}
-	o.Router.Remains(p.to, func(_ []byte, err *call.Error) {
+	o.Router.ListedRemains(p.to, func(_ []byte, err *call.Error) {
 		switch {
 		case err == nil || err.Code == call.Conflict || err.Code == call.NotFound:
 			p.cleared = true

@@ -65,6 +65,25 @@ var _ = Stories.Tell(
 		mustBeShutOut(s, s.Owner, s.G.Group, "dump", "add")
 	}, Catches: []string{"an owner that is behind serves a group that a restore has reached"}},
 
+	stage.Story{Name: "two voters are cut off together, and save a write after a restore has closed their function", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		written, idle := stage.Named(s.G.Function, "written"), stage.Named(s.G.Function, "idle")
+		for _, g := range []call.Group{written, idle} {
+			s.Expect(s.Owner.Name, stage.FirstAdd(g), `{"count":1}`)
+			(&duel{Stage: s, name: g}).moveTo(s.Owner, s.A, s.B)
+		}
+		archive, lift := s.Saved(idle), s.Isolate(s.Owner, s.A)
+		r, barrier, _ := closeFunction(s, s.G.Function)
+		s.Pass(sim.NamedAfter)
+		s.Expect(s.Owner.Name, stage.Invoking(written, "add", `{"key":"n","n":1}`, "late"), `{"count":2}`)
+		lift()
+		if !r.Hold(barrier, written, time.Second) || r.Hold(barrier, idle, time.Second) {
+			s.Failf("the holds don't say which group was written after the closure")
+		}
+		if s.ImportUnder(r.Step(service.RestoreStep{}), idle, archive); r.Hold(r.Step(service.RestoreStep{}), idle, time.Second) {
+			s.Failf("another run would take the restore's own import for a late write")
+		}
+	}, Catches: []string{"a write after the closing goes unnamed", "a closed group's own write counts as late"}},
+
 	stage.Story{Name: "an owner that was paused finds a call to a function that a restore has closed", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		resume := s.Once(s.Owner.Pause())
 		closeFunction(s, s.G.Function)

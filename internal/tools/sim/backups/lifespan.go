@@ -6,6 +6,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node"
 	"tagalong/internal/node/state"
+	"tagalong/internal/service"
 	"tagalong/internal/tools/sim/stage"
 )
 
@@ -26,6 +27,22 @@ var _ = Stories.Tell(
 		s.Expect(s.Owner.Name, stage.Invoking(g, "add", `{"key":"n","n":1}`, "second"), `{"count":2}`)
 		s.MustEnd(g)
 	}},
+
+	stage.Story{Name: "a restore ends a group's hold, and stays closed for longer than its life span", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.DeployBrief("kv", call.Strict, 20*time.Second)
+		g := stage.Named("brief", "duel")
+		s.Expect(s.Owner.Name, stage.FirstAdd(g), `{"count":1}`)
+		archive := s.Saved(g)
+		r, barrier, reopen := closeFunction(s, "brief")
+		r.Hold(barrier, g, time.Hour)
+		s.ImportUnder(r.Step(service.RestoreStep{}), g, archive)
+		r.Hold(r.Step(service.RestoreStep{}), g, 0)
+		s.Pass(25 * time.Second)
+		reopen()
+		s.Pass(15 * time.Second)
+		s.Expect(s.Owner.Name, stage.Invoking(g, "add", `{"key":"n","n":1}`, "second"), `{"count":2}`)
+		s.MustEnd(g)
+	}, Catches: []string{"a group ends while its function is closed", "a life span counts while its function is closed"}},
 
 	stage.Story{Name: "a backup saves a group that has left nothing behind", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.DeployBrief("kv", call.Strict, 3*time.Second)

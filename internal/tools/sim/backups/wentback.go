@@ -1,12 +1,15 @@
 package backups
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"tagalong/internal/call"
 	"tagalong/internal/node"
+	"tagalong/internal/node/admin"
 	"tagalong/internal/service"
+	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 	"tagalong/internal/wire"
@@ -66,6 +69,30 @@ var _ = Stories.Tell(
 		s.AcceptClocks(s.Machines)
 		s.AddOne(g, s.B)
 	}, Catches: []string{"a group leaps to the time of its copy"}},
+
+	stage.Story{Name: "a piece of code loses two of its three regionals, and is recovered", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		for _, profile := range sim.SmallCity(city.Near, 1, 5, 0, 1).Nodes[3:] {
+			s.AddMachine(profile).Start()
+		}
+		s.Await(sim.RepairWithin, s.Weakness)
+		s.SettleOn(s.Owner, s.A, s.ByName["r1"])
+		s.Pass(20 * time.Second) // for the root and the directory to take five voters
+		piece, code := stage.Named(admin.BlobFunction, "piece"), []byte("some code")
+		s.Demand("put", func(n *node.Node, done func(*call.Error)) { n.PutBlob(piece.Name, code, done) })
+		s.Pass(time.Second)
+		holders := slices.DeleteFunc(slices.Clone(s.Machines), func(m *sim.Machine) bool { return m.Disk.VoterOf(piece) == nil || m.Name == "r1" })
+		s.LoseForGood(holders[:2]...)
+		all, err := s.RecoverAt(s.ByName["r1"], service.Recovery{All: true})
+		s.MustWork(err)
+		s.Demand("get", func(n *node.Node, done func(*call.Error)) {
+			n.GetBlob(piece.Name, func(data []byte, err *call.Error) {
+				if !bytes.Equal(data, code) {
+					err = call.Errorf(call.NotFound, "it holds %q after %+v: %v", data, all, err)
+				}
+				done(err)
+			})
+		})
+	}},
 
 	stage.Story{Name: "one group is revived and recovered, and another only recovered", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.SettleOn(s.Regionals("r1", "r2", "r3")...)

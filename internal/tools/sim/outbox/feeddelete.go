@@ -44,6 +44,34 @@ func deleteWhileFull(s *stage.Stage, meanwhile func()) {
 }
 
 var _ = Stories.Tell(stage.Story{
+	Name: "a group is deleted while its feed is full, and a backup asks for its counts", Kind: stage.Strict,
+	Catches: []string{"only the directory knows of an end"},
+	Play: func(s *stage.Stage) {
+		deleteWhileFull(s, func() {
+			s.Demand("remains", func(at *node.Node, done func(*call.Error)) {
+				at.Remains(s.G.Group, func(archive []byte, err *call.Error) {
+					if _, unread := state.ParseArchive(archive); err == nil && unread != nil {
+						err = call.Errorf(call.BadRequest, "%v", unread)
+					}
+					done(err)
+				})
+			})
+		})
+	},
+}, stage.Story{
+	Name: "a group is deleted while its feed is full, and sleeps until there is room", Kind: stage.Strict,
+	Catches: []string{"an ended group stays awake for its feed", "an end waits for its group to wake"},
+	Play: func(s *stage.Stage) {
+		deleteWhileFull(s, func() {
+			s.Pass(10 * time.Second)
+			for _, m := range holdersOf(s) {
+				if sleeps := m.Disk.VoterOf(s.G.Group).WakeAt - s.WallMillis(); sleeps < time.Minute.Milliseconds() {
+					s.Failf("%s wakes the group in %d ms", m.Name, sleeps)
+				}
+			}
+		})
+	},
+}, stage.Story{
 	Name: "a group is deleted while its feed is full, and its edges are drained", Kind: stage.Strict,
 	Catches: []string{"a deleted group's new voters stay unlisted"},
 	Play: func(s *stage.Stage) {
