@@ -1237,6 +1237,7 @@ components:
             versions: {type: object, description: The cluster versions at which its release can work., properties: {oldest: {type: integer}, latest: {type: integer}}}
             incarnation: {type: integer, format: int64, description: Rises with each new disk.}
             revision: {type: integer, format: int64, description: Rises with each change of standing.}
+            given_up_at: {type: integer, format: int64, description: "When a regional's disk was last retired without a drain, in Unix milliseconds."}
             handed_over: {type: integer, format: int64, description: The last incarnation that was removed after a whole drain.}
             vacated: {type: integer, format: int64, description: The last incarnation that was removed after the root had recorded the end of its drain.}
             vacated_before: {type: integer, format: int64, description: Bit n says the same of the incarnation that is n before that.}

@@ -83,6 +83,8 @@ type Member struct {
 	// Bit n of these is about the incarnation that is n before Vacated: whether it was removed so too, and whether it was also closed to minted names.
 	VacatedBefore uint32 `json:"vacated_before,omitempty"`
 	Closed        uint32 `json:"closed,omitempty"`
+	// GivenUpAt is when a regional's disk was last retired without a drain, in Unix milliseconds. It is zero before version.Fifth.
+	GivenUpAt int64 `json:"given_up_at,omitempty"`
 }
 
 // Kilometres is the great-circle distance between two points.

@@ -132,9 +132,6 @@ func (n *Node) onMember(was, is *member.Member) {
 	if n.changedMembers = append(n.changedMembers, *is); is.Kind == member.Regional {
 		n.tellRepairers((*repair.Repairer).RegionalJoined)
 	}
-	if was != nil && was.Incarnation != is.Incarnation {
-		n.DiskRetired(is)
-	}
 	changed := was == nil || was.Incarnation != is.Incarnation || was.Revision != is.Revision || was.Standing != is.Standing
 	if changed && (is.Incarnation > 1 || is.Standing != member.Active || is.Revision > 0) {
 		n.DiskLeaves()

@@ -42,9 +42,9 @@ type Service struct {
 	lapses  lapses
 	vacancy vacancy
 	gate    gate
-	tenures tenures
 	homes   homes
 
+	tenureEnds map[member.ID]tenureEnd
 	rootAwaits []string // see RootAwaits
 }
 
@@ -52,9 +52,9 @@ type Service struct {
 func New(n Node) *Service {
 	s := &Service{
 		kind: n.Kind, policy: n.Policy, mesh: n.Mesh, catalog: n.Catalog, planner: n.Planner, lanes: n.Lanes, feedPolicies: n.FeedPolicies,
-		lapses:  lapses{bearing: map[state.Group]bool{}, tidyDue: true},
-		gate:    gate{claims: map[member.ID]*claim{}},
-		tenures: tenures{of: map[member.ID]tenureEnd{}, givenUp: map[string]time.Duration{}},
+		lapses:     lapses{bearing: map[state.Group]bool{}, tidyDue: true},
+		gate:       gate{claims: map[member.ID]*claim{}},
+		tenureEnds: map[member.ID]tenureEnd{},
 	}
 	s.startQueries()
 	return s

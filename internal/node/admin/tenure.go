@@ -16,30 +16,17 @@ import (
 // givenUpFor is how long a cut-off regional matters: with no root for a day, it takes no player's call.
 const givenUpFor = 24 * time.Hour
 
-// tenures is what this run knows of when retired disks have stopped serving.
-type tenures struct {
-	of      map[member.ID]tenureEnd
-	givenUp map[string]time.Duration // regionals, and when this node heard of it
-}
-
-// A tenureEnd is that of a node's disks below an incarnation.
+// A tenureEnd is when a node's disks below an incarnation have stopped serving, as far as this run knows.
 type tenureEnd struct {
 	below uint32
 	at    time.Duration
-}
-
-// DiskRetired hears that a member has a new incarnation.
-func (s *Service) DiskRetired(m *member.Member) {
-	if drained := m.Vacated == m.Incarnation-1; m.Kind == member.Regional && !drained {
-		s.tenures.givenUp[m.Name] = s.mesh.Now()
-	}
 }
 
 // endTenures begins the wait for each disk that has been retired, unless it has begun. It gives the regionals that keep it from that.
 func (s *Service) endTenures(force bool, done func(silent []string)) {
 	var retired []member.Member
 	for _, m := range s.catalog.Members() {
-		if m.Incarnation > max(s.tenures.of[m.ID].below, 1) {
+		if m.Incarnation > max(s.tenureEnds[m.ID].below, 1) {
 			retired = append(retired, m)
 		}
 	}
@@ -53,8 +40,8 @@ func (s *Service) endTenures(force bool, done func(silent []string)) {
 			return
 		}
 		for _, m := range retired {
-			if m.Incarnation > s.tenures.of[m.ID].below {
-				s.tenures.of[m.ID] = tenureEnd{m.Incarnation, s.mesh.Now() + mutant.Zero("a recovery follows a removal at once", catalog.TenureOver)}
+			if m.Incarnation > s.tenureEnds[m.ID].below {
+				s.tenureEnds[m.ID] = tenureEnd{m.Incarnation, s.mesh.Now() + mutant.Zero("a recovery follows a removal at once", catalog.TenureOver)}
 			}
 		}
 		done(nil)
@@ -71,7 +58,7 @@ func (s *Service) tenureLeft(voters []state.VoterID, r *recovery) (left time.Dur
 		if name := s.latelyGivenUp(); name != "" && !r.wanted.Force && !mutant.On("a recovery takes a given-up regional for dead") {
 			return 0, fmt.Sprintf("the regional %s was given up in the last day. %s", name, unless)
 		}
-		switch end := s.tenures.of[voter.Node]; {
+		switch end := s.tenureEnds[voter.Node]; {
 		case voter.Incarnation < end.below:
 			left = max(left, end.at-s.mesh.Now())
 		case len(r.silentRegionals) > 0:
@@ -83,11 +70,12 @@ func (s *Service) tenureLeft(voters []state.VoterID, r *recovery) (left time.Dur
 	return left, ""
 }
 
-func (s *Service) latelyGivenUp() (first string) {
-	for name, at := range s.tenures.givenUp {
-		if s.mesh.Now()-at < givenUpFor && (first == "" || name < first) {
-			first = name
+// latelyGivenUp names such a regional, if there is one.
+func (s *Service) latelyGivenUp() string {
+	for _, m := range s.catalog.Members() {
+		if m.GivenUpAt != 0 && s.mesh.Time.Now().Sub(time.UnixMilli(m.GivenUpAt)) < givenUpFor {
+			return m.Name
 		}
 	}
-	return first
+	return ""
 }

@@ -19,6 +19,7 @@ type Judge func(judged func(*call.Error))
 type judgement struct {
 	Judged uint64 `json:",omitempty"` // the version of the catalog by which the groups were counted
 	Disks  uint64 `json:",omitempty"` // one more than had been retired by then. The fifth release neither sends nor reads it
+	At     int64  `json:",omitempty"` // in Unix milliseconds. Zero before version.Fifth
 }
 
 const overtaken = "other nodes have changed since the groups that need this one were counted, so nothing was changed"
@@ -50,6 +51,9 @@ func (k *Catalog) retire(needless func() bool, judge Judge, done func(*call.Erro
 			return
 		}
 		j := judgement{Judged: k.Links.CatalogVersion, Disks: 1}
+		if k.Version() >= version.Fifth {
+			j.At = k.Time.Now().UnixMilli()
+		}
 		for _, m := range k.Members() {
 			j.Disks += retiredDisks(&m)
 		}
@@ -73,6 +77,9 @@ func (r root) retire(m *member.Member, j judgement) (_ function.Outcome, retired
 		return refuse(call.Conflict, "the groups that need the disk of %q have not been counted", m.Name), false
 	case j.Judged != 0 && r.lapsed(j) && !mutant.On("two removals are judged apart"):
 		return refuse(call.Conflict, overtaken), false
+	}
+	if m.Kind == member.Regional && m.DiskID != 0 && m.Vacated != m.Incarnation {
+		m.GivenUpAt = j.At
 	}
 	m.Incarnation, m.DiskID = m.Incarnation+1, 0
 	return function.Outcome{}, true

@@ -152,6 +152,6 @@ The budget of frames went from 3.1 to 3.4 when a causal write among five voters 
 With causal writes [at the owner](../bounded-and-causal/causal-writes-at-the-owner.md) a call takes 28.7 allocations, 3.05 frames, 4.7 reads and 0.71 syncs. Their budgets are now 32, 3.3, 5.5 and 0.76.
 The budget of bytes sent went from 860 to 880 when presence's keys got [stamps](../bounded-and-causal/writes-in-a-cut.md). A call takes 868.
 
-It went to 900 when headers got the date of their last write, by which a restore and a complete feed tell what cut-off edges saved after an operator's act. A call takes 887.
+It went to 900 when headers got [the date of their last write](../../bugs/backups/restore-undoes-cut-off-writes.md), by which a restore and a complete feed tell what cut-off edges saved after an operator's act. A call takes 887.
 The game's writes now carry a nonce, as real clients' do. That showed [a read of Pebble for each write](absent-fence.md), so such *seeks* have a budget of 0.1. It also costs half an allocation a call, for the fence's key: 30.5 in all, of 30.6. With no nonces it is 29.99, and the budget was 30.
 Two rare paths had every call put a variable on the heap: a page of the catalog, and the token of a call that waits for its function. Without them a call takes 29.5 allocations, 5.6 messages, 3.12 frames and 0.71 syncs. Their budgets are now 30, 5.8, 3.2 and 0.73.

@@ -42,6 +42,8 @@ var _ = Stories.Tell(
 		s.LoseForGood(s.ByName["r2"])
 		s.Pass(5 * time.Second)
 		s.LoseForGood(s.Owner, s.A)
+		s.RestartCleanly(s.ByName["r1"])
+		s.Pass(5 * time.Second)
 		mustRecover(s, g.Group, service.Recovery{}, service.NotRecovered, "r2 was given up")
 		mustRecover(s, g.Group, service.Recovery{Force: true}, service.WasRecovered, "")
 	}, Catches: []string{"a recovery takes a given-up regional for dead"}},
