@@ -73,5 +73,5 @@ func (w *World) LoseAndAccept(out *Machine, work func()) {
 
 // AcceptLoss stamps a stopped machine's folder, as the operator's command does.
 func (m *Machine) AcceptLoss() {
-	m.WentBack, m.stamp, m.stampedAt, m.Watermark.Run = false, "accepted", m.World.WallMillis(), 0
+	m.WentBack, m.stamp, m.stampedAt, m.Watermark.Run = false, "accepted", m.WallMillis(), 0
 }
