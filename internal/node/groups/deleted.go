@@ -19,7 +19,7 @@ func (s *Server) serveDeleted(g *group, c *route.Call) {
 		if ended.Result = state.Remains(&g.Header, g.Keys()); ended.Result == nil {
 			ended.Result = (&state.Archive{Level: g.Header.Level}).Bytes()
 		}
-		s.publish(g, nil) // a restore may be waiting for that
+		s.publishSoon(g) // a restore may be waiting for that
 	case mutant.On("a deleted group is left unrepaired"):
 	case c.Op == route.Touch:
 		s.maintain(g, c, nil, func(bool) {})
@@ -56,6 +56,6 @@ func (s *Server) answerDeleted(g *group, c *route.Call, ended *route.Answer) {
 // Drained implements feed.Owner.
 func (s *Server) Drained(name state.Group) {
 	if r := s.Table.Get(name); r != nil && r.Owns() {
-		s.publish(s.group(r), nil)
+		s.publishSoon(s.group(r))
 	}
 }

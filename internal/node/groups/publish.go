@@ -24,7 +24,7 @@ func (s *Server) unpublished(g *group) (header state.Header, owed bool) {
 	if newConfig && !mutant.On("a deleted group's new voters stay unlisted") {
 		header.Deleted = false
 	}
-	return header, (newConfig || header.Deleted) && (!header.Deleted || !s.shedsCounts(g))
+	return header, (newConfig || header.Deleted) && (!header.Deleted || !s.shedsCounts(g) && !s.feeder.HoldsUp(g.Replica))
 }
 
 func (s *Server) publishInTurn(name state.Group, _ int, end func(over bool)) {

@@ -76,13 +76,23 @@ func (f *Feeder) Drain(r *core.Replica, done func(ok bool)) {
 		done(true)
 		return
 	}
-	g := f.group(r)
-	if g.wait(); g.queue.offerAt != 0 { // the shard is full, and conclude will see to it
+	if f.HoldsUp(r) {
 		done(false)
 		return
 	}
+	g := f.group(r)
+	g.wait()
 	g.queue.awaiting = append(g.queue.awaiting, func() { done(f.drained(r)) })
 	g.queue.ship()
+}
+
+// HoldsUp reports whether a deleted group's changes wait for a shard that is full. The owner is then told when they have left.
+func (f *Feeder) HoldsUp(r *core.Replica) bool {
+	if f.drained(r) || f.group(r).queue.offerAt == 0 {
+		return false
+	}
+	f.group(r).wait()
+	return true
 }
 
 func (f *Feeder) drained(r *core.Replica) bool {
