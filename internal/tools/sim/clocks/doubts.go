@@ -41,11 +41,11 @@ func leaveAhead(s *stage.Stage, away ...*sim.Machine) (rejoin func()) {
 	return rejoin
 }
 
-// loseProbes keeps from machines that are about to be frozen the probes that would tell them the time as they wake.
+// loseProbes keeps from machines that are about to be frozen the probes that would tell them the time as they wake. They may ask each other.
 func loseProbes(s *stage.Stage, span time.Duration, frozen ...*sim.Machine) {
-	for _, m := range frozen {
-		s.After(span+50*ms, s.Drop(stage.Anyone, m, wire.Ping))
-	}
+	s.After(span+50*ms, s.Once(s.Sever(&sim.Cut{Only: sim.KindsOf(wire.Ping), Blocks: func(from, to *sim.Machine) bool {
+		return slices.Contains(frozen, to) && !slices.Contains(frozen, from)
+	}})))
 }
 
 // restartMinutesAhead stops every node, a while after the clocks have gone wrong.
@@ -84,11 +84,7 @@ var _ = Stories.Tell(
 		if s.Chance(0.5) {
 			frozen, sent = append(frozen, sim.Pick(s.Rand, s.AllOf(member.Regional)...)), time.Time{}
 		}
-		for _, m := range s.Machines {
-			if !slices.Contains(frozen, m) { // those that wake may ask each other
-				s.After(30*time.Second+50*ms, s.Drop(m, stage.Anyone, wire.Ping))
-			}
-		}
+		loseProbes(s, 30*time.Second, frozen...)
 		s.FreezeTogether(frozen)
 		startsForGood(a, s.Owner, sent)
 	}, Catches: []string{"corroborators of one kind will do"}},
