@@ -82,6 +82,7 @@ type Table struct {
 	Store      *state.Store
 	Listener   Listener
 	Copies     Copies
+	Lines      state.Lines
 	Prefetcher env.Prefetcher // the disk, if it is one
 	Counters
 	Snapshots    service.Snapshots

@@ -22,7 +22,8 @@ const (
 	// A dearCall ends the slice: a turn costs little beside it.
 	dearCall = 500 * time.Microsecond
 	// messageSlice is for messages while there are calls too. Most of a message's cost comes later, at its sender.
-	messageSlice = 100 * time.Microsecond
+	// While some wait it grows to one part in messageShare of the last turn, or long turns would run hardly any.
+	messageSlice, messageShare = 100 * time.Microsecond, 8
 	// interval is how long a queue must stand to be more than a burst.
 	interval = 100 * time.Millisecond
 	// extraShed is how many more jobs a turn may end than it was brought: all of a long queue at once would hold up beats.
@@ -87,6 +88,7 @@ type Queue struct {
 	spent           time.Duration // of this turn's slice
 	mayShed         int           // in this turn
 	spentOnMessages time.Duration
+	dueToMessages   time.Duration // in this turn, if that is over messageSlice
 	calledAt        time.Duration // when a job that is no message last started
 	turnedAt        time.Duration // when the last turn ended
 	sweepAt         time.Duration
@@ -149,6 +151,9 @@ func (q *Queue) Serve() bool {
 // EndTurn reports whether jobs are left that another turn could start at once.
 func (q *Queue) EndTurn() bool {
 	spent := q.mayShed == 0
+	if q.dueToMessages = 0; q.spentOnMessages > 0 && q.messages().jobs.Len() > 0 {
+		q.dueToMessages = min((q.node.Now()-q.turnedAt)/messageShare, slice/2)
+	}
 	q.turnedAt = q.node.Now()
 	q.spent, q.spentOnMessages, q.mayShed = 0, 0, extraShed
 	return len(q.fresh) > 0 || q.waiting > 0 && (spent || q.nextLine() != nil)
@@ -192,7 +197,7 @@ func (q *Queue) blocked(source Source) bool {
 	case Client:
 		return !q.pace.allows(now)
 	case OutboxMessage:
-		return q.spentOnMessages >= messageSlice && now-q.calledAt < interval
+		return q.spentOnMessages >= max(messageSlice, q.dueToMessages) && now-q.calledAt < interval
 	}
 	return false
 }

@@ -77,3 +77,24 @@ func TestABacklogRefusesOnlyOnceItHasGrown(t *testing.T) {
 		}
 	}
 }
+
+func TestMessagesGetMoreOfLongerTurns(t *testing.T) {
+	inATurnOf := func(length time.Duration) (started int) {
+		c := new(clock)
+		q := New(c, "n", 1<<30)
+		for range 1000 {
+			q.Add(&Job{Source: OutboxMessage, Deadline: time.Hour, Work: work(func() { started, c.now = started+1, c.now+20*time.Microsecond })})
+		}
+		for range 5 {
+			q.Add(&Job{Source: Client, Deadline: time.Hour, Work: work(func() {})})
+			started = 0
+			q.Serve()
+			c.now += length
+			q.EndTurn()
+		}
+		return started
+	}
+	if short, long := inATurnOf(100*time.Microsecond), inATurnOf(4*time.Millisecond); short != 5 || long < 25 || long > 50 {
+		t.Errorf("%d messages start in a short turn, and %d in a long one", short, long)
+	}
+}

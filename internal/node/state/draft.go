@@ -23,6 +23,8 @@ type Draft struct {
 	Cluster version.Cluster
 	// InBid says that the Header has the position of the draft's own write already.
 	InBid bool
+	// Lines, unless nil, are those of the owner's node.
+	Lines Lines
 
 	base      Keys
 	began     uint64 // the base's Version

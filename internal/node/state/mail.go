@@ -165,7 +165,7 @@ func (d *Draft) Send(l OutboxMessage, now int64) (key string) {
 	d.setChannel(to, &ch)
 	key = message.key(outboxKeys)
 	d.store(key, wire.Encode(&message))
-	d.Header.recheck(now)
+	d.recheckNew(l.To, now)
 	return key
 }
 

@@ -31,20 +31,33 @@ type standing struct {
 
 type lines struct {
 	of     map[want]*line
-	round  []*line // in the order in which ticks look at them
-	joined map[standing]bool
+	round  []*line                    // in the order in which ticks look at them
+	joined map[standing]time.Duration // when
 }
 
-func (ls *lines) join(w want, group state.Group) *line {
+func (o *Outbox) join(w want, g *Group) *line {
+	ls, group := &o.lines, g.Group
 	l := ls.of[w]
 	if l == nil {
 		l = &line{want: w}
 		ls.of[w], ls.round = l, append(ls.round, l)
 	}
-	if !ls.joined[standing{w, group}] {
-		ls.joined[standing{w, group}], l.groups = true, append(l.groups, group)
+	if _, stands := ls.joined[standing{w, group}]; !stands {
+		ls.joined[standing{w, group}], l.groups = o.Now(), append(l.groups, group)
+	}
+	if g.Header.Wake != 0 && !g.Header.Busy { // its wake has been put off, and would count it late
+		o.Count(g)
 	}
 	return l
+}
+
+// Wait implements state.Lines.
+func (o *Outbox) Wait(to state.Group) int64 {
+	l := o.lines.of[want{to: to}]
+	if l == nil || len(l.groups) == 0 {
+		return 0
+	}
+	return (o.Now() - o.lines.joined[standing{l.want, l.groups[0]}]).Milliseconds()
 }
 
 // placeFor reports whether a group may begin an attempt. If not, it is now in line.
@@ -52,7 +65,7 @@ func (o *Outbox) placeFor(g *Group, w want) bool {
 	if o.deliveries.roomAt(w, o.Now()) {
 		return true
 	}
-	o.lines.join(w, g.Group)
+	o.join(w, g)
 	return false
 }
 

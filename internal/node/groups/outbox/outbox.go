@@ -58,8 +58,10 @@ type Group struct {
 
 // New makes an outbox.
 func New(node *parts.Node, owner Owner, failed *failures.List) *Outbox {
-	return &Outbox{
+	o := &Outbox{
 		Node: node, owner: owner, failures: failed, deliveries: newDeliveries(node.Lanes), waiting: map[state.Group]count{}, errands: errands{},
-		lines: lines{of: map[want]*line{}, joined: map[standing]bool{}},
+		lines: lines{of: map[want]*line{}, joined: map[standing]time.Duration{}},
 	}
+	node.Table.Lines = o
+	return o
 }

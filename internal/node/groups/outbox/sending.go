@@ -62,7 +62,7 @@ func (o *Outbox) search(g *Group) {
 		}
 		if !o.deliveries.roomFor(g.delivering, o.Now()) {
 			if len(g.delivering) == 0 { // or its own outcomes go on with the search
-				o.lines.join(want{to: to.Common()}, g.Group)
+				o.join(want{to: to.Common()}, g)
 			}
 			return
 		}
@@ -147,12 +147,12 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 			switch {
 			case !g.Owns():
 			case progress == nil && !p.cleared || g.Header.Epoch != epoch:
-				o.lines.join(place, g.Group).restUntil = o.Now() + restAfterSilence
+				o.join(place, g).restUntil = o.Now() + restAfterSilence
 			case state.BarrierOf(g.Keys()) != p.barrier && !mutant.On("sender drops a message under a restore's hold"):
 				o.Deliver(g) // that restore may turn the receiver back, and counts on the sender to keep the message
 			case p.cleared:
 				o.owner.Change(g.Replica, func(d *state.Draft) { d.MarkPosted(batch) })
-				o.lines.join(place, g.Group) // in case it couldn't be written
+				o.join(place, g) // in case it couldn't be written
 			default:
 				o.conclude(g, p, *progress)
 			}

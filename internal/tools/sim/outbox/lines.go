@@ -131,4 +131,40 @@ var _ = Stories.Tell(
 			s.Failf("%d of their messages have run", s.Stats["news heard"]-1)
 		}
 	}},
+
+	stage.Story{Name: "groups that join a long line write nothing more, are counted, and send though their owner stops", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.Demand("deploy", sim.Deployment("news", 0))
+		crowd, listener := crowdAt(s, "news", s.Owner, 40), call.Group{Function: "news", Name: "listener"}
+		early, late := crowd[:20], crowd[20:]
+		s.Write(listener, "tell", sim.Argument{})
+		s.Pass(time.Second)
+		s.Demand("hold", func(n *node.Node, done func(*call.Error)) { n.HoldMessages(listener, time.Minute, done) })
+		tell := func(groups []call.Group) {
+			for _, g := range groups {
+				s.MustWork(s.CallAt(s.Owner, stage.Invoking(g, "tell", "{}", "")).Err)
+			}
+		}
+		writes := func() (sum uint64) {
+			for _, g := range late {
+				sum += s.Owner.Disk.VoterOf(g).Header.Position.Seq
+			}
+			return sum
+		}
+		tell(early)
+		s.Pass(20 * time.Second)
+		tell(late)
+		s.Pass(500 * ms)
+		before := writes()
+		if s.Pass(10 * time.Second); writes() > before {
+			s.Failf("%d groups have made %d writes in line", len(late), writes()-before)
+		}
+		if backlog := stage.Status(s.Owner).Waiting; backlog == nil || backlog.Messages < int64(len(crowd)) {
+			s.Failf("the backlog is %+v", backlog)
+		}
+		s.Demand("release", func(n *node.Node, done func(*call.Error)) { n.HoldMessages(listener, 0, done) })
+		s.Owner.Crash()
+		if !s.Within(40*time.Second, func() bool { return s.Stats["news heard"] > int64(len(crowd)) }) {
+			s.Failf("%d of their messages have run", s.Stats["news heard"]-1)
+		}
+	}},
 )
