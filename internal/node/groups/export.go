@@ -9,6 +9,7 @@ import (
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 const (
@@ -71,6 +72,7 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	if self := s.Catalog.Member(s.Self); self != nil {
 		archive.Home = state.HomeAt(self.Lat, self.Lon)
 	}
+	archive.LeaveOutSpent(&g.Header, g.Keys(), s.Time.Now().UnixMilli(), g.Age(), s.quietFor(g))
 	part := archive.Part(g.Keys(), "")
 	v := verification{want: g.Header.Checksum}
 	if tooLarge(int64(state.Size(part.Keys))) || !s.verify(g, c, &v, g.Keys(), part) {
@@ -99,6 +101,14 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 		s.firstParts.Add(-size)
 		s.settle(g, c, ok, a)
 	})
+}
+
+// quietFor is the least time since a group's last write, in milliseconds. A write with no date came before the upgrade, and counts as long ago.
+func (s *Server) quietFor(g *group) int64 {
+	if s.Links.Version() < version.Fifth || g.Group.System() {
+		return 0
+	}
+	return s.Time.Now().UnixMilli() - (g.Header.WrittenAt + 1).UnixMilli()
 }
 
 // lacksRoomForPart is asked before one is built. What an entry reserves says nothing of the owner, which may be much smaller.

@@ -55,6 +55,8 @@ type Archive struct {
 	Conditional bool
 	Seen        uint64
 	Keys        []Change
+	// spent is known only where the archive is made.
+	spent spentRecords
 }
 
 // Span places a part in its archive. From is empty in the first part, and Next in the last.
@@ -149,7 +151,7 @@ func (a *Archive) Part(keys Keys, from string) *Archive {
 	}
 	scanArchived(keys, from, EndOfKeys, func(key, value []byte) bool {
 		switch {
-		case bytes.HasPrefix(key, []byte(dueKeys)), undoneRecord(lastImport, key, value):
+		case bytes.HasPrefix(key, []byte(dueKeys)), undoneRecord(lastImport, key, value), a.spent.include(key, value):
 		case room.take(len(key) + len(value)):
 			part.Keys = append(part.Keys, Change{Key: string(key), Value: unstamped(key, value)})
 		default:
