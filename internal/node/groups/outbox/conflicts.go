@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"net/http"
 	"time"
 
 	"tagalong/internal/node/mutant"
@@ -36,6 +35,8 @@ func (g *Group) takeUntried(a state.Attempt) (untried bool) {
 // mayMeetItself reports whether a 409 may be due to an earlier attempt.
 func (p *posting) mayMeetItself(a *route.Answer) bool {
 	failure := p.batch[0].OutboxMessage.Failure
-	lasted := failure != nil && failure.Cause == outbound.Answered(http.StatusConflict) && failure.Backoff() >= conflictLasts.Milliseconds()
+	lasted := failure != nil && failure.Cause == outbound.Answered(statusConflict) && failure.Backoff() >= conflictLasts.Milliseconds()
 	return (!p.first || a.Unanswered) && !lasted && !mutant.On("a conflict with an earlier attempt ends a request")
 }
+
+const statusConflict = 409 // the node may not import net/http

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -107,7 +106,7 @@ func (o *Outbox) request(p *posting) {
 			p.finish(nil)
 		case r.Failure != "":
 			p.bounce(state.Bounce{Cause: r.Failure, Version: version, Missing: r.Unsent, Overran: r.TimedOut})
-		case !outward.Final(int(r.Status), reply != "") || r.Status == http.StatusConflict && p.mayMeetItself(a):
+		case !outward.Final(int(r.Status), reply != "") || r.Status == statusConflict && p.mayMeetItself(a):
 			p.bounce(state.Bounce{Cause: outbound.Answered(int(r.Status)), Version: version, Wait: r.RetryAfter.Milliseconds()})
 		default:
 			if reply != "" {

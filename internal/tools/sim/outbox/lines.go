@@ -96,7 +96,7 @@ var _ = Stories.Tell(
 	})},
 
 	stage.Story{Name: "many groups' retries that hang leave room for another group's request", Kind: stage.Posting, Play: atMoodyStore(func(s *moodyStore) {
-		for _, g := range crowdAt(s.Stage, s.G.Group.Function, s.Owner, 40) {
+		for _, g := range crowdAt(s.Stage, s.G.Function, s.Owner, 40) {
 			s.Write(g, "try", sim.Argument{Key: "/once", N: 8})
 		}
 		s.Pass(3 * time.Second)
