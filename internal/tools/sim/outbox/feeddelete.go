@@ -35,7 +35,11 @@ func deleteWhileFull(s *stage.Stage, meanwhile func()) {
 	s.Await(sim.FedWithin, func() string {
 		if f.Latest[s.G.String()].Method != state.DeleteMethod {
 			return "the reader doesn't hear of the delete"
-		} else if left := holdersOf(s); len(left) > 0 {
+		}
+		return ""
+	})
+	s.Await(2*time.Second, func() string {
+		if left := holdersOf(s); len(left) > 0 {
 			return left[0].Name + " keeps its voter"
 		}
 		return ""
