@@ -65,6 +65,7 @@ var _ = Stories.Tell(
 
 	stage.Story{Name: "a read is held at an owner that was deposed long ago", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		seen := s.Version()
+		s.Drop(stage.Anyone, s.Owner, wire.Update, wire.Prepare) // or the next owner would pay its debt
 		stage.Aside{Stage: s, Group: s.G.Group}.DeposeQuietly(func() { s.MustWriteAt(s.A, sim.FailOverWithin) })
 		s.Pass(10 * time.Second)
 		reply := s.WatchAs(call.Caller{}, s.Owner, "dump", seen, "")
