@@ -16,6 +16,7 @@ var _ = Stories.Tell(
 		archive.Exact = true
 		add := stage.Invoking(g.Group, "add", `{"key":"n","n":20}`, "add")
 		s.MustWork(s.CallAt(s.A, add).Err)
+		s.Pass(time.Second) // so that the owner has no debt to pay, which would show it that it is deposed
 		s.Drop(stage.Anyone, s.Owner, wire.Update, wire.Prepare)
 		g.DeposeQuietly(func() {
 			s.Demand("import", func(at *node.Node, done func(*call.Error)) { at.Import(g.Group, archive.Bytes(), done) })
