@@ -86,7 +86,9 @@ var _ = Stories.Tell(
 		deliver := s.Hold(s.C, stage.Anyone, wire.Call)
 		s.Pass(1050 * ms)
 		m.GoTo(nil)
+		c.Avoid(s.C) // whose calls are all held
 		c.WantAfter(sim.LeavesWithin)
+		c.Avoid(nil)
 		deliver()
 		c.WantAfter(time.Second)
 	}, "a stale roll brings its players back"),
