@@ -176,10 +176,10 @@ func (c *Club) Read() (in []string, log []ClubEvent, version uint64) {
 	return slices.Sorted(maps.Keys(result.In)), log, version
 }
 
-// Pick gives a machine that is running, and is not the one that is out.
 // Avoid keeps the club's readers from a machine, or from none.
 func (c *Club) Avoid(m *Machine) { c.out = m }
 
+// Pick gives a machine that is running, and is not the one that is out.
 func (c *Club) Pick() *Machine {
 	return Pick(c.Rand, slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return m.Process == nil || m == c.out })...)
 }
