@@ -64,7 +64,9 @@ func TestVerdictsAndTakeoversAreCountedByCause(t *testing.T) {
 	l.Must(t, func() {
 		cell, want := l.Edges[0], sum(l, takeoversByCause)
 		players := l.Populate(cell, 3)
+		lift := l.Sever(stage.Link(stage.Anyone, l.Standby(cell), false, []wire.Kind{wire.Suspect})) // or another watcher's warning might come first
 		stallBusy(l, cell, 60*ms)
+		lift()
 		standby := stage.Status(l.Standby(cell))
 		if standby.VerdictsByCause["pulse"] != 1 || standby.FalseVerdictsByCause["pulse"] != 1 || sum(l, falseVerdicts)["warning"] == 0 {
 			l.Failf("a stall gave the standby the verdicts %v, and all nodes the false ones %v", standby.VerdictsByCause, sum(l, falseVerdicts))
