@@ -16,13 +16,12 @@ func (a *access) deleteRange(above *cache, from, to []byte) {
 }
 
 func (a *access) change(above *cache, op op, key, value []byte) {
-	const withValueAndTombstone = 3
 	if isReserved(key) {
 		panic("store: a key must start with a byte other than zero")
 	}
 	a.unlogged = a.unlogged.add(op, key, value)
 	if a.written += len(key) + len(value); op == opDelete {
-		a.erased += uint64(withValueAndTombstone * len(key))
+		a.erased += freedBy(key)
 	}
 	value = a.unlogged[len(a.unlogged)-len(value):] // the caller's may be part of a page, or of the layer
 	a.inserts.add(a.layers[0].layer, op, key, value)

@@ -32,7 +32,14 @@ func appendField(b, field []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(field))), field...)
 }
 
-func (c changes) applyTo(l *layer) error { return c.each(l.apply) }
+// applyTo replays them.
+func (c changes) applyTo(l *layer) error {
+	return c.each(func(op op, key, value []byte) {
+		if l.apply(op, key, value); op == opDelete {
+			l.freed += freedBy(key)
+		}
+	})
+}
 
 func (c changes) each(apply func(op op, key, value []byte)) error {
 	for len(c) > 0 {

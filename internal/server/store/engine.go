@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -58,7 +59,7 @@ type engine struct {
 // openEngine also gives the format that it found, or zero for a new store.
 func openEngine(opts Options, limits limits) (e *engine, version int, err error) {
 	e = &engine{dir: opts.Dir, limits: limits, files: newFiles(opts.FS), fail: opts.Fail, logger: opts.Log}
-	e.files.check = e.check
+	e.files.check, e.reclaimer.weighed = e.check, make(chan struct{})
 	if version, err = readFormat(e.files, opts.Dir); err != nil {
 		return nil, 0, err
 	}
@@ -108,7 +109,7 @@ func isDamage(err error) bool {
 }
 
 func (e *engine) pebbleOptions() *pebble.Options {
-	memory := e.limits.pebble
+	memory, weighed := e.limits.pebble, sync.OnceFunc(func() { close(e.reclaimer.weighed) })
 	options := &pebble.Options{
 		FS:                 e.files,
 		Logger:             e,
@@ -125,8 +126,9 @@ func (e *engine) pebbleOptions() *pebble.Options {
 		BytesPerSync:                bulkBytes,
 		WALBytesPerSync:             bulkBytes,
 		EventListener: &pebble.EventListener{
-			BackgroundError: e.stop,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.stop(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
+			BackgroundError:  e.stop,
+			TableStatsLoaded: func(pebble.TableStatsInfo) { weighed() },
+			DataCorruption:   func(info pebble.DataCorruptionInfo) { e.stop(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
 		},
 	}
 	// Expired request records make every new table dense with tombstones. Compacting for that alone more than doubles

@@ -33,8 +33,11 @@ func (e *engine) recover(l *log, version int) (err error) {
 		return err
 	}
 	l.mark = mark{hash: rand.Uint64(), progress: progress{end.Secret, end.Record + 1, end.Layers + 1}}
-	if err := e.commit(replayed, l.mark); err != nil || version == 0 || version >= firstCountedFormat {
+	if err := e.commit(replayed, l.mark); err != nil || version == 0 {
 		return err
+	}
+	if e.reclaimer.freed.Add(replayed.freed); version >= firstCountedFormat {
+		return nil
 	}
 	// Pebble's log could outlive the layers that were never counted. A table can't, as the manifest names it after them.
 	return e.ingest(newLayer(), l.mark)

@@ -9,7 +9,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -79,7 +78,7 @@ func Open(opts Options) (*Store, error) {
 	}
 	s.view, s.next = e.newView(newLayer().live()), newLayer()
 	s.ceilings, s.seeks, s.prefetches.places = ceilings{}, new(seeks), make(chan struct{}, prefetchers)
-	s.reclaimer.open, s.reclaimer.close = context.WithCancel(context.Background())
+	s.startReclaiming()
 	s.setPace()
 	return s, nil
 }
