@@ -1459,6 +1459,7 @@ components:
                 undialable: {type: array, items: {type: string}}
                 diverted_percent: {type: integer}
                 loses_packets: {type: boolean}
+                indexes_full: {type: boolean, description: A ranked query has lately scanned since its index had no room.}
                 nearest: {type: object, properties: {km: {type: number}, round_trip_ms: {type: number}}}
                 nearly_full: {type: array, items: {type: string}}
                 recent_moves: {$ref: "#/components/schemas/Moves"}

@@ -61,6 +61,7 @@ func (n *Node) Status() service.Status {
 		l.AddTo(&s)
 		s.NearlyFull, s.Mending = append(s.NearlyFull, l.Groups.NearlyFull()...), s.Mending || l.Table.Damaged()
 		s.Surveying = s.Surveying || l.Table.Floored() > 0 || l.Table.OwesBirths()
+		s.IndexesFull = s.IndexesFull || l.Invoker.Indexes.Cramped()
 		repairers = append(repairers, l.Groups.Repairs)
 	}
 	s.Surveying = s.Surveying || !n.catalog.RestartPublished() || m.Guard.SurveyDue()

@@ -199,6 +199,8 @@ type Status struct {
 	Undialable   []string `json:"undialable,omitempty"`       // peers that have dialled it, and that it can't dial
 	Diverted     uint8    `json:"diverted_percent,omitempty"` // of its clients, which it has sent away for being slow
 	LosesPackets bool     `json:"loses_packets,omitempty"`    // so many that it sends its frames twice
+	// IndexesFull says that a ranked query has lately scanned, since its index had no room.
+	IndexesFull bool `json:"indexes_full,omitempty"`
 	// Nearest is the way to the few peers that are nearest by their positions, of those that it has timed.
 	Nearest Distance `json:"nearest,omitzero"`
 	// NearlyFull names a few of the groups that it owns and has written, which are over 90% of their limit.

@@ -252,3 +252,35 @@ func BenchmarkIndex(b *testing.B) {
 		})
 	}
 }
+
+func TestARoundOfShardsKeepsTheIndexesThatFit(t *testing.T) {
+	const shards, keys = 8, 1000
+	r, q := newCrowd(keys, 1<<30), top("n/", 3)
+	r.warm(1, q)
+	r.budget = int64(r.bytes.Total()) * (2*shards - 1) / 2
+	for slot := range state.Slot(shards) {
+		r.write(1+slot, crowd(keys))
+	}
+	round := func(from state.Slot) (total int) {
+		for slot := from; slot <= shards; slot++ {
+			_, exerted := r.once(slot, q)
+			total += exerted
+		}
+		return total
+	}
+	for n := range 20 {
+		if total := round(1); n > scansFirst && total > keys*3/2 {
+			t.Fatalf("one shard has no room, and round %d did the work of %d keys", n, total)
+		}
+	}
+	if !r.Cramped() {
+		t.Error("nothing says that an index has no room")
+	}
+	r.Tick(keepWanted)
+	for range scansAfterNoRoom + scansFirst + 1 {
+		round(2)
+	}
+	if total := round(2); total > keys/2 {
+		t.Errorf("an index that is no longer wanted has kept its room: a round did the work of %d keys", total)
+	}
+}

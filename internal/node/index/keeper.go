@@ -27,6 +27,8 @@ const (
 	// mostMissed bounds the changes that a turn applies to an index which was built beside it.
 	mostMissed = 4096
 	keepUnused = 10 * time.Minute
+	// keepWanted is how long after its use an index gives way to no new one. In a round of shards, the oldest is the next to be wanted.
+	keepWanted = time.Minute
 )
 
 // Keeper holds a node's indexes. It is used only within turns.
@@ -36,6 +38,8 @@ type Keeper struct {
 	slots     map[state.Slot][]*kept
 	recent    list.List // of all those, the last used first
 	now       time.Duration
+	// crampedUntil is a while after an index was last refused for lack of room.
+	crampedUntil time.Duration
 
 	budget, part int64 // of the node, and what this lane may keep of it whatever the others hold
 	bytes        quota.Sum
@@ -80,6 +84,9 @@ func (k *Keeper) Tick(now time.Duration) {
 	k.now = now
 	k.trim()
 }
+
+// Cramped reports whether a prefix has lately been scanned for lack of room.
+func (k *Keeper) Cramped() bool { return k.now < k.crampedUntil }
 
 // Serves reports whether a slot has an index, or wants one.
 func (k *Keeper) Serves(slot state.Slot) bool { return len(k.slots[slot]) > 0 }
@@ -170,10 +177,27 @@ func (k *Keeper) weigh(x *kept) {
 	k.bytes.Add(int(x.bytes))
 }
 
+// fits reports whether the indexes would be within their budget if they grew so.
+func (k *Keeper) fits(growth int64) bool {
+	return int64(k.bytes.Total())+growth <= k.budget || int64(k.bytes.Own())+growth <= k.part
+}
+
+// admits reports whether a new index would push out only those that have not been wanted lately, and notes a refusal.
+func (k *Keeper) admits(bytes int64) bool {
+	for place := k.recent.Back(); !k.fits(bytes); place = place.Prev() {
+		if place == nil || k.now-place.Value.(*kept).usedAt < keepWanted {
+			k.crampedUntil = k.now + keepUnused/2
+			return false
+		}
+		bytes -= place.Value.(*kept).bytes
+	}
+	return true
+}
+
 func (k *Keeper) trim() {
 	for k.recent.Len() > 0 {
 		oldest := k.recent.Back().Value.(*kept)
-		if fits := int64(k.bytes.Total()) <= k.budget || int64(k.bytes.Own()) <= k.part; fits && k.now-oldest.usedAt < keepUnused {
+		if k.fits(0) && k.now-oldest.usedAt < keepUnused {
 			return
 		}
 		k.drop(oldest)

@@ -62,7 +62,7 @@ func (k *Keeper) Beside(values *state.Values, slot state.Slot) Reader {
 // lend has one run at a time build an index that is due.
 func (k *Keeper) lend(x *kept, t *tree) *use {
 	u := &use{subject: x.subject, kept: x, tree: t, earlier: x.demand}
-	if t == nil && x.scans >= scansFirst && x.keys >= k.leastKeys && !x.hasBuilder && int64(k.building.Total())+x.treeBytes <= k.budget {
+	if t == nil && x.scans >= scansFirst && x.keys >= k.leastKeys && !x.hasBuilder && k.admits(x.treeBytes) && int64(k.building.Total())+x.treeBytes <= k.budget {
 		x.hasBuilder, u.granted = true, x.treeBytes
 		k.building.Add(int(u.granted))
 	}
@@ -199,7 +199,11 @@ func (r *Reader) handIn(u *use, x *kept) {
 		x.demand = demand{min(x.scans+u.own.scans, scansFirst), u.own.keys, u.own.treeBytes}
 	}
 	// Only the want that was there when a snapshot was taken knows what has changed since.
-	if u.built && x.tree == nil && (x == u.kept || !r.beside) {
+	switch {
+	case !u.built || x.tree != nil || x != u.kept && r.beside:
+	case !r.keeper.admits(u.tree.bytes):
+		x.scans = -scansAfterNoRoom
+	default:
 		x.tree = u.tree
 		for _, ch := range x.missed {
 			if !mutant.On("index misses the writes beside its build") {

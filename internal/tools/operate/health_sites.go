@@ -135,6 +135,9 @@ func (h *Health) noteSlowness(n client.NodeStatus) {
 		h.note("so slow that it has sent most of its players to its neighbours",
 			"it has more calls than it can take, or its host, disk or network stalls; its log says which, at \"the diverting of clients has changed\"", n.Name)
 	}
+	if n.Status.IndexesFull {
+		h.note("some indexes of ranked queries have no room, so those queries scan", "give it more memory, or move some of its boards with `tagalong move`", n.Name)
+	}
 	if n.Status.LosesPackets {
 		h.note("its network loses packets, so it sends its frames twice", "check its link", n.Name)
 	}
