@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tagalong/internal/node/keyspace"
+	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/state"
 	"tagalong/internal/node/turn"
 )
@@ -120,7 +121,7 @@ func (t *Table) wake(group state.Group, visit func(*Replica) (stuck bool)) {
 	if r.dropped {
 		return
 	}
-	if stuck && r.Header.Wake == 0 {
+	if stuck && r.Header.Wake == 0 && (!unlisted(&r.Header) || mutant.On("a roll call overlooks a voter that is stuck")) { // which is found by its entry
 		r.setWake((t.Time.Now().UnixMilli() + stuckGrace) | soonBit)
 		r.hearsay().sleeps = true
 	} else {

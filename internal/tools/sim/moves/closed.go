@@ -44,7 +44,7 @@ var _ = Stories.Tell(
 		s.Isolate(first, edges[0], edges[1])
 		back()
 		bearBeforeRemoving(s, first, edges[:2])
-	}, Catches: []string{"a drained node votes in an unlisted group"}},
+	}, Catches: []string{"a drained node votes in an unlisted group", "a roll call overlooks a voter that is stuck"}},
 
 	stage.Story{Name: "two drained disks go back, and a name is born on them just before their removal", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.Blind = true
