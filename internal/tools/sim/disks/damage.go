@@ -285,6 +285,13 @@ var _ = Stories.Tell(
 		mustDeleteRuined(s)
 	}},
 
+	stage.Story{Name: "two replicas have the same fault, the third lags and stands for a call, and the group is deleted", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.Isolate(s.A)
+		ruin(s, s.PutEverywhere(), s.Owner, s.B)
+		s.Do(s.Owner, s.Dump())
+		mustDeleteRuined(s)
+	}},
+
 	stage.Story{Name: "one replica is damaged, the others are out, and a delete is tried", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		put := s.PutEverywhere()
 		s.Isolate(s.Owner, s.A)
