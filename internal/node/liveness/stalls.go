@@ -45,7 +45,10 @@ func (d *Detector) compareStalls() {
 	}
 	refuge, asked := d.refuge(), d.nextEntries()
 	excess := refuge.excessStalls(d.stalled)
+	// Two long stalls take a node from no cause to ask to one to leave, and what its fellow voters last said is then from before them.
+	heardAll := d.turns.Now()-d.askedAllAt <= appraiseEvery
 	if d.forStalls < 100 && (excess >= nearlyLeaving || refuge.drawsFromTardy(d.tardiness)) {
+		d.askedAllAt = d.turns.Now()
 		asked = append(slices.DeleteFunc(d.fellowVoters(), func(p *peer) bool { return slices.Contains(asked, p) }), asked...)
 	}
 	for _, p := range asked {
@@ -53,7 +56,7 @@ func (d *Detector) compareStalls() {
 		a.asks = true
 		d.links.Send(p.id, &a)
 	}
-	worthIt := excess >= 1 && (d.stalled >= stalledInPatch || !d.inSlowPatch())
+	worthIt := excess >= 1 && (d.stalled >= stalledInPatch || (heardAll || d.forStalls == 100) && !d.inSlowPatch())
 	if (worthIt || excess >= nearlyLeaving && d.expectedToPassOn()) && d.hasPlayers() && !d.loadedWithin(time.Second) {
 		d.divertAll()
 	}

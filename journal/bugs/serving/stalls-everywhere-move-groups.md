@@ -12,3 +12,5 @@ With 1,000 groups at each edge that was about 235 takeovers for each such edge. 
 A stall of a second still brings a verdict and takeovers, since it can't be told from an outage until it ends.
 
 **Tests.** `TestNoGroupIsDivertedWhenAllEdgesBeginToStall` and `TestNobodyIsDivertedWhereAllStallAlike`.
+
+**Again.** One seed in 110 later showed it. Two long stalls within 200 ms took an edge past the bar before it had asked anyone, so it went by what the voters had said before the stalls began. It now asks first, which may delay a lone slow box's diverting by 200 ms.
