@@ -51,9 +51,15 @@ func (r *Replica) wanted(now int64) int64 {
 	return at
 }
 
+// AwaitsFeed is awaitsFeed at this moment.
+func (r *Replica) AwaitsFeed() bool { return r.awaitsFeed(r.table.Time.Now().UnixMilli()) }
+
 // Overdue reports whether a wake would find the voter with work.
 func (r *Replica) Overdue() bool {
 	now := r.table.Time.Now().UnixMilli()
+	if r.awaitsFeed(now) {
+		return now-r.Header.Time >= state.BacklogLingers.Milliseconds()
+	}
 	at := r.wanted(now)
 	return r.Unsettled() || at != 0 && at <= now
 }

@@ -67,14 +67,14 @@ func (s *Server) auditInTurn(name state.Group, tries int, end func(over bool)) {
 	}
 	if s.tends(r) {
 		s.carryOn(s.group(r))
-		end(!r.Unsettled())
+		end(!r.Unsettled() || r.AwaitsFeed())
 		return
 	}
 	consult := s.Router.ConsultLazily
 	if tries == 0 && r.Header.Wake != 0 { // timers or messages may be waiting
 		consult = s.Router.Consult
 	}
-	s.auditBy(consult, r, false, func() { end(false) })
+	s.auditBy(consult, r, false, func() { end(r.AwaitsFeed()) }) // which is audited once at each wake
 }
 
 // audit is a repair.Audit.

@@ -11,6 +11,7 @@ import (
 	"tagalong/internal/service"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
+	"tagalong/internal/wire"
 )
 
 // holdersOf gives the machines that have a voter of the stage's group.
@@ -67,7 +68,12 @@ var _ = Stories.Tell(stage.Story{
 	Catches: []string{"an ended group stays awake for its feed", "an end waits for its group to wake"},
 	Play: func(s *stage.Stage) {
 		deleteWhileFull(s, func() {
-			s.Pass(10 * time.Second)
+			calls := stage.Link(s.A, stage.Anyone, true, []wire.Kind{wire.Call})
+			lift := s.Once(s.Sever(calls))
+			if s.Pass(40 * time.Second); len(calls.Held) > 0 {
+				s.Failf("%s asks about the group", s.A.Name)
+			}
+			lift()
 			for _, m := range holdersOf(s) {
 				if sleeps := m.Disk.VoterOf(s.G.Group).WakeAt - s.WallMillis(); sleeps < time.Minute.Milliseconds() {
 					s.Failf("%s wakes the group in %d ms", m.Name, sleeps)
