@@ -12,4 +12,4 @@ A key with the epochs at which the group went back would have done too, but a re
 
 **Cost.** Going back rewrites each count of the group. After an accepted loss, a message that has run may be listed as "may have run" by an import. No format changes.
 
-**Tests.** Those of `state/archive_recovered_test.go`, and the story "a group is recovered without a message, and an import brings back the write that sent it", with a mutant.
+**Tests.** Those of `state/archive_recovered_test.go`, and the story "a group is recovered without a message, and an import brings back the write that sent it", with a mutant. The story "a sender is recovered, imported and put back, in any order" draws three such acts with sends between, and demands that no message is lost and no version falls.
