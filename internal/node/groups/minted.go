@@ -41,13 +41,13 @@ func (s *Server) MayBearUnlisted(name state.Group) bool {
 	return s.Catalog.MayBearUnlisted(name) || mutant.On("voter takes the entry's word for a minted name")
 }
 
-// Vet implements core.Listener. It shares the audit's turn, since both ask whether the voter is wanted.
+// Vet implements core.Listener.
 func (s *Server) Vet(r *core.Replica) {
 	g := s.group(r)
-	if g.auditing {
+	if g.vetting {
 		return
 	}
-	g.auditing = true
+	g.vetting = true
 	g.Pins++
 	vetted := g.BeginVetting()
 	if g.Group == directory.Root && !mutant.On("the root waits for its own directory") {
@@ -59,7 +59,7 @@ func (s *Server) Vet(r *core.Replica) {
 		})
 	}
 	s.lookUp(g.Group, func(entry *directory.Entry, err *call.Error) {
-		g.auditing = false
+		g.vetting = false
 		g.Pins--
 		switch {
 		case err != nil || g.Dropped() || entry == nil && s.MustList(g.Group):
