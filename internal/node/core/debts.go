@@ -44,12 +44,6 @@ func debtAt(key []byte) debt {
 	return debt{state.Group(group), state.VoterID{Node: member.ID(n >> 32), Incarnation: uint32(n) >> rankBits}, uint8(n % (1 << rankBits))}
 }
 
-// endOfDebts is the key past all those to a disk.
-func endOfDebts(disk state.VoterID) []byte {
-	disk.Incarnation++
-	return debt{disk: disk}.key()
-}
-
 // debts visits those from one key to another, until told to stop.
 func (t *Table) debts(from, to []byte, visit func(debt) bool) {
 	t.Disk.Scan(from, to, func(key, _ []byte) bool { return visit(debtAt(key)) })

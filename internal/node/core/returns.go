@@ -23,7 +23,9 @@ const (
 	startsAfter = 5 * time.Second
 	// A pass over a node's debts is followed by another, after a rest that doubles. That node may be unable to vote for long.
 	leastRest, mostRest = time.Second, 5 * time.Minute
-	debtsReadAtOnce     = 128
+	// A debt of a birth keeps its node under strength until a pass finds that it has lapsed.
+	mostRestOfBirths = 4 * time.Second
+	debtsReadAtOnce  = 128
 )
 
 type returns struct {
@@ -33,10 +35,10 @@ type returns struct {
 	ration, trickle ration
 }
 
-// A creditor is a disk to which this lane may have debts.
+// A creditor is a disk to which this lane may have debts, either of births or of the other ranks.
 type creditor struct {
 	disk     state.VoterID
-	births   bool // some of them may be of that rank
+	births   bool
 	queue    []debt
 	cursor   []byte // nil between passes
 	at, rest time.Duration
@@ -92,19 +94,34 @@ func (s *returns) open(t *Table) {
 		next := from
 		from = nil
 		t.debts(next, keyspace.Debt.End(), func(d debt) bool {
-			s.creditors, from = append(s.creditors, &creditor{disk: d.disk, births: d.rank == birthRank, at: t.Now() + startsAfter}), endOfDebts(d.disk)
+			c := s.creditorOf(d)
+			c.at = t.Now() + startsAfter
+			_, from = c.keys()
 			return false
 		})
 	}
 }
 
-func (s *returns) owe(d debt) {
-	i := slices.IndexFunc(s.creditors, func(c *creditor) bool { return c.disk == d.disk })
+func (s *returns) creditorOf(d debt) *creditor {
+	births := d.rank == birthRank
+	i := slices.IndexFunc(s.creditors, func(c *creditor) bool { return c.disk == d.disk && c.births == births })
 	if i < 0 {
-		i, s.creditors = len(s.creditors), append(s.creditors, &creditor{disk: d.disk})
+		i, s.creditors = len(s.creditors), append(s.creditors, &creditor{disk: d.disk, births: births})
 	}
-	c := s.creditors[i]
-	if c.births = c.births || d.rank == birthRank; s.swamped(c) || !s.table.Health.Up(d.disk.Node) {
+	return s.creditors[i]
+}
+
+// keys gives the bounds of its debts.
+func (c *creditor) keys() (from, to []byte) {
+	first, past := debt{disk: c.disk, rank: firstRank}, debt{disk: c.disk, rank: lastRank + 1}
+	if c.births {
+		first.rank, past.rank = birthRank, firstRank
+	}
+	return first.key(), past.key()
+}
+
+func (s *returns) owe(d debt) {
+	if c := s.creditorOf(d); s.swamped(c) || !s.table.Health.Up(d.disk.Node) {
 		c.at, c.rest = min(c.at, s.table.Now()+leastRest), 0
 	}
 }
@@ -164,21 +181,23 @@ func (s *returns) payNext(swamped bool) (cost int, more bool) {
 // read gets a creditor's next debts, or ends its pass. One that has none is forgotten.
 func (s *returns) read(c *creditor) {
 	t, begins := s.table, c.cursor == nil
-	if begins {
-		c.cursor = debt{disk: c.disk}.key()
+	from, to := c.keys()
+	if !begins {
+		from = c.cursor
 	}
-	t.debts(c.cursor, endOfDebts(c.disk), func(d debt) bool {
+	t.debts(from, to, func(d debt) bool {
 		c.queue = append(c.queue, d)
 		return len(c.queue) < debtsReadAtOnce
 	})
 	switch {
 	case len(c.queue) > 0:
-		c.births = c.births && (!begins || c.queue[0].rank == birthRank)
 		c.cursor = append(c.queue[len(c.queue)-1].key(), 0)
 	case begins:
 		s.creditors = slices.DeleteFunc(s.creditors, func(other *creditor) bool { return other == c })
 	default:
-		c.rest = min(max(2*c.rest, leastRest), mostRest)
+		if c.rest = min(max(2*c.rest, leastRest), mostRest); c.births {
+			c.rest = min(c.rest, mostRestOfBirths)
+		}
 		c.cursor, c.at = nil, t.Now()+c.rest
 	}
 }

@@ -19,6 +19,6 @@ Testers found four ways to lose such a note: the owner's own cut, which [brings 
 
 The key names the replica's disk, a rank and the group, so a scan gives [the order of a return](pace-of-a-return.md), at the same pace. An answer that shows the replica to be level deletes it. So does finding that the replica is gone, or that another node has written since, which then has debts of its own.
 
-Passes over a node's debts go on while it is up, with rests that double from a second to five minutes. A voter that has booted may be unable to answer for as long as another is out, and steady retries would load every group that it is owed.
+Passes over a node's debts go on while it is up, with rests that double from a second to five minutes. A voter that has booted may be unable to answer for as long as another is out, and steady retries would load every group that it is owed. Debts of births have passes of their own, at least every 4 s, since the owner is under strength until they have gone. With one pass for all, a lapsed one kept it so for minutes.
 
 A group that has no owner since a restart is touched, which holds an election. A damaged replica touches nothing: it couldn't win.
