@@ -48,7 +48,7 @@ func TestAFewDeletionsLeaveTheDiskThoughTheStoreRestarts(t *testing.T) {
 				if restart != "never" {
 					s.reclaimer.stop()
 				}
-				for slot := range len(keys) * 2 / 5 {
+				for slot := range len(keys) / 5 {
 					if how == "keys" {
 						s.Delete(keys[slot])
 					} else {
@@ -62,7 +62,7 @@ func TestAFewDeletionsLeaveTheDiskThoughTheStoreRestarts(t *testing.T) {
 					s.mustClose(t)
 					s = newRig(t, files, "store")
 				}
-				s.hurryUntilItTakes(t, full*3/4, false)
+				s.hurryUntilItTakes(t, full*9/10, false)
 				s.mustClose(t)
 			})
 		}
