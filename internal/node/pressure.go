@@ -36,6 +36,7 @@ func (n *Node) feelPressure(now time.Duration) {
 		m.Log.Info("pressure has changed", "shedding", pressed, "strain", strain, "voters", voters)
 	}
 	m.Links.OwnStrain, m.Links.Pressed = max(strain, m.Health.RecentWait()), pressed
+	m.Links.Short = !m.Health.Regional && n.shortOfSpace()
 	for _, l := range n.lanes {
 		l.Router.Overloaded, l.Groups.Wait = overloaded, wait
 	}

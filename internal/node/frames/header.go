@@ -17,6 +17,7 @@ type header struct {
 	pass        uint64
 	catalog     uint64
 	pressed     bool
+	short       bool // of disk space. Before version.Fifth it is never set
 	strain      uint8
 	doubled     bool   // the frame goes by both lanes
 	onlyFor     uint64 // the run that may take it then, or a call could run once on each side of a restart
@@ -33,7 +34,7 @@ func (h *header) Code(c *wire.Coder) {
 	wire.Uint(c, &h.pass)
 	wire.Uint(c, &h.catalog)
 	var dozes bool // set by some nodes of version 7, and of no use
-	if wire.Flags(c, &h.pressed, &h.doubled, &dozes); h.doubled {
+	if wire.Flags(c, &h.pressed, &h.doubled, &dozes, &h.short); h.doubled {
 		wire.Fixed64(c, &h.onlyFor)
 	}
 	wire.Uint(c, &h.strain)

@@ -46,7 +46,10 @@ type Links struct {
 	Version        version.Cluster
 	CatalogVersion uint64
 	Pressed        bool
+	Short          bool // of disk space
 	OwnStrain      time.Duration
+
+	short []member.ID // the peers whose last frames said so
 
 	NewestCatalog uint64 // the highest CatalogVersion that a peer has shown
 

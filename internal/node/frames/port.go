@@ -143,5 +143,8 @@ func (p *Port) CatalogVersion() uint64 { return p.links.CatalogVersion }
 // Pressed reports whether this node is under pressure.
 func (p *Port) Pressed() bool { return p.links.Pressed }
 
+// ShortPeers lists those that say that their disks are nearly full.
+func (p *Port) ShortPeers() []member.ID { return p.links.short }
+
 // OwnStrain is how long work has lately waited at this node.
 func (p *Port) OwnStrain() time.Duration { return p.links.OwnStrain }

@@ -1,6 +1,8 @@
 package frames
 
 import (
+	"slices"
+
 	"tagalong/internal/member"
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/turn"
@@ -38,7 +40,11 @@ func (l *Links) Receive(from string, frame []byte) {
 	if repeated && h.doubled {
 		return
 	}
-	p.pressed, p.strain = h.pressed, h.strain
+	if p.pressed, p.strain = h.pressed, h.strain; h.short != slices.Contains(l.short, p.id) {
+		if l.short = slices.DeleteFunc(slices.Clone(l.short), func(id member.ID) bool { return id == p.id }); h.short {
+			l.short = append(l.short, p.id)
+		}
+	}
 	sender := Sender{ID: p.id, Incarnation: h.incarnation, Run: h.run, Pass: h.pass, Synced: h.mark, Tag: h.tag, Version: h.version, Repeated: repeated}
 	sender.Ahead = sender.Version > l.Version && !mutant.On("a node hears a version that it has yet to take on")
 	l.gate.Sight(sender)

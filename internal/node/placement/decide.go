@@ -20,13 +20,13 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 	}
 	s := search{Planner: p}
 	s.begin(g)
-	var to layout
-	var reason string
+	to, reason := p.relieve(g, t, now), ReasonShed
+	relieves := to.size > 0
 	switch {
 	case s.held.size != len(g.Voters) || !s.held.complete() || s.lopsided(&s.held):
 		s.expect(t, t.read(g.Level))
 		to, reason = s.repair(len(g.Voters)), ReasonRepair
-	case g.System || p.policy == Static || t.isPinned(now) || p.Spent(now):
+	case relieves, g.System || p.policy == Static || t.isPinned(now) || p.Spent(now):
 	case p.Sheds(t, now):
 		p.pressure.noteShed()
 		s.expect(t, t.read(g.Level))
@@ -43,10 +43,28 @@ func (p *Planner) Decide(g Group, now time.Duration) (Plan, bool) {
 		return Plan{}, false
 	}
 	p.budget.spend(g.Bytes*int64(s.copies(&to)), now)
-	if reason != ReasonRepair && reason != ReasonOutage {
+	if reason != ReasonRepair && reason != ReasonOutage && !relieves {
 		t.recordMove(self.id, to.owner().id, t.read(g.Level).lone && reason != ReasonShed, now)
 	}
 	return Plan{Voters: to.ids(), Reason: reason}, true
+}
+
+// relieve replaces the voters that are short of disk, if nodes that are up and have room can take their places.
+func (p *Planner) relieve(g Group, t *Tally, now time.Duration) layout {
+	if len(g.Short) == 0 || p.health.Full(p.selfID) || p.Spent(now) { // a full owner leaves first
+		return layout{}
+	}
+	s, best := search{Planner: p}, choice{}
+	g.Dead, g.Patient = slices.Concat(g.Dead, g.Short), false
+	if s.begin(g); !s.held.has(p.atlas().self) {
+		return layout{}
+	}
+	s.expect(t, t.read(g.Level))
+	s.offerRefill(&best, len(g.Voters))
+	if slices.ContainsFunc(best.nodes(), func(n *node) bool { return !s.held.keeps(n) && (!s.up(n) || p.health.Full(n.id)) }) {
+		return layout{}
+	}
+	return best.layout
 }
 
 // repair replaces the voters that the group cannot keep, and no others if that will do.

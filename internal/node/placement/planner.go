@@ -53,6 +53,7 @@ type Group struct {
 	Voters   []member.ID // the voters, this node among them
 	Backstop member.ID   // or zero
 	Dead     []member.ID // voters lost with their disk; their nodes may be used again
+	Short    []member.ID // voters whose disks are nearly full
 	Bytes    int64
 	Tally    *Tally // nil for a group whose callers are not known
 
@@ -70,7 +71,7 @@ type Plan struct {
 // The reasons for a Plan.
 const (
 	ReasonRepair      = "repair" // a voter is missing, or on a node that must give it up
-	ReasonShed        = "shed"   // the owner is under pressure
+	ReasonShed        = "shed"   // the owner is under pressure, or a voter is short of disk
 	ReasonOutage      = "outage" // calls are late for as long as some voters are down
 	ReasonLate        = "late"   // calls are about to miss their deadline
 	ReasonCloser      = "closer" // calls are on time, but have settled somewhere else

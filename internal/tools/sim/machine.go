@@ -27,6 +27,7 @@ type Machine struct {
 
 	MostListed  int           // of the IDs on a sheet, unless it is zero
 	CantLoad    bool          // no module can be built, as on a full disk
+	DiskShort   bool          // its disk says that it is nearly full
 	DiskLag     time.Duration // added to each sync
 	SlowLanes   time.Duration // if set, lanes take their own turns, and each takes this long unless it is parked
 	stalls      int           // faults that keep its syncs from ending
@@ -332,6 +333,9 @@ func (p *Process) Now() time.Duration {
 //
 //go:norace
 func (p *Process) Wall() time.Time { return Epoch.Add(p.Machine.Now + p.Skew) }
+
+// ShortOfSpace is what a real host measures.
+func (p *Process) ShortOfSpace() bool { return p.DiskShort }
 
 // Backlog is part of env.Host.
 //

@@ -6,7 +6,7 @@
 
 **Cause.** A deleted name is kept, so that no late call or message begins the group again. A result under an ID that has no date is kept for its group's life, since a repeat may come at any time.
 
-**So far.** The recipe names both places, and advises IDs that say nothing by themselves.
+**So far.** Results under UUIDv7s [now leave new backups](quiet-group-keeps-erased-players-data.md) after 70 s. The same can't be done for other IDs, whose repeats are promised their answers for good. The recipe names both places, and advises IDs that say nothing by themselves.
 
 **What a fix needs.** Deleted names and counts kept under a keyed hash, which changes the directory, the archives and the backups. And a command that drops a group's stored results but keeps their IDs, so that a repeat gets 410.
 

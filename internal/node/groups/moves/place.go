@@ -31,6 +31,9 @@ const (
 
 // NoteCall counts a call toward where the group should be.
 func (mv *Mover) NoteCall(g *Group, c *route.Call) {
+	if len(mv.shortVoters(g)) > 0 && mv.Now() >= g.planAt { // whatever makes the group grow
+		mv.putOff(g)
+	}
 	if c.Entry == 0 || c.Op == route.Deliver || c.Onlooker || mv.hedged(g, c.Entry) {
 		return
 	}
@@ -116,6 +119,15 @@ func DeadVoters(g *core.Replica) (dead []member.ID) {
 	return dead
 }
 
+func (mv *Mover) shortVoters(g *Group) (short []member.ID) {
+	for _, node := range mv.Links.ShortPeers() {
+		if slices.ContainsFunc(g.Header.Config.Voters, func(voter state.VoterID) bool { return voter.Node == node }) {
+			short = append(short, node)
+		}
+	}
+	return short
+}
+
 func (mv *Mover) deadline(g *Group) time.Duration {
 	return mv.Catalog.Deadline(g.Group.Public().Function)
 }
@@ -123,7 +135,7 @@ func (mv *Mover) deadline(g *Group) time.Duration {
 func (mv *Mover) situation(g *Group) placement.Group {
 	h := &g.Header
 	return placement.Group{
-		Level: h.Level, System: g.Group.System(), Voters: state.Nodes(h.Config.Voters), Backstop: h.Config.Backstop.Node, Dead: DeadVoters(g.Replica),
+		Level: h.Level, System: g.Group.System(), Voters: state.Nodes(h.Config.Voters), Backstop: h.Config.Backstop.Node, Dead: DeadVoters(g.Replica), Short: mv.shortVoters(g),
 		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g), Leisure: mv.Table.Changes() == 0,
 	}
 }
