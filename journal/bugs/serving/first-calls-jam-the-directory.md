@@ -6,7 +6,7 @@
 
 **Cause.** Births and lookups skipped the intake, as if they were work already begun. So none was refused, or dropped when its caller had gone, and the regionals' strain didn't show the queue. Entries repeated them freely, and clients hedged.
 
-**Fix.** They pass the regional's intake, with what is left of their caller's time. A refusal is passed on to a player whose call has no other route, with its time to come back. Other work waits that time out. An entry stops repeating a lookup once its call has ended.
+**Fix.** They pass the regional's intake, with what is left of their caller's time. A refusal is passed on to a player whose call has no other route, with its time to come back. Other work waits that time out. An entry stops repeating a lookup once its call has ended, if both are in one lane.
 
 **Test.** `TestADirectoryThatIsOutrunGoesOnBearingAndRefusesTheRest`. On real nodes the 3,000 callers then got 990 births a second, at 3 calls each.
 
