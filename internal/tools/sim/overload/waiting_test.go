@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/node"
 	"tagalong/internal/node/route"
 	"tagalong/internal/tools/sim"
@@ -120,4 +121,23 @@ func TestUnusedReplicasLeaveMemoryOverSeveralTicks(t *testing.T) {
 	}); failure != "" {
 		t.Fatal(failure)
 	}
+}
+
+func TestACallWhoseTimeRanOutOnItsWayIsNotStarted(t *testing.T) {
+	playCrowd(t, func(c *crowd) {
+		read := stage.Invoking(c.bear(1, call.Strict, c.C)[0], "count", `{"key":"another"}`, "")
+		read.Timeout = time.Second
+		c.countRuns()
+		deliver := c.Hold(stage.Anyone, c.Owner, wire.Call)
+		c.Start(c.C, read)
+		c.Pass(4 * time.Second)
+		deliver()
+		c.Pass(time.Second)
+		knownbug.Shows(t, "late-frames-run-ended-calls", func() error {
+			if runs := c.runs["crowd"]; runs > 0 {
+				return fmt.Errorf("a call has run %d times, 3 s after its end", runs)
+			}
+			return nil
+		})
+	})
 }
