@@ -93,8 +93,9 @@ func (d *Detector) tickInquest(p *peer, now time.Duration) {
 		}
 	}
 	p.disputed = 2*reach >= all
-	// It may have been back while this node was away, which the witnesses have yet to say.
-	p.lost = !p.disputed && (p.lost || 2*longOut > all && now-d.backAt > lateLimit)
+	// The first to answer may be those with a broken link. And it may have been back while this node was away.
+	heardAll := d.OutFor(p.id) > 2*inquestEvery && now-d.backAt > lateLimit
+	p.lost = !p.disputed && (p.lost || heardAll && 2*longOut > all)
 }
 
 // witnesses are the nodes in reach that would be the first to miss a peer.

@@ -13,7 +13,7 @@ A verdict is one node's own, and comes within milliseconds. It was meant only to
 | Followers never join in a repair | A reviewer's probe passed the script, but then nobody finds a voter whose idea of the owner is wrong |
 | **Ask the silent node's watchers and nearest neighbours, and go by most of those that answer** | Built, in `liveness/inquest.go` |
 
-A witness answers only on evidence: with how long it has found the node down, or once the node has answered its ping. The asker counts as one. With no answers it goes by its own clock, which stands still while it is paused or hears no other domain.
+A witness answers only on evidence: with how long it has found the node down, or once the node has answered its ping. The asker counts as one, and waits 10 s for all answers: at first, two witnesses with broken links made any short outage a loss, by answering first. With no answers it goes by its own clock, which stands still while it is paused or hears no other domain.
 
 | state of a peer | from | may start |
 | --- | --- | --- |

@@ -1,6 +1,7 @@
 package outages
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -84,6 +85,31 @@ func TestABrokenLinkCostsNoGroupItsOwnerOrAVoter(t *testing.T) {
 		}
 		if weakness := town.Weakness(); weakness != "" {
 			town.Failf("%s", weakness)
+		}
+	})
+}
+
+// Those behind the broken links have missed the node for long, and may be the first to say so.
+func TestAShortOutageBesideTwoBrokenLinksIsNoLoss(t *testing.T) {
+	inTown(t, func(town *stage.Town, edges []*sim.Machine, _ [][]*stage.Player) {
+		out, before := edges[0], takeoversAndRepairs(town.World)
+		abroad := slices.DeleteFunc(slices.Clone(edges), func(m *sim.Machine) bool { return m.Domain == out.Domain })
+		slices.SortStableFunc(abroad, func(a, b *sim.Machine) int {
+			return cmp.Compare(town.City.RoundTrip(out.Profile, a.Profile), town.City.RoundTrip(out.Profile, b.Profile))
+		})
+		cutPair(town.World, out, abroad[0])
+		cutPair(town.World, out, abroad[1])
+		town.Pass(time.Minute)
+		town.Net.Lag = func(from, _ *sim.Machine, _ int) time.Duration {
+			if slices.Contains(abroad[:2], from) {
+				return 0
+			}
+			return 30 * ms
+		}
+		town.After(8*time.Second, out.Pause())
+		town.Pass(15 * time.Second)
+		if changes := takeoversAndRepairs(town.World) - before; changes > 0 {
+			town.Failf("%d takeovers and repairs", changes)
 		}
 	})
 }
