@@ -40,7 +40,7 @@ type Line struct {
 	stepping bool
 
 	paidUntil, scoutAt time.Duration
-	flowedAt           time.Duration // when one last ended, or none was waiting to begin
+	flowedAt           time.Duration // when one last ended, or none could begin
 }
 
 type errand struct {
@@ -126,7 +126,7 @@ func (l *Line) hurry(since time.Duration) {
 }
 
 func (l *Line) tick() {
-	if !l.Behind() {
+	if !l.Behind() || l.queue.cutOff() {
 		l.flowedAt = l.queue.Now()
 	}
 	for now := l.queue.Now(); l.stuck.Len() > 0 && now >= l.scoutAt; {

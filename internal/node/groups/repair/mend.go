@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -90,8 +89,11 @@ func (rp *Repairer) Dropped(name state.Group) {
 
 // strandedRemnants counts the remnants, and names the first.
 func (rp *Repairer) strandedRemnants() (found strandedGroups) {
-	for _, name := range slices.Sorted(maps.Keys(rp.remnants)) {
-		found.add(name)
+	found.count = len(rp.remnants)
+	for name := range rp.remnants { // which may be too many to sort at each status
+		if at, _ := slices.BinarySearch(found.named, string(name)); at < strandedNamed {
+			found.named = slices.Insert(found.named[:min(len(found.named), strandedNamed-1)], at, string(name))
+		}
 	}
 	return found
 }
