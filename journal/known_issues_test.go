@@ -10,7 +10,7 @@ import (
 
 var (
 	issueRow        = regexp.MustCompile(`(?m)^\| \[([\w-]+)\]\(\.\./journal/([\w/-]+\.md)`)
-	expectedFailure = regexp.MustCompile(`\b(?:knownbug\.Shows|stage\.(?:Shows|ShowsAt|MustShow))\(t, (?:[\w.]+, )?"([\w-]+)"`)
+	expectedFailure = regexp.MustCompile(`\b(?:knownbug\.Shows|stage\.(?:Shows|ShowsAt|ShowsOnSquare|MustShow))\(t, (?:[\w.]+, )?"([\w-]+)"`)
 	// An entry is open while it says, in the present tense, that a test is expected to fail.
 	openEntry = regexp.MustCompile(`(?:\bis|\bare|,) expected to fail`)
 	grave     = regexp.MustCompile(`(?s)## Lost data.*## Groups that stop`)

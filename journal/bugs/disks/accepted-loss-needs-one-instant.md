@@ -6,7 +6,7 @@
 Copies that were taken back to back lost one store, and the cluster started. It also never starts if only the regionals or only the edges are put back, and all folders are stamped.
 Release 4ac7e012 sets the same five stores aside.
 
-**What is left.** No store is deleted. Each is renamed to `store.aside-TIME`, of which a folder keeps the last three. If they are renamed back and stamped anew, they are set aside again, and no command reads them. If the folders that were replaced are put back and stamped anew, every group answers. Without those, it takes a backup.
+**What is left.** No store is deleted. Each is renamed to `store.aside-TIME`, of which a folder keeps the last three. If they are renamed back and stamped anew, they are set aside again, and no command reads them. If the folders that were replaced are put back and stamped anew, every group answers. Without those, it takes a backup. So it is listed as a loss.
 
 **Cause.** The stamp keeps out nodes of the history that was given up. But each stamped store still holds the counts that it had seen of its peers' disks. A later copy has seen more of an earlier one than that holds, so `Guard.accused` gives the earlier disk up, as it would any old disk.
 

@@ -1,6 +1,6 @@
 # A clock that has missed the same time as a frozen node hides the freeze
 
-**Fixed for writes, unless their witness was frozen too. That, and bounded reads, rest on an assumption.** Found by an independent tester (a model), who named it as what the fix of [a wider bug](frozen-copy-passes-bound.md) would leave.
+**Fixed for writes, unless their witness was frozen too. That, and bounded reads in a cut, rest on an assumption. A bounded read at a copy with a peer in reach is an open wrong answer,** since nothing shows that it has no fix. Found by an independent tester (a model), who named it as what the fix of [a wider bug](frozen-copy-passes-bound.md) would leave.
 
 **How it showed.** A node is frozen with all its clocks. Before it has heard a peer's time, a caller comes whose clock lags by the length of the freeze, to within about two seconds. A bounded read then passes its bound, and a key that the caller set ended early.
 

@@ -3,6 +3,7 @@ package sheets
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
@@ -25,5 +26,21 @@ func TestASheetOutlastsADeployInALongCut(t *testing.T) {
 			}
 		}).Play(s)
 		return broken
+	})
+}
+
+func TestTwoCallsUnderOneIDAreNotBothAppliedAcrossACut(t *testing.T) {
+	stage.ShowsOnSquare(t, "shared-id-applies-twice", func(q stage.Square) error {
+		heal, near, far := cut(q, q.C), q.At(q.C, ""), q.At(q.Owner, "")
+		first, second := far.Begin("set", sim.Argument{Key: "a"}), near.Begin("set", sim.Argument{Key: "b"})
+		second.ID = first.ID
+		q.Want(q.Try(far, first), stage.Yes)
+		q.Try(near, second)
+		heal()
+		q.Pass(5 * time.Second)
+		if shown := q.Look(far); len(sim.ValuesOf(shown.Result)) > 1 {
+			return fmt.Errorf("one ID has written %s", shown.Result)
+		}
+		return nil
 	})
 }

@@ -1,6 +1,8 @@
 package stage
 
 import (
+	"testing"
+
 	"tagalong/internal/call"
 	"tagalong/internal/tools/sim"
 )
@@ -79,3 +81,8 @@ func OnSquare(name string, play func(Square), catches ...string) Story {
 }
 
 const Local, Yes = call.SavedLocal, call.SavedYes
+
+// ShowsOnSquare plays a story of local keys whose check is expected to fail.
+func ShowsOnSquare(t *testing.T, name string, play func(Square) error) {
+	Shows(t, name, func(s *Stage) error { return play(s.square()) })
+}
