@@ -359,9 +359,10 @@ func (s *Server) holdIfSame(g *group, c *route.Call, job *invoke.Job, run *share
 
 func (g *group) givesSame(c *route.Call, job *invoke.Job, run *sharedRun) bool {
 	// The read may stand for many callers, whose access only its entry can judge by new code.
-	forAll := run.shareable() && job.Version == c.FunctionVersion || mutant.On("one watcher's result stands for all")
+	shareable := run.shareable() || mutant.On("one watcher's result stands for all")
+	forAll := shareable && job.Version == c.FunctionVersion
 	switch unchanged := g.unchangedFor(c); {
-	case c.Watch.Shown == "" || run.outcome.Err != nil || c.Watch.Several && !run.shareable():
+	case c.Watch.Shown == "" || run.outcome.Err != nil || c.Watch.Several && !shareable:
 		return false
 	case unchanged && !run.outcome.MayDrift() && g.Header.Level != call.Causal: // where a site may have shown another run at that version
 		return true
