@@ -51,7 +51,7 @@ func newNetwork(c *city.City, faults outage.Plan, policy placement.Policy, seed 
 		p.SetMembers(members)
 		for _, peer := range p.Neighbours() {
 			for range 8 {
-				p.Observe(peer, time.Duration((n.trip(i, n.index[peer])+n.random.ExpFloat64()*(*noise+*queues))*1e6))
+				p.Observe(peer, time.Duration((n.trip(i, n.index[peer])+n.random.ExpFloat64()*(*noise+*queues))*1e6), 0)
 			}
 		}
 		for range 1000 {
