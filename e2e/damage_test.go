@@ -21,7 +21,7 @@ var everyHarm = flag.Bool("every-harm", false, "do every harm to each kind of fi
 // kindsOfFile are all that a node's folder holds, with their numbers left out.
 var kindsOfFile = []string{
 	"store/MANIFEST-", "store/.sst", "store/LOG-", "store/.log", "store/FORMAT", "store/OPTIONS-",
-	"store/marker.manifest..MANIFEST-", "store/marker.format-version..", "credentials.json", "lock", "boot", "store/.parity",
+	"store/marker.manifest..MANIFEST-", "store/marker.format-version..", "credentials.json", "lock", "boot", "store/.parity", "leases",
 }
 
 func TestDamageToANodesFolderIsNeverServed(t *testing.T) {

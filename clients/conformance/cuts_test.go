@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tagalong/client"
@@ -19,7 +20,7 @@ func cutOff(c *city, clients int) (g group, phones []*phone) {
 	for range clients {
 		phones = append(phones, c.attach(nil, "e1"))
 	}
-	for _, p := range phones {
+	for _, p := range slices.Backward(phones) { // the first writes next, and its clock may be behind the others'
 		p.call(g, "put", puttingLocal("start"))
 	}
 	c.awaitSite("e1", g, phones...)

@@ -16,7 +16,6 @@ import (
 	"tagalong/internal/sandbox/memory"
 	"tagalong/internal/sandbox/meter"
 	"tagalong/internal/sandbox/wasm"
-	"tagalong/internal/version"
 )
 
 const startExport = "$start"
@@ -50,9 +49,7 @@ func buildImage(binary []byte, dir string) error {
 			if done.Err != nil {
 				return fmt.Errorf("%s failed: %s", name, cmp.Or(done.Err.Trace, done.Err.Detail))
 			}
-			if manifests = done.Result; done.fuel > maxFuel { // which is all that an older node would give it
-				m.Needs = max(m.Needs, version.Fourth)
-			}
+			manifests = done.Result
 		}
 	}
 	m.Ticks = in.ticks

@@ -7,11 +7,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"tagalong/internal/version"
 )
 
-// Parsing a large package takes most of a call's fuel, which is all that an older node gives a module to start.
+// Parsing a large package takes most of a call's fuel, so a module may take longer to start.
 func TestAStartMayTakeLongerThanACall(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})
@@ -20,11 +18,8 @@ func TestAStartMayTakeLongerThanACall(t *testing.T) {
 for (let i = 0; i < ` + turns + `; i++);
 define("slow", { consistency: "strict", methods: { get: read("any", () => 1) } })`})))
 	}
-	if m, err := start("1"); err != nil || m.Needs >= version.Fourth {
-		t.Errorf("a quick start needs version %d: %v", m.Needs, err)
-	}
-	if m, err := start("15e6"); err != nil || m.Needs != version.Fourth {
-		t.Errorf("a long start needs version %d: %v", m.Needs, err)
+	if _, err := start("15e6"); err != nil {
+		t.Errorf("a long start gave %v", err)
 	}
 	if _, err := start("Infinity"); err == nil || !strings.Contains(err.Error(), "6000 million instructions to start") {
 		t.Errorf("an endless start gave %v", err)

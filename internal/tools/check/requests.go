@@ -107,7 +107,7 @@ func (r *request) attempt(op *history.Op) {
 
 // belies gives a success that shows a repeat's "not applied" to be false, or nil. The first attempt may have spoken for itself alone.
 func (r *request) belies(denial *history.Op) *history.Op {
-	if mayHaveRun(denial) || denial == r.attempts[0] || denial.Code == call.Conflict {
+	if mayHaveRun(denial) || denial.Counted || denial == r.attempts[0] || denial.Code == call.Conflict {
 		return nil
 	}
 	for _, success := range r.attempts {

@@ -89,6 +89,8 @@ type Op struct {
 	Raised bool `json:"raised,omitempty"`
 	// GivenUp marks a write that was sent again only to be settled. Record its success only if that says "yes" or "local".
 	GivenUp bool `json:"given_up,omitempty"`
+	// Counted marks an attempt of a client that counts its attempts itself, so its error says nothing of the others.
+	Counted bool `json:"counted,omitempty"`
 	// Final marks a read made after all faults and writes had ended and the replicas had had their time to converge.
 	Final bool `json:"final,omitempty"`
 

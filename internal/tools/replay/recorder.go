@@ -89,7 +89,7 @@ func (rec *recorder) write(session uint64, a client.Attempt, final bool) {
 	}
 	op := history.Op{
 		Group: req.Function + "/" + req.Group, Client: session, Method: req.Method, Argument: rec.padding.shorten(req.Group, req.Argument),
-		Start: rec.clock.At(a.Sent), End: rec.clock.At(a.Received), Entry: a.Entry, Final: final, Raised: a.Raise, GivenUp: a.Resend,
+		Start: rec.clock.At(a.Sent), End: rec.clock.At(a.Received), Entry: a.Entry, Final: final, Raised: a.Raise, GivenUp: a.Resend, Counted: a.Err != nil,
 	}
 	if !isRead(req.Method) {
 		op.ID = req.ID

@@ -2,10 +2,11 @@ package outbox
 
 import (
 	"cmp"
-	"hash/fnv"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
@@ -33,14 +34,12 @@ type sponsorship struct {
 }
 
 func hashOf(argument []byte, names ...string) uint64 {
-	h := fnv.New64a()
-	for _, name := range names {
-		_, _ = h.Write([]byte(name))
-		_, _ = h.Write([]byte{0})
-	}
 	const enough = 256 // to tell a group's messages apart
-	_, _ = h.Write(argument[:min(len(argument), enough)])
-	return h.Sum64() + uint64(len(argument))
+	hash := xxhash.Sum64(argument[:min(len(argument), enough)]) + uint64(len(argument))
+	for _, name := range names {
+		hash = 31*hash + xxhash.Sum64String(name)
+	}
+	return hash
 }
 
 func leadsOn(e function.Effect) bool { return e.Op == function.Send || e.Op == function.SetTimer }

@@ -17,7 +17,7 @@ var _ = Stories.Tell(
 		q.C.Start()
 		q.Pass(2 * time.Second)
 		tile := func(i int) call.Group {
-			return call.Group{Function: q.Plaza.Group.Function, Name: fmt.Sprint("tile", i)}
+			return call.Group{Function: q.Plaza.Function, Name: fmt.Sprint("tile", i)}
 		}
 		const tiles = 600
 		inAll := func(entry *sim.Machine, method string, arg sim.Argument) (local int) {
