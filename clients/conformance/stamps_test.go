@@ -170,7 +170,7 @@ func raisedWriteIsSettledAsRaised(s *stage) {
 
 // cutOffSite takes writes in their turn, and nothing that only an owner can judge.
 func cutOffSite() func(*attempt) {
-	return inTurn(func(a *attempt) {
+	ordered := inTurn(func(a *attempt) {
 		unsettledRead := a.Method == "look" && givenUp(a) && !a.Order.NeverSure
 		if len(a.Order.Stops) > 0 || a.Order.CallOff && len(a.Argument) == 0 || unsettledRead {
 			a.refuse(call.NoQuorum)
@@ -178,6 +178,12 @@ func cutOffSite() func(*attempt) {
 			keep(a)
 		}
 	})
+	return func(a *attempt) {
+		if a.Method == "look" { // a read is never out of turn, and a client would take that for a sign of a write
+			a.Order.After = nil
+		}
+		ordered(a)
+	}
 }
 
 func updateLostAsTheCutBegins(s *stage) {

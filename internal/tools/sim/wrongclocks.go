@@ -34,7 +34,7 @@ type clockmaker struct {
 	reached   time.Time         // the latest true time that most nodes of one kind have been sure of, and so have refused tokens by
 	refused   time.Time         // the same, for any one node
 	stopped   map[*Machine]bool // by a freeze or a boot, at some time
-	tied      bool              // one freeze has taken most regionals and half of the edges, and such a tie goes to the regionals
+	tied      bool              // one freeze or boot has taken most regionals and half of the edges, and such a tie goes to the regionals
 	lags      []time.Duration   // of most regionals' clocks, at the last few looks
 }
 
@@ -72,8 +72,7 @@ func (c *clockmaker) freeze(machines []*Machine) {
 	if kind := Pick(c.Rand, member.Edge, member.Regional); c.sent.Equal(Untold) { // then one of a node's two witnesses must have run on
 		machines = slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m.Kind != kind })
 	}
-	edges := len(slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return m.Kind != member.Edge }))
-	c.tied = c.tied || 2*(len(machines)-edges) > len(c.AllOf(member.Regional)) && 2*edges == len(c.AllOf(member.Edge))
+	c.noteTie(machines)
 	missed, setAfter := Between(c.Rand, time.Second, 30*time.Second), Pick(c.Rand, 0, c.UpTo(3*time.Second), time.Hour)
 	c.traceFault("freezes", machines, missed)
 	for _, m := range machines {
@@ -88,6 +87,11 @@ func (c *clockmaker) freeze(machines []*Machine) {
 		})
 	}
 	c.Pass(missed + time.Millisecond)
+}
+
+func (c *clockmaker) noteTie(stopped []*Machine) {
+	edges := len(slices.DeleteFunc(slices.Clone(stopped), func(m *Machine) bool { return m.Kind != member.Edge }))
+	c.tied = c.tied || 2*(len(stopped)-edges) > len(c.AllOf(member.Regional)) && 2*edges == len(c.AllOf(member.Edge))
 }
 
 // step leaves no clock a little ahead. The time would follow it, and the callers' clocks would then lag.
@@ -108,6 +112,7 @@ func (c *clockmaker) boot(machines []*Machine) {
 	alike := c.Chance(0.3) // as under one time service
 	wrongBy := func() time.Duration { return Pick(c.Rand, 0, 0, 0, -outage, -10*365*24*time.Hour, fast) }
 	allWrongBy := Pick(c.Rand, -outage, fast)
+	c.noteTie(machines)
 	c.traceFault("boots", machines, outage)
 	for _, m := range machines {
 		m.CrashKeeping(0)

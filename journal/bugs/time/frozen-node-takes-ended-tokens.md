@@ -26,4 +26,6 @@ We tried that in the simulator, with one take of each story: a starting node jud
 
 **The fix for a boot.** A clock that missed a stop says that its machine booted just as it went down. [Tokens now wait](../../decisions/time/going-on-after-a-power-cut.md#clocks-with-no-battery) until such clocks are set, for up to five minutes (version 8). The story "the clocks miss a power cut, and are set later" holds that.
 
+Seed 2290 then drew the tie in a boot: all regionals and two edges of four were off for 33 s, and the regionals' clocks missed 29 of those, so they looked like clocks after a true short stop. Each regional asks two edges, of which one had run on. We tried to let tokens go by the time of half of the edges that are heard. It changed nothing: by then those edges had stepped back to the regionals, and one edge's word must not refuse every player. So the check lets that tie pass as it does a freeze's.
+
 **Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass.
