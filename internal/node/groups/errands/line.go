@@ -82,6 +82,16 @@ func (l *Line) Add(group state.Group, wait time.Duration) {
 	l.stir()
 }
 
+// AddStuck is Add for an errand that is known to fail just now.
+func (l *Line) AddStuck(group state.Group) {
+	if !l.Has(group) {
+		l.Add(group, stuckPause)
+		e := l.errands[group]
+		e.tries, e.since = freeTries, l.queue.Now()
+		l.failed(e)
+	}
+}
+
 // Drop ends a group's errand, and reports whether it had one, and whether that had been begun.
 func (l *Line) Drop(group state.Group) (had, begun bool) {
 	e := l.errands[group]

@@ -110,12 +110,7 @@ func (rp *Repairer) tickEntries() {
 				rp.Later(done)
 				return
 			}
-			rp.searchShard(g, followed, members, &found, func(groups []state.Group) {
-				for _, name := range groups {
-					e.wakes.Add(name, 0)
-				}
-				done()
-			})
+			rp.searchShard(g, followed, members, &found, done)
 		},
 		End: func() { rp.endSearch(found, followed == nil) },
 	})
@@ -139,8 +134,8 @@ func (rp *Repairer) endSearch(found findings, whole bool) {
 	e.at = rp.Now() + e.pause
 }
 
-// searchShard adds to the findings, and gives the groups to wake.
-func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]state.Group, members roster, found *findings, done func([]state.Group)) {
+// searchShard adds to the findings, and has the weak groups woken.
+func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]state.Group, members roster, found *findings, done func()) {
 	type listed struct {
 		name   state.Group
 		config state.Config
@@ -160,21 +155,25 @@ func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]
 			directory.Entries(keys, visit)
 		}
 	}, func() {
-		var wake, names []state.Group
+		var names []state.Group
 		awaited := found.awaited
 		for _, g := range suspects {
 			names = append(names, g.name)
-			if rp.note(found, g.name, &g.config) && g.config.First() && rp.misplaced(g.name, &g.config, 0) {
-				wake = append(wake, g.name)
+			switch {
+			case !rp.note(found, g.name, &g.config) || !g.config.First() || !rp.misplaced(g.name, &g.config, 0):
+			case g.config.Quorum(rp.Table.Live):
+				rp.entries.wakes.Add(g.name, 0)
+			default:
+				rp.entries.wakes.AddStuck(g.name)
 			}
 		}
 		if found.suspects += len(names); found.suspects <= mostFollowed {
 			found.followed[name] = names
 		}
 		if found.awaited > awaited { // this voter of it may be behind
-			wake = append(wake, name)
+			rp.entries.wakes.Add(name, 0)
 		}
-		done(wake)
+		done()
 	})
 }
 
