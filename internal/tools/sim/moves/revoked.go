@@ -22,6 +22,8 @@ func writeOnBothSides(s *stage.Stage) {
 		s.StandAndRead(s.A)
 		s.StandAndRead(s.B)
 	}
+	s.Heal()
+	s.SettleOn(s.Owner, s.C, s.B) // three edges are no set that a planner would choose, so no search looks for one
 }
 
 var _ = Stories.Tell(
