@@ -13,7 +13,8 @@ import (
 // which may take days. Until then its owner answers for it.
 func (r *Router) Remains(group state.Group, done func([]byte, *call.Error)) {
 	r.ListedRemains(group, func(archive []byte, err *call.Error) {
-		if err == nil || err.Code != call.Conflict || r.Links.Version() < version.Fifth || mutant.On("only the directory knows of an end") {
+		unasked := mutant.On("only the directory knows of an end") || mutant.On("a miss in the directory means that nothing ran")
+		if err == nil || err.Code != call.Conflict || r.Links.Version() < version.Fifth || unasked {
 			done(archive, err)
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/call"
 	"tagalong/internal/node/catalog"
 	"tagalong/internal/service"
+	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 )
 
@@ -47,6 +48,18 @@ var _ = Stories.Tell(
 		mustRecover(s, g.Group, service.Recovery{}, service.NotRecovered, "r2 was given up")
 		mustRecover(s, g.Group, service.Recovery{Force: true}, service.WasRecovered, "")
 	}, Catches: []string{"a recovery takes a given-up regional for dead"}},
+
+	stage.Story{Name: "an owner loses only its links to the regionals", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
+		for _, regional := range s.Regionals("r1", "r2", "r3") {
+			s.Drop(s.Owner, regional)
+			s.Drop(regional, s.Owner)
+		}
+		s.Pass(catalog.Tenure + time.Second)
+		for _, entry := range []*sim.Machine{s.A, s.Owner, s.C} {
+			s.AddOne(g, entry)
+		}
+	}},
 
 	stage.Story{Name: "edges go on for as long as they reach one regional, and for minutes with none", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
