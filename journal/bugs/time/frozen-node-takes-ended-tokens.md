@@ -1,6 +1,6 @@
 # A node whose date was frozen too takes ended tokens as it wakes
 
-**Fixed after a boot. For a freeze it is an assumption.** Found by an independent tester (a model), by reading. The simulator shows the node's time; no real process was tried.
+**Fixed after a boot whose clocks missed all of the stop. Open where half of the edges ran on, and otherwise an assumption.** Found by an independent tester (a model), by reading. The simulator shows the node's time; no real process was tried.
 
 **How it shows.** A node misses some time on all its clocks, and takes tokens that ended during the freeze.
 
@@ -28,4 +28,4 @@ We tried that in the simulator, with one take of each story: a starting node jud
 
 Seed 2290 then drew the tie in a boot: all regionals and two edges of four were off for 33 s, and the regionals' clocks missed 29 of those, so they looked like clocks after a true short stop. Each regional asks two edges, of which one had run on. We tried to let tokens go by the time of half of the edges that are heard. It changed nothing: by then those edges had stepped back to the regionals, and one edge's word must not refuse every player. So the check lets that tie pass as it does a freeze's.
 
-**Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass.
+**Tests.** `TestNoTokenOutlivesItsEndAtANodeWhoseDateWasFrozenToo` is expected to fail. So is `TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether`, for the case that the seeds' check of tokens lets pass. So is `TestNoTokenOutlivesItsEndAfterTheRegionalsClocksMissMostOfAStop`, for the tie in a boot.

@@ -8,7 +8,7 @@ A review (by a model) of the history found twenty tests and checkers that had be
 | --- | --- | --- |
 | The domain outage test (e628524d) | A heavier load, and another edge is paused | **Put back,** as `TestOnlyADomainsOutageAlarmsItsLookoutsUnderALightLoad`. The light load had lost its test. It passes, on twelve seeds too. To allow alarms that already stand loses nothing, since each step ends with the exact set |
 | `TestRegionalsRestartWhileOthersAreGone` (74ec358f) | It plays the operator | Half right: the gate must hold that disk, but sound groups timed out meanwhile. [That is fixed](../../bugs/disks/held-disk-stops-a-shard.md), and the demand is back |
-| The seeds with wrong clocks (0692b221, b92d43a8) | Ended tokens pass after a freeze of most regionals and half of the edges | **Should be put back,** with a fix. A seed had found a real hole, and that a tie goes to the regionals is a choice. [It is listed](../../bugs/time/frozen-node-takes-ended-tokens.md), but its tests freeze most edges, not half |
+| The seeds with wrong clocks (0692b221, b92d43a8) | Ended tokens pass after a freeze of most regionals and half of the edges | **Should be put back,** with a fix. A seed had found a real hole, and that a tie goes to the regionals is a choice. It is now [listed as a security hole](../../bugs/time/frozen-node-takes-ended-tokens.md), with a test of a tie in a boot |
 | The replay's check (8b9b85c1, b8d9499b) | Any deploy excuses `session_lost` for the whole run | **Should be narrowed.** A deploy could drop a sheet, so some excuse was due, but not for the time before it. Since version 9 a plain deploy drops one only in a clash or a long cut, so a replay would miss that bug's return. The simulator's seeds wouldn't |
 
 ## The check was wrong

@@ -7,7 +7,8 @@ A second reader (a model), who wrote none of the changes, read every change sinc
 
 | test | change | what it hid |
 | --- | --- | --- |
-| The model of sheets (87c8ceec, b607a324) | Its recorded search stopped at 4 million states, not 12 | Seven scenes went one to four steps less deep, just as the rules of a merge changed |
+| The model of sheets (87c8ceec, b607a324) | Its recorded search stopped at 4 million states, not 12 | Seven scenes went one to four steps less deep, just as the rules of a merge changed. The reader searched all nine unfinished scenes to 12 million, and found no fault |
+| The seeds with wrong clocks (bfcda4db) | Ended tokens pass after a boot of most regionals and half of the edges, as after such a freeze | Seed 2290 had found a real hole, and one try at a fix had failed. The excuse stays, and [the hole](../../bugs/time/frozen-node-takes-ended-tokens.md) now has a test of its own, and a row under security. Take the excuse out with the fix |
 
 ## The test was wrong
 
@@ -21,6 +22,10 @@ A second reader (a model), who wrote none of the changes, read every change sinc
 | `TestVolumesThatAllGoBackLoseNoWrite` (6137f209) | Frames in flight end first | It is expected to fail, and this makes the loss certain |
 | `TestWhatLibrariesRefuseIsAProblemToo` (a48f708d) | A head of 100,000 bytes, not 70,000 | On a reused connection the smaller one is read, and rightly says `no`. It never reached the library's refusal |
 | The checker's script with two attempts of one put (a48f708d) | The denied attempt is now the first | The checker has become stricter, and would fail the old script for another reason |
+| The checker's new rule on a denied repeat (f7fe95b9) | It passes over the attempts that a replay records | A client counts its own attempts, so each error speaks only for one. The rule is new, so the checker is no looser than it was |
+| Two stories of an owner that ends a move unseen (5c888598) | The group is moved off three edges before it is judged | Only a story can make such a set. The reader saw both mutants still caught |
+| Conformance's `cutOff` (bfcda4db) | The client that writes next makes the last write before the cut | A write behind a faster clock's may get `stale_id`, as the guide says. That this failed the story is inferred, not shown |
+| Conformance's scripted site (bfcda4db) | It calls no read out of turn | No node does |
 
 ## The product changed on purpose
 
@@ -40,7 +45,7 @@ Each of these follows a fix whose cost is recorded.
 | "keys end at a watched site that has restarted…" (8f51c1ad) | It demands the right answer, not a refusal | Stricter |
 | `TestACallKeepsToItsBudget` (5ba27924) | 900 bytes a call, not 880 | Justified: a fix takes 19, and [the budget's entry](../call-cost/call-budget.md) says so |
 | `stage.List`, and a delete in `outbox/returned.go` (dd422684, be130ff1) | They go through a regional | So do the real commands |
-| Tests of what cluster version 7 refused, and of scripts' unused imports (1f5292fa, c30a1650) | Deleted | No node of this release works at version 7 |
+| Tests of what cluster version 7 refused, of scripts' unused imports, and of a slow start's need (1f5292fa, c30a1650, f7fe95b9) | Deleted | No node of this release works at version 7 |
 | The fifth release's hooks and leftover writes (1f5292fa) | It is upgraded with a stop | Justified, since only the last release upgrades with none |
 | Mutants of slow requests, backstops, swamped voters and recoveries | Renamed, or moved to other stories | Each still has a story that must catch it |
 
@@ -48,3 +53,4 @@ Each of these follows a fix whose cost is recorded.
 
 - No test on real processes has a cut-off site of e568804f hold a sheet through a rolling upgrade. `TestEarlierReleasesOpenWhole` has one through a stop.
 - The mutant "only the last writer's feed counts as complete" is gone (ba7bf059), since a newer rule covers its story. The older rule stays for the platform's own writes, and nothing shows that it is needed.
+- A replay records no client's last word on a call. So only the simulator and the clients' own tests check that a repeat is never wrongly told "not applied".

@@ -49,3 +49,35 @@ func TestNoTokenOutlivesItsEndAfterMostNodesWereFrozenTogether(t *testing.T) {
 		return nil
 	})
 }
+
+// Half of the edges have run on, and refused such tokens. But each regional hears only one of them, and that tie goes to the regionals.
+func TestNoTokenOutlivesItsEndAfterTheRegionalsClocksMissMostOfAStop(t *testing.T) {
+	t.Parallel()
+	stage.ShowsAt(t, stage.Strict, "frozen-node-takes-ended-tokens", func(s *stage.Stage) error {
+		const missed = 29 * time.Second
+		s.Pass(10 * time.Second)
+		regionals, edges := s.AllOf(member.Regional), s.AllOf(member.Edge)
+		metro, stopped := []*sim.Machine{regionals[0], edges[0], edges[2]}, slices.Concat(edges[2:], regionals)
+		defer s.Sever(&sim.Cut{Blocks: func(from, to *sim.Machine) bool { // as in two metros
+			return slices.Contains(metro, from) != slices.Contains(metro, to) && (from.Kind == member.Edge || to.Kind == member.Edge)
+		}})()
+		defer sim.SetClocks(s.Machines, 0)
+		s.KeepsMemory = false
+		for _, m := range stopped {
+			m.CrashKeeping(0)
+			m.Skew = -missed
+		}
+		s.Pass(missed + 3*time.Second)
+		for _, m := range stopped {
+			m.Start()
+			s.Pass(time.Second)
+		}
+		s.Pass(4 * time.Second)
+		for _, m := range stopped {
+			if late := tokensAreLate(m); !m.TimeOfTokens().IsZero() && late > service.ClockReach+sim.TimesAgreeWithin {
+				return fmt.Errorf("at %s, which has heard its peers, a token would outlive its end by %v", m.Name, late)
+			}
+		}
+		return nil
+	})
+}
