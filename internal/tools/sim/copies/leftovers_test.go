@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tagalong/internal/node/state"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 	"tagalong/internal/wire"
@@ -25,10 +24,7 @@ func TestAnExportHasASavedLeftoverWrite(t *testing.T) {
 			l.Pass(10 * time.Second) // in which they vouch for the owner's disk
 			l.Isolate(l.D, l.A)
 			l.Pass(10 * time.Second)
-			archive, err := state.ParseArchive(l.Exported(stage.Named("kv", "early")))
-			if err != nil {
-				l.Failf("%v", err)
-			}
+			archive := l.group("early").Export()
 			if contents := string(sim.Encode(archive.Contents(time.Time{}))); !strings.Contains(contents, `"count":8`) {
 				broken = fmt.Errorf("a bump to 8 was answered as saved, and the export has %s", contents)
 			}
