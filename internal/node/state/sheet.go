@@ -264,7 +264,11 @@ func (d *Draft) MergeWrite(s *Sheet, w *SheetWrite) {
 		}
 		d.Apply(effects, 0)
 		h.Version++
-		d.endStep(w.Cause, s.FunctionVersion, effects)
+		if last == own { // the call has been applied, and only its key's end comes sooner
+			d.endStep(Cause{Method: ExpireMethod}, s.FunctionVersion, effects)
+		} else {
+			d.endStep(w.Cause, s.FunctionVersion, effects)
+		}
 	}
 	if !h.Requests.expired(w.ID) && !h.Requests.Taken(d, w.ID) && !mutant.On("a sheet leaves no records") {
 		d.Record(w.ID, Record{

@@ -305,13 +305,13 @@ func tombstoneBytes(key string, stored []byte) int64 {
 }
 
 // setTombstone keeps the stamp of a value that is gone, if it had one, and gives the bytes that it counts for.
-func (d *Draft) setTombstone(valueKey string, s stamp) int64 {
+func (d *Draft) setTombstone(valueKey string, s stamp, counts bool) int64 {
 	if s == (stamp{}) {
 		return 0
 	}
 	d.dropTombstone(valueKey)
 	key, stored := tombstoneOf(valueKey), slices.Clone(s[:])
-	if d.Cluster >= version.Fifth && !mutant.On("tombstones take no room") {
+	if counts && d.Cluster >= version.Fifth && !mutant.On("tombstones take no room") {
 		stored = append(stored, countedMark)
 	}
 	d.change(Change{Key: key, Value: stored}, nil, false)

@@ -44,3 +44,42 @@ func TestTwoCallsUnderOneIDAreNotBothAppliedAcrossACut(t *testing.T) {
 		return nil
 	})
 }
+
+// flushAfterHealing gives the error of a session whose sheet has been dropped.
+func flushAfterHealing(q stage.Square, v *sim.Visitor) error {
+	q.Heal()
+	q.Pass(5 * time.Second)
+	v.Entry = q.Owner
+	if err := sim.Outcome(q.World, v.Flush).Err; err != nil {
+		return fmt.Errorf("a flush gives %w", err)
+	}
+	return nil
+}
+
+func TestTwoSitesFirstWritesAreSavedAcrossADeploy(t *testing.T) {
+	stage.ShowsOnSquare(t, "earlier-sheet-drops-later-codes-sheet", func(q stage.Square) error {
+		q = openEmpty(q)
+		heal := cut(q, q.C)
+		q.Set(q.At(q.C, "ann"), stage.Local)
+		q.Demand("deploy", q.PlacesDeployment(1))
+		bob := q.At(q.D, "bob")
+		q.Look(bob)
+		q.Pass(2 * time.Second)
+		cut(q, q.D)
+		q.Set(bob, stage.Local)
+		heal()
+		q.Pass(5 * time.Second)
+		return flushAfterHealing(q, bob)
+	})
+}
+
+func TestASheetOutlastsADeployThatNeverWroteItsGroup(t *testing.T) {
+	stage.ShowsOnSquare(t, "rolled-back-prefix-drops-sheet", func(q stage.Square) error {
+		cut(q, q.C)
+		ann := q.At(q.C, "ann")
+		q.Set(ann, stage.Local)
+		q.Demand("deploy", q.PlacesDeployment(sim.OtherPrefixRelease))
+		deploy(q, 1)
+		return flushAfterHealing(q, ann)
+	})
+}
