@@ -154,8 +154,10 @@ func (d *Draft) Expire(now int64) (timers []string) {
 		case at > now:
 			d.schedule(at, key)
 		default:
-			d.endCounter(new(d.open(key)))
+			ended := d.open(key)
+			d.endCounter(&ended)
 			d.remove(key)
+			d.setTombstone(key, ended.stamp, true)
 		}
 		d.delete(entry)
 	}

@@ -26,6 +26,17 @@ func TestADeleteWithNoStampLeavesATombstoneThatTakesNoRoom(t *testing.T) {
 	}
 }
 
+func TestAnImportsTombstonesTakeNoRoomAndAnExpirysDo(t *testing.T) {
+	empty := busyGroup().draft().Header.Bytes
+	cleared, ended := withLocalKey(0), withLocalKey(2000)
+	cleared.remove(valueKeys + "local/k")
+	plain := busyGroup().draft()
+	plain.Expire(2000)
+	if ended.Expire(2000); cleared.Header.Bytes != empty || ended.Header.Bytes <= plain.Header.Bytes {
+		t.Errorf("they take %d and %d bytes", cleared.Header.Bytes-empty, ended.Header.Bytes-plain.Header.Bytes)
+	}
+}
+
 func TestAMergeThatOnlyBringsAnEndForwardIsNoSecondCall(t *testing.T) {
 	d := withLocalKey(1<<47 + 4000)
 	d.MergeWrite(new(Sheet), &SheetWrite{

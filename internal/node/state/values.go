@@ -225,9 +225,7 @@ func (d *Draft) overwrite(old held, e *function.Effect, now int64) {
 	}
 	d.remove(old.key)
 	d.reindex(old, 0)
-	if e.Stamp == (stamp{}) { // as in a migration, which can't be repeated at will, and couldn't wait for room
-		d.setTombstone(old.key, old.stamp, false)
-	} else if bytes := d.setTombstone(old.key, e.Stamp, true); old.existed {
+	if bytes := d.setTombstone(old.key, e.Stamp, true); old.existed {
 		d.buried += bytes
 	}
 }
@@ -284,7 +282,7 @@ func (d *Draft) remove(key string) {
 		d.Header.Bytes -= int64(len(key) + len(old))
 		if d.change(Change{Key: key, Deleted: true}, old, true); d.Header.Level == call.Causal && strings.HasPrefix(key, valueKeys) {
 			it, _ := decodeItem(old)
-			d.setTombstone(key, it.stamp, true)
+			d.setTombstone(key, it.stamp, false) // a migration or an import can't wait for room, and no caller can repeat one at will
 		}
 	}
 }
