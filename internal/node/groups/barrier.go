@@ -19,7 +19,8 @@ func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 	if s.answerIfClosed(g, c) {
 		return true
 	}
-	if g.Header.Level != call.Causal && s.lacksTenure(g) { // a causal group is read as at any site that is cut off
+	// A causal group is read as at any site that is cut off. But its sites must take writes alone, and another voter its timers.
+	if s.lacksTenure(g) && (g.Header.Level != call.Causal || c.Op != route.Invoke && c.Op != route.Flush) {
 		s.Router.Answer(c, s.noQuorum(g))
 		return true
 	}

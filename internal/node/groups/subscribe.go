@@ -12,10 +12,6 @@ import (
 
 // subscribe feeds a copy, and proves to it how fresh the group's state is.
 func (s *Server) subscribe(g *group, c *route.Call, sub *copies.Subscription) {
-	if s.lacksTenure(g) { // it can take no write, so its sites must take theirs alone
-		s.Router.Answer(c, s.noQuorum(g))
-		return
-	}
 	if v := s.awaitPast(g, c); v == stop {
 		return
 	}
