@@ -24,7 +24,9 @@ const (
 )
 
 type tenure struct {
-	until time.Duration
+	until    time.Duration
+	newUntil time.Duration // a tenure that follows a start or a lapse is new for one term
+	missed   uint64        // the catalog's version when it began, if that was by a regional's word
 
 	number  uint64        // of the open question, or zero
 	askedAt time.Duration // when that was first put
@@ -33,17 +35,31 @@ type tenure struct {
 }
 
 // grant follows an answer to a question that was put at some time.
-func (t *tenure) grant(askedAt time.Duration) { *t = tenure{until: max(t.until, askedAt+Tenure)} }
+func (t *tenure) grant(askedAt, now time.Duration, shown uint64) {
+	if now >= t.until {
+		t.newUntil, t.missed = now+Tenure, shown
+	}
+	*t = tenure{until: max(t.until, askedAt+Tenure), newUntil: t.newUntil, missed: t.missed}
+}
 
 func (k *Catalog) hearTenure(from member.ID, number uint64) {
 	if t := &k.tenure; t.number != 0 && number == t.number && k.Links.IsRegional(from) {
-		t.grant(t.askedAt)
+		t.grant(t.askedAt, k.Now(), k.newestShown())
 	}
 }
 
 // HasTenure reports whether this node may serve players' groups as their owner.
 func (v *View) HasTenure() bool {
 	return v.catalog.self.Kind == member.Regional || v.lane.Now() < v.catalog.tenure.until || mutant.On("an edge owns groups with no regional's word")
+}
+
+// MayHaveMissedRecovery reports whether a group that has left some nodes, unknown to the directory, may have been recovered from them
+// while this edge had no tenure. That takes a retired disk, of which the edge may have yet to hear.
+func (v *View) MayHaveMissedRecovery(left []member.ID) bool {
+	k := v.catalog
+	replaced := func(id member.ID) bool { m := k.Member(id); return m == nil || m.Incarnation > 1 }
+	return k.self.Kind != member.Regional && v.lane.Now() < k.tenure.newUntil &&
+		(k.Links.CatalogVersion < k.tenure.missed || slices.ContainsFunc(left, replaced))
 }
 
 // tickTenure asks one regional at a time, nearest first. It needs no root, which may be out while the city goes on.

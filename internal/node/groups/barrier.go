@@ -24,6 +24,11 @@ func (s *Server) answerIfBarred(g *group, c *route.Call) bool {
 		s.Router.Answer(c, s.noQuorum(g))
 		return true
 	}
+	if c.Op != route.Touch && s.mayBeRecovered(g) {
+		s.publishSoon(g)
+		s.wait(g, c, forDirectory)
+		return true
+	}
 	b := s.barrierFor(g, c)
 	switch {
 	case c.Began < b.Version && !mutant.On("a restore leaves no barrier"):

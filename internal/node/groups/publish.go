@@ -57,9 +57,17 @@ func (s *Server) publishHeader(g *group, header state.Header, awaited bool, done
 			consult = s.Router.Consult
 		}
 		consult(directory.Publish, &directory.Request{Group: g.Group, Entry: entry, Remains: remains}, 0, func(stored *directory.Entry, _ *call.Error) {
+			superseded := stored != nil && stored.Config.Generation() > entry.Config.Generation()
+			if superseded && !g.Header.Deleted && !mutant.On("a later generation's entry counts as a publication") { // it was recovered without these voters
+				if !g.Dropped() {
+					g.Obey(stored.Config)
+				}
+				finish(false)
+				return
+			}
 			listed := stored != nil && stored.Born == entry.Born
 			// The directory had taken this generation's end before it began the next.
-			listed = listed || stored != nil && g.Header.Deleted && stored.Config.Generation() > entry.Config.Generation()
+			listed = listed || superseded && g.Header.Deleted
 			if stored != nil && !listed && stored.Config.Generation() == entry.Config.Generation() {
 				s.Log.Error("the directory has another group of this name", "group", g.Group)
 			}

@@ -20,6 +20,7 @@ var (
 	forClock         = &reason{call.Timeout, "its node to check the time", false}
 	forCorroboration = &reason{call.Timeout, "other nodes to bear out the time", true}
 	forCatalog       = &reason{call.Timeout, "its node to catch up with the cluster", false}
+	forDirectory     = &reason{call.Timeout, "the directory to hear that it has moved", false}
 	forSlowWrite     = &reason{call.Timeout, "a slow call", true}
 	forEarlierCalls  = &reason{call.Overloaded, "earlier calls", true}
 	forReplicas      = &reason{call.Overloaded, "its replicas to catch up", true}

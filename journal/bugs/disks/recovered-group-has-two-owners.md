@@ -8,6 +8,6 @@
 
 **Fix.** An edge owns groups only within five minutes of a regional's word, and `recover` waits that out. [The decision](../../decisions/old-disks/a-lease-for-recoveries.md) has the rules and the costs. Members gain `given_up_at` at version 9.
 
-**What is left.** `--force` is the operator's word that a silent or given-up regional is off. Edges of the sixth release keep no lease. A group that [has moved behind the cut](moved-group-outlives-its-recovery.md) is still open.
+**What is left.** `--force` is the operator's word that a silent or given-up regional is off. Edges of the sixth release keep no lease. A group that [has moved behind the cut](moved-group-outlives-its-recovery.md) needed a fix of its own.
 
 **Tests.** The stories of `sim/disks/tenure.go`, with four mutants. The seeds of recoveries now also cut the doomed edges off together, and demand that none serves a recovered group. The story "the regionals and an edge are out for two days" now reads a causal group, since a strict one must be refused.

@@ -49,6 +49,38 @@ var _ = Stories.Tell(
 		mustRecover(s, g.Group, service.Recovery{Force: true}, service.WasRecovered, "")
 	}, Catches: []string{"a recovery takes a given-up regional for dead"}},
 
+	stage.Story{Name: "a group moves behind a cut, and is recovered from the voters that it has left", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
+		lift := s.Isolate(s.Owner, s.A, s.C, s.D)
+		s.Voter(g.TrackedGroup, s.C, s.D, s.Owner)
+		s.Pass(5 * time.Second)
+		s.WriteOff(s.Owner, s.A)
+		mustRecover(s, g.Group, service.Recovery{}, service.WasRecovered, "")
+		s.AddOne(g, s.B)
+		s.Pass(20*time.Second + s.UpTo(time.Second))
+		lift()
+		mustNotReadOld(s, g)
+		s.Reinstate(s.Owner, s.A)
+	}, Catches: []string{"a group that moved behind a cut is served unpublished"}},
+
+	stage.Story{Name: "a group moves behind a cut to three nodes that are all kept, and is recovered", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.AddRegional("r4", "r4", s.Owner.Metro)
+		g, regional := countOn(s, call.Strict, s.Owner, s.A, s.B), s.ByName["r2"]
+		lift := s.Isolate(s.Owner, s.A, s.C, s.D, regional)
+		s.Voter(g.TrackedGroup, s.C, s.D, regional)
+		s.Pass(5 * time.Second)
+		liftRegional := s.Isolate(regional)
+		s.WriteOff(s.Owner, s.A)
+		mustRecover(s, g.Group, service.Recovery{Force: true}, service.WasRecovered, "")
+		s.AddOne(g, s.B)
+		s.Pass(20*time.Second + s.UpTo(10*time.Second))
+		lift()
+		liftRegional()
+		mustNotReadOld(s, g)
+		s.AddOne(g, s.C)
+		s.Reinstate(s.Owner, s.A)
+	}, Catches: []string{"a later generation's entry counts as a publication"}},
+
 	stage.Story{Name: "an owner loses only its links to the regionals", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
 		for _, regional := range s.Regionals("r1", "r2", "r3") {
@@ -78,3 +110,16 @@ var _ = Stories.Tell(
 		s.AddOne(g, s.Owner)
 	}},
 )
+
+// mustNotReadOld calls the edges to which the group had moved.
+func mustNotReadOld(s *stage.Stage, g *sim.Counted) {
+	saved := g.Version
+	for range 200 { // it is a race with the news of the recovery
+		s.Pass(10 * ms)
+		s.Send(sim.Pick(s.Rand, s.C, s.D), call.Request{Group: g.Group, Method: "count", Argument: sim.Encode(sim.Argument{Key: "n"})}, func(reply call.Reply) {
+			if reply.Err == nil && reply.Version < saved {
+				s.Failf("%s answers from version %d, after %d", reply.Node, reply.Version, saved)
+			}
+		})
+	}
+}
