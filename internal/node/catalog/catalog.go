@@ -276,7 +276,7 @@ func (k *Catalog) RefreshWithin(timeout time.Duration, done func(*call.Error)) {
 		}
 		if a.Err == nil && !morePages {
 			k.lease.wasRead, k.lease.currentAt, k.lease.accessAt = true, began, began
-			k.tenure.grant(began, k.Now(), 0)
+			k.tenure.grantByRoot(began, k.Now())
 		}
 		if !morePages {
 			k.endRefreshes(a.Err, func(r refresh) bool { return r.read <= k.refreshes })

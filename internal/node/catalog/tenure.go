@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 
 type tenure struct {
 	until    time.Duration
-	newUntil time.Duration // a tenure that follows a start or a lapse is new for one term
+	newUntil time.Duration // a tenure that follows a start or a lapse is new until one term after the root is read
 	missed   uint64        // the catalog's version when it began, if that was by a regional's word
 
 	number  uint64        // of the open question, or zero
@@ -37,9 +38,15 @@ type tenure struct {
 // grant follows an answer to a question that was put at some time.
 func (t *tenure) grant(askedAt, now time.Duration, shown uint64) {
 	if now >= t.until {
-		t.newUntil, t.missed = now+Tenure, shown
+		t.newUntil, t.missed = math.MaxInt64, shown
 	}
 	*t = tenure{until: max(t.until, askedAt+Tenure), newUntil: t.newUntil, missed: t.missed}
+}
+
+// grantByRoot also begins the end of its newness. One regional alone may be cut off from the directory for good.
+func (t *tenure) grantByRoot(askedAt, now time.Duration) {
+	t.grant(askedAt, now, 0)
+	t.newUntil = min(t.newUntil, now+Tenure)
 }
 
 func (k *Catalog) hearTenure(from member.ID, number uint64) {

@@ -81,6 +81,25 @@ var _ = Stories.Tell(
 		s.Reinstate(s.Owner, s.A)
 	}, Catches: []string{"a later generation's entry counts as a publication"}},
 
+	stage.Story{Name: "a group moves behind a cut, is recovered, and then reaches only one regional", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
+		regional := s.AddRegional("r4", "r4", s.Owner.Metro)
+		s.Pass(5 * time.Second)
+		lift := s.Isolate(s.Owner, s.A, s.C, s.D)
+		s.Voter(g.TrackedGroup, s.C, s.D, s.Owner)
+		s.Pass(5 * time.Second)
+		s.WriteOff(s.Owner, s.A)
+		mustRecover(s, g.Group, service.Recovery{}, service.WasRecovered, "")
+		s.AddOne(g, s.B)
+		lift()
+		lift = s.Isolate(s.Owner, s.A, s.C, s.D, regional)
+		mustNotReadOld(s, g)
+		s.Sleep(catalog.TenureOver)
+		mustNotReadOld(s, g)
+		lift()
+		s.Reinstate(s.Owner, s.A)
+	}},
+
 	stage.Story{Name: "an owner loses only its links to the regionals", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		g := countOn(s, call.Strict, s.Owner, s.A, s.B)
 		for _, regional := range s.Regionals("r1", "r2", "r3") {
