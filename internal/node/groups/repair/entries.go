@@ -14,6 +14,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/node/turn"
 )
 
 // If the call that bore a group never reached it, it is on no disk but the directory's, and would lose one voter after another unseen.
@@ -32,7 +33,10 @@ type entrySearch struct {
 	at, pause      time.Duration
 	last           findings
 	wakes          *errands.Line
-	whole          bool // the next search must be
+	// A search reads no further than its wakes have come, since the owners are repairing most of the rest meanwhile.
+	unwoken int
+	goOn    []func()
+	whole   bool // the next search must be
 }
 
 // findings are those of one search.
@@ -83,6 +87,11 @@ func (rp *Repairer) Vacated(node member.ID, revision uint32) bool {
 
 func (rp *Repairer) tickEntries() {
 	e := &rp.entries
+	if !e.wakes.Behind() {
+		for e.unwoken = 0; len(e.goOn) > 0; {
+			turn.Shift(&e.goOn)()
+		}
+	}
 	// Most entries are of living groups, which need no waking once this node's own repair is over.
 	if !e.due || e.searching || rp.Now() < e.at || rp.repairing() || e.wakes.Behind() {
 		return
@@ -110,7 +119,13 @@ func (rp *Repairer) tickEntries() {
 				rp.Later(done)
 				return
 			}
-			rp.searchShard(g, followed, members, &found, done)
+			rp.searchShard(g, followed, members, &found, func() {
+				if e.unwoken < repairsAtOnce {
+					done()
+				} else {
+					e.goOn = append(e.goOn, done)
+				}
+			})
 		},
 		End: func() { rp.endSearch(found, followed == nil) },
 	})
@@ -163,6 +178,7 @@ func (rp *Repairer) searchShard(shard *core.Replica, followed map[state.Group][]
 			case !rp.note(found, g.name, &g.config) || !g.config.First() || !rp.misplaced(g.name, &g.config, 0):
 			case g.config.Quorum(rp.Table.Live):
 				rp.entries.wakes.Add(g.name, 0)
+				rp.entries.unwoken++
 			default:
 				rp.entries.wakes.AddStuck(g.name)
 			}

@@ -14,7 +14,7 @@ import (
 const (
 	// A regional is a replica of every group that some thirty edges own. Repaired at full speed, those take all that the edges have,
 	// for a loss that each group can well bear. See journal/decisions/outages/repairs-yield.md.
-	urgentPerSecond, patientPerSecond = 16_000, 1600
+	urgentPerSecond, patientPerSecond = 64_000, 1600
 	touchAnywayFrom                   = 3 // tries, since the voter's config may be out of date
 	stalledAfter                      = 2 * time.Second
 )
@@ -32,7 +32,7 @@ func (rp *Repairer) openLines() {
 	open := func(perSecond int, lazy bool, ready func() bool) *errands.Line {
 		return rp.Errands.Open(&errands.Line{
 			PerSecond: perSecond, AtOnce: repairsAtOnce,
-			Ready: func() bool { return rp.Table.Changes() < parts.MaxChanges/2 && ready() },
+			Ready: func() bool { return rp.Table.Changes() < parts.MaxChanges/2 && !rp.Crowded() && ready() },
 			Do:    func(name state.Group, tries int, end func(bool)) { rp.mend(name, tries, lazy, end) },
 		})
 	}
