@@ -29,34 +29,35 @@ type World struct {
 	watchesLanes bool // see boundary.go
 
 	Plan
-	Rand        *rand.Rand
-	Unmarked    bool // no client marks an ID as fresh
-	Now         time.Duration
-	WokeAt      time.Duration // when the whole world last skipped ahead
-	skipped     time.Duration // in all
-	agenda      agenda
-	Steps       uint64
-	Machines    []*Machine
-	ByName      map[string]*Machine
-	Seeds       []member.Profile
-	Net         network
-	Records     []history.Record
-	openWrites  int // above zero while a client awaits the answer to a write, or is about to repeat one
-	Groups      []*TrackedGroup
-	Clients     []*Client
-	untraceable int // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
-	plazas      map[call.Group]*Plaza
-	holders     map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
-	puts        map[int]string // for each put's tag, its value, if there is a feed
-	states      map[positionOf]summary
-	badDisks    uint64    // a bit for each machine that has lost one
-	feeds       *Follower // of a seed that has them
-	Post        postOffice
-	Service     outside
-	SignedAt    time.Time // the date of the last request to it
-	Nemesis     Nemesis
-	Stats       Stats
-	Serial      int // the last unique number
+	Rand         *rand.Rand
+	StrainsAFeed bool // in PlayStrain
+	Unmarked     bool // no client marks an ID as fresh
+	Now          time.Duration
+	WokeAt       time.Duration // when the whole world last skipped ahead
+	skipped      time.Duration // in all
+	agenda       agenda
+	Steps        uint64
+	Machines     []*Machine
+	ByName       map[string]*Machine
+	Seeds        []member.Profile
+	Net          network
+	Records      []history.Record
+	openWrites   int // above zero while a client awaits the answer to a write, or is about to repeat one
+	Groups       []*TrackedGroup
+	Clients      []*Client
+	untraceable  int // the records of writes up to this tag may have been forgotten before a snapshot first took their effects to a second disk
+	plazas       map[call.Group]*Plaza
+	holders      map[int]uint64 // for each write's tag, a bit for each machine that has had it on disk
+	puts         map[int]string // for each put's tag, its value, if there is a feed
+	states       map[positionOf]summary
+	badDisks     uint64    // a bit for each machine that has lost one
+	feeds        *Follower // of a seed that has them
+	Post         postOffice
+	Service      outside
+	SignedAt     time.Time // the date of the last request to it
+	Nemesis      Nemesis
+	Stats        Stats
+	Serial       int // the last unique number
 
 	clocksWereWrong bool // so the time must find its way back
 

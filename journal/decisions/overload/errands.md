@@ -29,8 +29,20 @@ The scene above, in the simulator: all messages of a second, two minutes after t
 
 Random seeds then found two more. An owner's wake carried on an unpublished change every 3 s, and each wake read an evicted voter back, which sent its state again. Both now follow the errand's clock.
 
+## What it costs
+
+One run each in the simulator, just before and after the queue came in.
+
+| | before | after |
+| --- | --- | --- |
+| `BenchmarkDistrict`, `far-18-dense-2ms`, on time with outages, and with hot ones, % | 99.90, 92.71 | 99.90, 92.86 |
+| `BenchmarkOutageOfABusyCell`, median and worst, ms | 31.6, 40.2 | 30.4, 38.8 |
+| `BenchmarkRegionalLost`, on time in the worst 5 s, % | 99.82 | 99.99 |
+| `BenchmarkRepair`, an edge with 30,000 replicas, s (with the mend below) | 22 | 19 |
+
 ## What failed
 
+- **Listing all of the directory's weak entries at once.** Most are repaired by their owners meanwhile, and waking them all made that last repair take 82 s. The search again reads no further than its wakes have come.
 - **Scouts at a rate that tries every stuck errand in eight minutes.** A call that fails for 5 s costs 60 to 500 messages, so that rate grew with the groups.
 - **A floor for each class of work.** It came to the same as a higher rate for the line, so classes were taken out.
 - **One bar for all of a seed's messages.** Feeds, copies and timers of its other groups go on retrying, at a cost that differs a hundredfold between seeds. Seeds now count only the messages about the groups of this ending, and four fixed scenes count all.
@@ -39,5 +51,5 @@ Random seeds then found two more. An owner's wake carried on an unpublished chan
 
 - `Throttled` and `Crowded` still bound the catching up of returned nodes, sweeps, and moves that a call starts. So do the planner's budget and the strain terms in its prices.
 - A line that gets nothing done still gives each errand one try, at 64 at once. With calls that time out, that is 13 a second until it is through.
-- A feed ships again and again while its shards are out of reach, and its groups send their state each time.
+- [Feeds, and owners that have restarted,](../../bugs/strain/work-goes-on-without-the-directory.md) go on while the directory is out of reach.
 - The simulator charges no time for a walk over replicas.

@@ -2,6 +2,7 @@ package outages
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tagalong/internal/call"
+	"tagalong/internal/knownbug"
 	"tagalong/internal/member"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/sim"
@@ -34,6 +36,26 @@ func TestAClusterCalmsThoughItsStrainsGoOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAClusterWithAFeedCalmsWithoutTheDirectory(t *testing.T) {
+	t.Parallel()
+	w := sim.NewWorld(sim.Calm(sim.SmallCity(city.Far, 1, 3, 5, 1)), rand.New(rand.NewPCG(1, 1)), stage.TraceOf(1))
+	w.StrainsAFeed = true
+	var added float64
+	failure := w.Try(func() {
+		w.Found()
+		added = w.PlayStrain("the directory is gone")
+	})
+	if failure != "" && !strings.Contains(failure, "after the last call") {
+		t.Fatal(failure)
+	}
+	knownbug.Shows(t, "work-goes-on-without-the-directory", func() error {
+		if failure == "" && added <= sim.CalmMessages*float64(len(w.Machines)) {
+			return nil
+		}
+		return fmt.Errorf("the strain adds %.0f messages a second. %s", added, failure)
+	})
 }
 
 const groupsOfACell = 40
