@@ -37,6 +37,7 @@ func (s *Server) answerIfBrokenOff(g *group, c *route.Call) bool {
 
 // commitMessage is commit for a message that has run.
 func (s *Server) commitMessage(g *group, c *route.Call, d draft) {
+	s.Moves.NoteCall(&g.moves, c)
 	b := c.Batch
 	if b == nil || int(b.At) == len(b.OutboxMessages)-1 || s.Now()-c.Arrived > batchFor {
 		s.commit(g, c, d, func(a *route.Answer) { a.Result = outcomeOf(c, nil) })
