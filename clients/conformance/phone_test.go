@@ -95,10 +95,14 @@ func (p *phone) setToken(token string) {
 
 func (p *phone) read(output io.Reader) {
 	defer close(p.ended)
-	lines := bufio.NewScanner(output)
-	for lines.Buffer(nil, 16<<20); lines.Scan(); {
-		if !p.hear(strings.Split(lines.Text(), "\t")) {
-			p.t.Errorf("the adapter printed %.200q, which answers no command", lines.Text())
+	lines := bufio.NewReader(output)
+	for {
+		line, err := lines.ReadString('\n')
+		if err != nil { // an adapter that is killed may leave half a line
+			return
+		}
+		if !p.hear(strings.Split(strings.TrimRight(line, "\r\n"), "\t")) {
+			p.t.Errorf("the adapter printed %.200q, which answers no command", line)
 		}
 	}
 }
