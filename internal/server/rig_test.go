@@ -166,6 +166,7 @@ func (b *box) refuses(cause string) {
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			b.t.Errorf("got %v, want an error with %q", err, cause)
 		}
+		b.stop() // which waits for its ports
 	case <-time.After(timeout):
 		b.t.Fatalf("%s runs, and should have said %q", b.cfg.Self.Name, cause)
 	}

@@ -26,6 +26,7 @@ func (b *box) awaitEnd(cause string) {
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			b.t.Fatalf("got %v, want an error with %q", err, cause)
 		}
+		b.stop() // which waits for its ports
 	case <-time.After(timeout):
 		b.t.Fatalf("%s runs, and should have said %q", b.cfg.Self.Name, cause)
 	}
