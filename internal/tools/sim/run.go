@@ -459,6 +459,10 @@ func (w *World) tally(report check.Report) {
 	for level := call.Strict; level <= call.Causal; level++ {
 		w.Stats[level.String()+" requests"] += report.Level(level).Requests
 		w.Stats[level.String()+" answered"] += report.Level(level).Answered
+		if tally := report.Level(level); tally.Requests > 0 {
+			w.Stats[level.String()+" seeds"]++
+			w.Stats[level.String()+" percents answered"] += 100 * tally.Answered / tally.Requests
+		}
 	}
 	for _, m := range w.Machines {
 		m.tallyProcess()

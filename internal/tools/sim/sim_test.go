@@ -21,9 +21,10 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	// A strict group has to refuse whenever a fault hides its majority, which is about a quarter of the time.
+	// Each seed counts once: a client whose nodes are all down fails at once, hundreds of times.
 	for level, percent := range map[string]int64{"strict": 67, "bounded": 75, "causal": 75} {
-		if answered, all := summary.Stats[level+" answered"], summary.Stats[level+" requests"]; 100*answered <= percent*all {
-			t.Errorf("only %d of %d %s requests were answered", answered, all, level)
+		if percents, seeds := summary.Stats[level+" percents answered"], summary.Stats[level+" seeds"]; percents <= percent*seeds {
+			t.Errorf("on average a seed had only %d%% of its %s requests answered", percents/max(seeds, 1), level)
 		}
 	}
 }
