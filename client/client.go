@@ -20,6 +20,8 @@ type Options struct {
 	// Reached goes with Carry, and reports whether a message that left the entry at a time has come by now. It must not use the Client.
 	// Without it, a notice begins its way to an idle Client only with the next call.
 	Reached func(entry string, left time.Time) bool
+	// OnSend hears of each attempt before it leaves, so that it can be recorded even if it never ends. It must not block, or use the Client.
+	OnSend func(Attempt)
 	// OnAttempt hears how each attempt ended, even one that ends after its call. It must not block.
 	OnAttempt func(Attempt)
 }
@@ -31,6 +33,7 @@ type Client struct {
 	ownsPool  bool
 	carry     func(entry string, toEntry bool, arrive func())
 	reached   func(entry string, left time.Time) bool
+	onSend    func(Attempt)
 	onAttempt func(Attempt)
 
 	mu         sync.Mutex
@@ -53,7 +56,7 @@ type Client struct {
 
 // NewClient starts to connect, and doesn't wait.
 func (p *Pool) NewClient(options Options) *Client {
-	c := &Client{pool: p, carry: options.Carry, reached: options.Reached, onAttempt: options.OnAttempt, roundTrip: 50 * time.Millisecond}
+	c := &Client{pool: p, carry: options.Carry, reached: options.Reached, onSend: options.OnSend, onAttempt: options.OnAttempt, roundTrip: 50 * time.Millisecond}
 	if delay := options.Delay; delay != nil {
 		c.carry = func(entry string, _ bool, arrive func()) { time.AfterFunc(delay(entry), arrive) }
 		c.reached = func(entry string, left time.Time) bool { return time.Since(left) >= delay(entry) }

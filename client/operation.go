@@ -176,7 +176,9 @@ func (op *operation) send(r *route) {
 		op.sentInLine, op.sentAsWrite = true, op.sentAsWrite || !order.Unsure
 	}
 	op.open = append(op.open, a)
-	op.attempts++
+	if op.attempts++; c.onSend != nil && !op.callOff {
+		c.onSend(a.describe())
+	}
 	if c.carry != nil {
 		c.transmit(a.link, func() {
 			a.refuse(a.link.send(a))
@@ -195,6 +197,14 @@ func (op *operation) send(r *route) {
 		op.wakeIn(c.timeout())
 	}
 	op.noteSent(a)
+}
+
+// describe gives all but the attempt's end.
+func (a *attempt) describe() Attempt {
+	op := a.op
+	sent := Attempt{Request: op.request, Session: a.request.Session, Entry: a.link.label(), Began: op.began, Sent: a.sent, Resend: op.givenUp, Raise: a.request.Raise, GiveUps: int(a.giveUps)}
+	sent.Request.ID = a.request.ID
+	return sent
 }
 
 func (a *attempt) refuse(refusal *Error) {
@@ -325,8 +335,8 @@ func (op *operation) receive(a *attempt, got call.Reply, from *connection) {
 		strands, reply.Session = false, ""
 	}
 	if c.onAttempt != nil && !op.calledOff(&got) {
-		report := Attempt{Request: op.request, Session: a.request.Session, Entry: reply.Entry, Began: op.began, Sent: a.sent, Received: now, Late: op.finished || strands, Resend: op.givenUp, Raise: a.request.Raise, GiveUps: int(a.giveUps), Reply: reply, Err: got.Err}
-		report.Request.ID = a.request.ID
+		report := a.describe()
+		report.Received, report.Late, report.Reply, report.Err = now, op.finished || strands, reply, got.Err
 		c.later(func() { c.onAttempt(report) })
 	}
 	c.judge(a, &reply, from != nil, now)

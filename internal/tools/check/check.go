@@ -26,6 +26,9 @@ type Options struct {
 	// Once groups have failed, the others get less: see circumstances.timeout.
 	GroupTimeout time.Duration
 
+	// Killed is how many recorders were. So many files may break off.
+	Killed int
+
 	room int // the bytes that a search may fill beyond one straight pass. Zero means defaultRoom
 }
 
@@ -152,6 +155,7 @@ func (g *group) readingTime() (allowed time.Duration) {
 func (g *group) judge(ctx context.Context, report *Report) (passed bool) {
 	g.Level = cmp.Or(g.Level, g.sample.level, call.Strict)
 	g.Bound = cmp.Or(g.Bound, call.DefaultBound)
+	g.ops = withoutEnded(g.ops)
 	slices.SortStableFunc(g.ops, func(a, b *history.Op) int { return cmp.Compare(a.Start, b.Start) })
 
 	requests, found := g.requests()

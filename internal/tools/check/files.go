@@ -39,7 +39,7 @@ func Files(ctx context.Context, paths []string, options Options) (report Report,
 		}
 		defer func() { _ = buckets[i].file.Close() }()
 	}
-	world, err := deal(ctx, paths, buckets)
+	world, err := deal(ctx, paths, buckets, options.Killed)
 	if err != nil {
 		return report, err
 	}
@@ -83,7 +83,7 @@ func bucketsFor(paths []string) (int, error) {
 	return int(min(1+total/bucketBytes, maxBuckets)), nil
 }
 
-func deal(ctx context.Context, paths []string, buckets []*bucket) (*circumstances, error) {
+func deal(ctx context.Context, paths []string, buckets []*bucket, killed int) (*circumstances, error) {
 	world, seed := new(circumstances), maphash.MakeSeed()
 	for _, path := range paths {
 		err := history.Lines(path, func(number int, line []byte) error {
@@ -111,7 +111,9 @@ func deal(ctx context.Context, paths []string, buckets []*bucket) (*circumstance
 			}
 			return buckets[maphash.Bytes(seed, name)%uint64(len(buckets))].add(line)
 		})
-		if err != nil {
+		if errors.Is(err, history.ErrBrokenOff) && killed > 0 {
+			killed--
+		} else if err != nil {
 			return nil, err
 		}
 	}

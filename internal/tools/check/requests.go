@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -52,6 +53,21 @@ func malformed(op *history.Op, err error) *Finding {
 
 // idsLast is how long a request ID must be remembered.
 const idsLast = history.Time(time.Minute)
+
+// withoutEnded leaves out the record of each attempt's leaving, if there is one of its end.
+func withoutEnded(ops []*history.Op) []*history.Op {
+	type sending struct {
+		id string
+		at history.Time
+	}
+	ended := map[sending]bool{}
+	for _, op := range ops {
+		if !op.Open && op.ID != "" {
+			ended[sending{op.ID, cmp.Or(op.Sent, op.Start)}] = true
+		}
+	}
+	return slices.DeleteFunc(ops, func(op *history.Op) bool { return op.Open && ended[sending{op.ID, op.Start}] })
+}
 
 // requests folds the group's operations, and applies the rules that concern one request.
 func (g *group) requests() (requests []*request, found *Finding) {

@@ -85,6 +85,10 @@ type Op struct {
 	Start    Time            `json:"start"` // no later than the request left
 	End      Time            `json:"end"`   // no earlier than the answer came
 	Entry    string          `json:"entry,omitempty"`
+	// Open marks a write that is about to leave, whose Code is NoAnswer. It counts only if no other Op tells how the attempt ended.
+	// That one has its ID, and its Start or else a Sent to say what that was.
+	Open bool `json:"open,omitempty"`
+	Sent Time `json:"sent,omitempty"`
 	// Raised marks a write that was sent with Tagalong-Raise.
 	Raised bool `json:"raised,omitempty"`
 	// GivenUp marks a write that was sent again only to be settled. Record its success only if that says "yes" or "local".

@@ -16,6 +16,9 @@ import (
 // MaxLineBytes bounds a record. It has room for the largest argument and result.
 const MaxLineBytes = 64 << 20
 
+// ErrBrokenOff says that a history ends in the middle of a record, as when its recorder was killed. All before that have been visited.
+var ErrBrokenOff = errors.New("its json breaks off")
+
 // Lines visits each record of the history at path, undecoded, with its line number. A line is valid only during its visit.
 func Lines(path string, visit func(number int, line []byte) error) error {
 	file, err := os.Open(path)
@@ -34,6 +37,7 @@ func Lines(path string, visit func(number int, line []byte) error) error {
 	}
 	scanner := bufio.NewScanner(source)
 	scanner.Buffer(make([]byte, 1<<20), MaxLineBytes)
+	scanner.Split(wholeLines)
 	opened := false
 	for number := 1; scanner.Scan(); number++ {
 		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
@@ -51,13 +55,23 @@ func Lines(path string, visit func(number int, line []byte) error) error {
 			return err
 		}
 	}
-	if err := scanner.Err(); err != nil {
+	if err := scanner.Err(); errors.Is(err, io.ErrUnexpectedEOF) && opened {
+		return fmt.Errorf("read %s: %w", path, ErrBrokenOff)
+	} else if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	if !opened {
 		return fmt.Errorf("%s is not a history: it is empty", path)
 	}
 	return nil
+}
+
+// wholeLines is bufio.ScanLines, but takes a last line with no end only if its record is whole.
+func wholeLines(data []byte, atEOF bool) (int, []byte, error) {
+	if rest := bytes.TrimSpace(data); atEOF && bytes.IndexByte(data, '\n') < 0 && bytes.HasPrefix(rest, []byte("{")) && !json.Valid(rest) {
+		return 0, nil, io.ErrUnexpectedEOF
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 // Decode parses one line. The record points into the line.

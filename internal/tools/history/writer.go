@@ -35,7 +35,7 @@ func Create(path string, clockError time.Duration) (*Writer, error) {
 	var sink io.Writer = file
 	layers := []io.Closer{file}
 	if strings.HasSuffix(path, CompressedSuffix) {
-		packer, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
+		packer, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}

@@ -27,6 +27,7 @@ type air struct {
 	start      time.Time
 	beat       time.Duration
 	mostBehind time.Duration
+	silentFrom time.Duration // what has not reached its entry by then never does, since final reads count on that
 	bell       chan struct{} // rings on each beat, for the goroutine that plays
 
 	transmitting sync.Mutex // which keeps a connection's messages in order
@@ -45,6 +46,8 @@ type message struct {
 	way    way
 	call   *result // that it belongs to, if it is a first attempt
 	arrive func()  // nil once it has left the inbox
+
+	recording *batch // it may not reach its entry before that is recorded
 }
 
 // way is one direction of a phone's connection to an entry.
@@ -87,8 +90,8 @@ func (m *messages) Pop() any {
 	return last
 }
 
-func newAir(start time.Time, beat time.Duration) *air {
-	return &air{start: start, beat: beat, mostBehind: report.Deadline, bell: make(chan struct{}, 1)}
+func newAir(start time.Time, beat, silentFrom time.Duration) *air {
+	return &air{start: start, beat: beat, mostBehind: report.Deadline, silentFrom: silentFrom, bell: make(chan struct{}, 1)}
 }
 
 func (a *air) now() time.Duration { return time.Since(a.start) }
@@ -115,6 +118,7 @@ func (a *air) carry(m *message, toEntry bool) {
 	}
 	a.mu.Unlock()
 	if closed {
+		m.recording.await()
 		m.arrive()
 	}
 }
@@ -173,12 +177,12 @@ func (a *air) transmit(until time.Duration) time.Duration {
 	if !a.transmitting.TryLock() {
 		return unset
 	}
-	if !a.drain(until) {
-		go func() {
-			defer a.transmitting.Unlock()
-			a.drain(unset)
-		}()
-		return unset
+	for m := a.take(&a.up, a.now()); m != nil; m = a.take(&a.up, a.now()) {
+		if a.now() > until || !m.recording.isRecorded() {
+			go a.transmitFrom(m)
+			return unset
+		}
+		a.reachEntry(m)
 	}
 	a.transmitting.Unlock()
 	a.mu.Lock()
@@ -189,29 +193,33 @@ func (a *air) transmit(until time.Duration) time.Duration {
 	return a.up[0].due
 }
 
-func (a *air) drain(until time.Duration) (drained bool) {
-	for m := a.take(&a.up, a.now()); m != nil; m = a.take(&a.up, a.now()) {
-		if m.call != nil {
-			m.call.late.Store(int64(a.now() - m.due))
-		}
-		if m.arrive(); a.now() > until {
-			return false
-		}
+func (a *air) transmitFrom(first *message) {
+	defer a.transmitting.Unlock()
+	for m := first; m != nil; m = a.take(&a.up, a.now()) {
+		a.reachEntry(m)
 	}
-	return true
 }
 
-// advance gives the phones what has reached them by a time, and returns once that time has come, or stop says so.
+func (a *air) reachEntry(m *message) {
+	m.recording.await()
+	now := a.now()
+	if m.call != nil {
+		m.call.late.Store(int64(now - m.due))
+	}
+	if now < a.silentFrom {
+		m.arrive()
+	}
+}
+
+// advance gives the phones what has reached them by a time, and returns once that time has come, or else stop says so.
 func (a *air) advance(to time.Duration, stop func() bool) bool {
-	for !stop() {
+	for ; ; <-a.bell {
 		now := a.now()
-		if a.deliver(max(min(now, to), now-a.mostBehind)); now >= to {
-			return true
+		if a.deliver(max(min(now, to), now-a.mostBehind)); now >= to || stop() {
+			return now >= to
 		}
 		a.deliverIdle(now)
-		<-a.bell
 	}
-	return false
 }
 
 // close delivers all that is still on its way.
@@ -219,7 +227,10 @@ func (a *air) close() {
 	a.mu.Lock()
 	a.closed = true
 	a.mu.Unlock()
-	for _, queue := range []*messages{&a.up, &a.down, &a.idle} {
+	for m := a.take(&a.up, unset); m != nil; m = a.take(&a.up, unset) {
+		a.reachEntry(m)
+	}
+	for _, queue := range []*messages{&a.down, &a.idle} {
 		for m := a.take(queue, unset); m != nil; m = a.take(queue, unset) {
 			if m.arrive != nil {
 				m.arrive()

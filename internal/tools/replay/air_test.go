@@ -14,7 +14,7 @@ func airSince(t *testing.T, ago time.Duration) *air {
 		t.Fatal(err)
 	}
 	t.Cleanup(m.stop)
-	return m.startAt(time.Now().Add(-ago), 1)[0]
+	return m.startAt(time.Now().Add(-ago), unset, 1)[0]
 }
 
 func TestAPhoneHearsNothingBeforeItsTime(t *testing.T) {
@@ -79,7 +79,7 @@ func TestAMessageNeverOvertakesAnotherOnItsConnection(t *testing.T) {
 }
 
 func TestABacklogDoesNotHoldUpTheBeat(t *testing.T) {
-	a, p := newAir(time.Now(), time.Millisecond), new(phone)
+	a, p := newAir(time.Now(), time.Millisecond, unset), new(phone)
 	p.busy.Add(1)
 	beat, sent := make(chan struct{}), make(chan int, 3)
 	for i := range cap(sent) {

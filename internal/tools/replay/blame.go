@@ -137,7 +137,7 @@ func (b *blame) cause(res *result, owner int) report.Cause {
 	entry, entered := b.net.index[res.reply.Entry]
 	otherOut := func(node int) bool { return node != res.cell && b.wasOut(node, res) }
 	switch {
-	case res.answered() && res.latency-res.lag <= report.Deadline && res.lag > 2*uplinkTick:
+	case res.err == errNeverSent, res.answered() && res.latency-res.lag <= report.Deadline && res.lag > 2*uplinkTick:
 		return report.GeneratorLag
 	case b.wasOut(res.cell, res) && (!ran || !entered || b.metOutage(res, entry, runner)):
 		return report.OwnCellOut

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tagalong/client"
+	"tagalong/internal/call"
 )
 
 // lane is some phones that have nothing to do with the others, and the one goroutine that plays them.
@@ -30,7 +31,7 @@ func (r *run) addLane() {
 }
 
 func (r *run) openLanes() {
-	for i, air := range r.metronome.startAt(r.start, len(r.lanes)) {
+	for i, air := range r.metronome.startAt(r.start, r.Duration+call.DefaultTimeout, len(r.lanes)) {
 		r.lanes[i].air.Store(air)
 	}
 }
@@ -57,14 +58,22 @@ func (l *lane) finish() {
 	air.close()
 }
 
+var errNeverSent = call.Errorf("never_sent", "the generator had not sent the call when its time was up")
+
 // send makes a call at the time that playUntil has reached. Only the goroutine that plays its phone may call it.
+// One whose time is already up is only counted. That bounds how far a lane can fall behind, and so how long it takes to stop.
 func (r *run) send(at time.Duration, s *step) {
 	p, l := s.phone, s.phone.lane
-	l.air.Load().rouse(p, at)
 	res := &result{step: s, at: at, radio: r.drawRadio(l.radios), cell: int(p.cell.Load())}
 	res.newCell = s.timing == "" && p.newCell.Swap(false)
 	app, caller := p.app.Load(), s.caller()
 	res.ownSocket = caller != app.server
+	if behind := l.air.Load().now() - at; behind >= call.DefaultTimeout || r.ctx.Err() != nil {
+		res.latency, res.lag, res.err = behind, behind, errNeverSent
+		r.ledger.results <- res
+		return
+	}
+	l.air.Load().rouse(p, at)
 	app.calls.Add(1)
 	p.radio.Store(int64(res.radio))
 	l.inFlight.Add(1)

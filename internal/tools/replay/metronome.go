@@ -44,10 +44,10 @@ func newMetronome(radio time.Duration) (*metronome, error) {
 }
 
 // startAt gives so many airs, whose clock starts on a beat.
-func (m *metronome) startAt(start time.Time, count int) []*air {
+func (m *metronome) startAt(start time.Time, silentFrom time.Duration, count int) []*air {
 	airs := make([]*air, count)
 	for i := range airs {
-		airs[i] = newAir(start, m.beat)
+		airs[i] = newAir(start, m.beat, silentFrom)
 	}
 	m.airs.Store(&airs)
 	return airs

@@ -29,6 +29,8 @@ type phone struct {
 	held    atomic.Int64           // how long after its call began the last answered attempt was sent
 	acting  atomic.Int64           // one more than the time as of which it is acting, or zero
 	calling atomic.Pointer[result] // the call that it is starting
+
+	recording atomic.Pointer[batch] // that has its last attempt to be recorded
 }
 
 // app is a phone's clients, from one launch.
@@ -103,6 +105,7 @@ func (p *phone) newClient(pool *client.Pool, d *dialer) *client.Client {
 		Entries: r.net.entries[p.cell.Load()],
 		Carry:   func(entry string, toEntry bool, arrive func()) { p.carry(d, way{r.net.index[entry], toEntry}, arrive) },
 		Reached: p.reached,
+		OnSend:  func(a client.Attempt) { r.recorder.sending(p, session, a) },
 		OnAttempt: func(a client.Attempt) {
 			p.held.Store(int64(a.Sent.Sub(a.Began)))
 			r.recorder.attempt(session, a)
@@ -151,6 +154,9 @@ func (p *phone) now(a *air) time.Duration {
 func (p *phone) carry(d *dialer, w way, arrive func()) {
 	r, air := p.run, p.lane.air.Load()
 	if air == nil {
+		if w.toEntry {
+			p.recording.Load().await()
+		}
 		arrive()
 		return
 	}
@@ -162,6 +168,7 @@ func (p *phone) carry(d *dialer, w way, arrive func()) {
 	if w.toEntry {
 		// News that it has taken in late must not send a call again from before that was made.
 		m.due, m.call = m.due+max(p.now(air), time.Duration(p.called.Load())), p.calling.Load()
+		m.recording = p.recording.Load()
 	} else {
 		now := time.Now()
 		m.due += now.Sub(air.start) - d.waited(w.entry, now)

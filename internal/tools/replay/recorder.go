@@ -29,6 +29,8 @@ type recorder struct {
 	flushes chan chan error
 	stop    chan struct{}
 	stopped chan struct{}
+
+	sendings sendings
 }
 
 func newRecorder(r *run) (*recorder, error) {
@@ -39,11 +41,13 @@ func newRecorder(r *run) (*recorder, error) {
 	rec := &recorder{
 		out: out, clock: history.NewClock(), padding: r.padding, sample: r.Sample, except: map[string]bool{},
 		queue: make(chan func(), backlog), flushes: make(chan chan error), stop: make(chan struct{}), stopped: make(chan struct{}),
+		sendings: sendings{bell: make(chan struct{}, 1), stopped: make(chan struct{})},
 	}
 	if r.Functions != "" {
 		rec.restate = r.restate
 	}
 	go rec.serve()
+	go rec.recordSendings(beatFor(r.Radio))
 	return rec, nil
 }
 
@@ -55,12 +59,16 @@ func (rec *recorder) keeps(name string) bool {
 	return rec.sample == 1 || fraction("sample "+name) < rec.sample
 }
 
-func (rec *recorder) attempt(session uint64, a client.Attempt) {
-	// A late answer's token is not taken, so it is no link in the session. A session that is given up goes on as another.
-	if session += uint64(a.GiveUps) << 48; a.Late {
-		session = 0
+// sessionOf gives the one that an attempt is a link in. A late answer's token is not taken, and a session that is given up goes on as another.
+func sessionOf(first uint64, a client.Attempt) uint64 {
+	if a.Late {
+		return 0
 	}
-	if rec.restate == nil {
+	return first + uint64(a.GiveUps)<<48
+}
+
+func (rec *recorder) attempt(session uint64, a client.Attempt) {
+	if session = sessionOf(session, a); rec.restate == nil {
 		rec.add(session, a, false)
 	} else {
 		session, a := session, a // or every attempt would be put on the heap
@@ -83,13 +91,20 @@ func (rec *recorder) enqueue(work func()) {
 }
 
 func (rec *recorder) write(session uint64, a client.Attempt, final bool) {
+	if op, kept := rec.op(session, a); kept {
+		op.Final = final
+		rec.out.Op(op)
+	}
+}
+
+func (rec *recorder) op(session uint64, a client.Attempt) (op history.Op, kept bool) {
 	req := a.Request
 	if !rec.keeps(req.Group) || req.Method == "stock" { // every list is held to the stock as it is restated
-		return
+		return op, false
 	}
-	op := history.Op{
+	op = history.Op{
 		Group: req.Function + "/" + req.Group, Client: session, Method: req.Method, Argument: rec.padding.shorten(req.Group, req.Argument),
-		Start: rec.clock.At(a.Sent), End: rec.clock.At(a.Received), Entry: a.Entry, Final: final, Raised: a.Raise, GivenUp: a.Resend, Counted: a.Err != nil,
+		Start: rec.clock.At(a.Sent), End: rec.clock.At(a.Received), Entry: a.Entry, Raised: a.Raise, GivenUp: a.Resend, Counted: a.Err != nil,
 	}
 	if !isRead(req.Method) {
 		op.ID = req.ID
@@ -97,12 +112,12 @@ func (rec *recorder) write(session uint64, a client.Attempt, final bool) {
 	got := a.Reply
 	op.SetReply(call.Reply{Err: a.Err, Result: rec.padding.shorten(req.Group, got.Result), Node: got.Node, Epoch: got.Epoch, Version: got.Version, Saved: got.Saved})
 	if op.Code == client.FunctionError { // the group may have kept it from an earlier attempt
-		op.Start = rec.clock.At(a.Began)
+		op.Start, op.Sent = rec.clock.At(a.Began), op.Start
 	}
 	if op.Code == client.Unavailable && op.MaybeApplied {
 		op.Code = history.NoAnswer
 	}
-	rec.out.Op(op)
+	return op, true
 }
 
 func (rec *recorder) serve() {
@@ -139,6 +154,7 @@ func (rec *recorder) flush() error {
 func (rec *recorder) close() error {
 	close(rec.stop)
 	<-rec.stopped
+	<-rec.sendings.stopped
 	return rec.out.Close()
 }
 

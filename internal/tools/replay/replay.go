@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -143,22 +142,12 @@ func merge(ctx context.Context, reports, histories []string, amend func(*report.
 	if err != nil {
 		return nil, err
 	}
-	if amend(tally); len(tally.Drafts) > 0 {
-		scratch, err := os.MkdirTemp("", "tagalong-replay-")
-		if err != nil {
-			return nil, err
-		}
-		defer func() { _ = os.RemoveAll(scratch) }()
-		if histories, err = salvage(histories, tally, scratch); err != nil {
-			return nil, err
-		}
-		maps.DeleteFunc(tally.Totals, func(group string, _ *report.Total) bool { return isShared(group) })
-	}
+	amend(tally)
 	return judge(ctx, tally, histories)
 }
 
 func judge(ctx context.Context, tally *report.Tally, histories []string) (*report.Report, error) {
-	verdict, err := check.Files(ctx, histories, check.Options{})
+	verdict, err := check.Files(ctx, histories, check.Options{Killed: len(tally.Drafts)})
 	if err != nil {
 		return nil, fmt.Errorf("check the history: %w", err)
 	}
@@ -365,11 +354,10 @@ func (r *run) playTimed() error {
 	launch(r.forceMoves)
 	launch(r.giveUpIfBad)
 	launch(func() error { return r.saveDrafts(notePlay) })
+	defer context.AfterFunc(playing, r.hangUp)() // at once, however far the lanes are behind
 	r.work.play()
 	if r.playUntil(r.Duration) {
 		r.Progress("waiting for the last answers")
-	} else {
-		r.hangUp()
 	}
 	r.eachLane((*lane).finish)
 	r.quitting.Wait()

@@ -2,11 +2,13 @@ package report
 
 import (
 	"encoding/json"
+	"math"
 	"time"
 )
 
 // Drafter encodes a Tally again and again as its run goes, as reports that LoadPart reads.
 type Drafter struct {
+	Teams  []string          // see Draft
 	closed []json.RawMessage // seconds whose calls have all ended
 }
 
@@ -20,6 +22,7 @@ func (d *Drafter) Encode(t *Tally, draft Draft, allEndedBy time.Duration) ([]byt
 		d.closed = append(d.closed, second)
 	}
 	partial := *t
+	draft.Teams = d.Teams
 	partial.Totals, partial.Drafts = nil, []Draft{draft}
 	return json.Marshal(map[string]any{"format": Format, "tally": struct {
 		*Tally
@@ -29,7 +32,17 @@ func (d *Drafter) Encode(t *Tally, draft Draft, allEndedBy time.Duration) ([]byt
 
 // Draft marks the record of a generator that died.
 type Draft struct {
-	Part    int       `json:"part"`
-	Seconds float64   `json:"seconds"` // into the run
-	At      time.Time `json:"at"`      // its history has every attempt that had ended by then
+	Part    int     `json:"part"`
+	Seconds float64 `json:"seconds"` // into the run
+	// Teams are the counters that it may have added to since. The others' writes still say how high each must be at least.
+	Teams []string `json:"teams"`
+}
+
+// allowFor lifts the upper bound of the counters that a dead generator shared.
+func (t *Tally) allowFor(d Draft) {
+	for _, team := range d.Teams {
+		if total := t.Totals[team]; total != nil {
+			total.High = math.MaxInt64
+		}
+	}
 }

@@ -217,7 +217,8 @@ func Merge(parts []*Tally) (*Tally, error) {
 	}
 	slices.SortFunc(sum.Generators, func(a, b Generator) int { return a.Part - b.Part })
 	for _, d := range sum.Drafts {
-		sum.Problems = append(sum.Problems, fmt.Sprintf("part %d died after %.0f s, so its groups and the shared ones are checked only until a minute before that", d.Part, d.Seconds))
+		sum.allowFor(d)
+		sum.Problems = append(sum.Problems, fmt.Sprintf("part %d died after about %.0f s, so its own groups had no final read, and its teams' totals have no upper bound", d.Part, max(d.Seconds, 0)))
 	}
 	for i := 1; i <= whole.Parts; i++ {
 		if !seen[i] {
