@@ -39,6 +39,10 @@ type Conn struct {
 	toEnd      bool
 	stamped    bool
 	arrived    int64 // in Unix nanoseconds, or zero
+	sparing    bool  // see SpareAcks
+	kept       int   // bytes that have been read, and are still in the socket
+	pinned     int   // bytes that have been read since it last kept none
+	scrap      [1]byte
 
 	waiting atomic.Int64
 
@@ -120,6 +124,7 @@ func (s *Conn) Close() error {
 		return s.TCPConn.Close()
 	}
 	if fd := s.own.take(); fd >= 0 {
+		s.dropKeptByte(uintptr(fd)) // or the peer would meet a reset
 		return closeNow(fd)
 	}
 	return net.ErrClosed
@@ -183,6 +188,9 @@ func (s *Conn) readOnce(buffer []byte, wait bool) (int, error) {
 }
 
 func (s *Conn) readFrom(fd uintptr, buffer []byte) (int, error) {
+	if s.sparing {
+		return s.readSparing(fd, buffer)
+	}
 	if s.stamped {
 		return readStamped(fd, buffer, &s.arrived)
 	}

@@ -8,7 +8,7 @@ import (
 	"tagalong/internal/eager"
 )
 
-func TestDataHasWaitedSinceItReachedTheKernel(t *testing.T) {
+func connected(t *testing.T) (*eager.Conn, net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -18,7 +18,7 @@ func TestDataHasWaitedSinceItReachedTheKernel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _ = far.Close() }()
+	t.Cleanup(func() { _ = far.Close() })
 	near, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
@@ -27,7 +27,12 @@ func TestDataHasWaitedSinceItReachedTheKernel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer conn.Abort()
+	t.Cleanup(conn.Abort)
+	return conn, far
+}
+
+func TestDataHasWaitedSinceItReachedTheKernel(t *testing.T) {
+	conn, far := connected(t)
 	conn.StampArrivals()
 
 	const unread = 10 * time.Millisecond

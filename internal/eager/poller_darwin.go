@@ -25,3 +25,15 @@ func (*Poller) remove(*Conn)            {}
 // Detach works on Linux alone.
 func (*Conn) Detach() error { return errors.ErrUnsupported }
 func (*Conn) attach() error { return errors.ErrUnsupported }
+
+// SpareAcks is as on Linux.
+func (*Conn) SpareAcks() {}
+
+// Acknowledge is as on Linux.
+func (*Conn) Acknowledge() {}
+
+// DelayAcks is as on Linux.
+func (*Conn) DelayAcks() {}
+
+func (*Conn) readSparing(fd uintptr, buffer []byte) (int, error) { return readNow(fd, buffer) }
+func (*Conn) dropKeptByte(uintptr)                               {}

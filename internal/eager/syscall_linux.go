@@ -19,15 +19,21 @@ func stampArrivals(fd uintptr) bool {
 }
 
 func readStamped(fd uintptr, buffer []byte, arrived *int64) (int, error) {
+	return receive(fd, nil, buffer, 0, arrived)
+}
+
+// receive fills two buffers, and gives the data's stamp or zero.
+func receive(fd uintptr, first, second []byte, flags uintptr, arrived *int64) (int, error) {
 	var control struct {
 		unix.Cmsghdr
 		stamp unix.Timespec
 	}
-	data := unix.Iovec{Base: unsafe.SliceData(buffer)}
-	data.SetLen(len(buffer))
-	message := unix.Msghdr{Iov: &data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	data := [2]unix.Iovec{{Base: unsafe.SliceData(first)}, {Base: unsafe.SliceData(second)}}
+	data[0].SetLen(len(first))
+	data[1].SetLen(len(second))
+	message := unix.Msghdr{Iov: &data[0], Iovlen: 2, Control: (*byte)(unsafe.Pointer(&control))}
 	message.SetControllen(int(unsafe.Sizeof(control)))
-	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT)
+	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), flags|unix.MSG_DONTWAIT)
 	if errno == 0 && n > 0 {
 		*arrived = control.stamp.Nano()
 	}

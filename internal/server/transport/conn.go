@@ -34,6 +34,7 @@ type conn struct {
 	used    bool
 	dropped bool
 	lost    int32 // packets, when last counted
+	owed    owed
 }
 
 func (c *conn) close() {
