@@ -18,6 +18,7 @@ func (n *Node) feelPressure(now time.Duration) {
 		if m.Health.Upset() && !l.Intake.Overloaded() {
 			l.Intake.TolerateGrowth()
 		}
+		l.Intake.AskForIdleCores(n.hasIdleCores)
 		wait, overloaded = max(wait, l.Intake.Wait()), overloaded || l.Intake.Overloaded()
 	}
 	wait += m.Host.Backlog()
@@ -40,6 +41,11 @@ func (n *Node) feelPressure(now time.Duration) {
 	for _, l := range n.lanes {
 		l.Router.Overloaded, l.Groups.Wait = overloaded, wait
 	}
+}
+
+func (n *Node) hasIdleCores() bool {
+	host, measures := n.mesh.Host.(interface{ HasIdleCores() bool })
+	return measures && host.HasIdleCores()
 }
 
 func (n *Node) shortOfSpace() bool {

@@ -9,4 +9,4 @@ import (
 
 func allowedCores() int { return runtime.NumCPU() }
 
-func idleTime() time.Duration { return 0 }
+func idleTime() (idle, stolen time.Duration) { return 0, 0 }

@@ -54,6 +54,8 @@ type life struct {
 
 	waits       waits
 	laneThreads sync.WaitGroup
+	roomAsked   chan struct{}
+	roomyUntil  atomic.Int64 // see HasIdleCores
 
 	turnsEnded atomic.Uint64
 	stuck      atomic.Bool // see watchTurns
@@ -79,7 +81,7 @@ var (
 
 // newLife makes all the parts of a life but the node.
 func (p *process) newLife() (_ *life, err error) {
-	l := &life{process: p, failed: make(chan struct{}), trustChanged: make(chan struct{}, 1)}
+	l := &life{process: p, failed: make(chan struct{}), trustChanged: make(chan struct{}, 1), roomAsked: make(chan struct{}, 1)}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	if os.Getenv(traces.EndpointVariable) != "" {
 		if l.traces, err = traces.New(l.ctx, p.cfg.Self.Name, p.cfg.Log); err != nil {

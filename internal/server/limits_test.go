@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"strings"
@@ -43,6 +44,27 @@ func TestTheCrewIsGivenOnlyWhatAQuotaLeaves(t *testing.T) {
 		after := cpuUse{idle: 6 * time.Second, crew: time.Second / 4, quota: cgroup.Quota{Cores: c.quota, Used: time.Second}}
 		if got := after.spareSince(before, time.Second); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestANodeHasRoomUnlessItsThreadsItsMachineOrItsQuotaAreFull(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, idle, stolen, quota float64 // in cores, of eight
+		lanes                    int
+		want                     bool
+	}{
+		"a starved host":   {own: 0.9, idle: 1.5, stolen: 2.3, lanes: 3, want: true},
+		"a full machine":   {own: 0.9, idle: 1.5, lanes: 3},
+		"full threads":     {own: 3, idle: 5, lanes: 3},
+		"one full thread":  {own: 0.9, idle: 7, lanes: 1},
+		"a quota, used up": {own: 1.9, idle: 6, quota: 2, lanes: 3},
+		"half of a quota":  {own: 1, idle: 7, quota: 2, lanes: 3, want: true},
+	} {
+		of := func(cores float64) time.Duration { return time.Duration(cores * float64(time.Second)) }
+		after := cpuUse{at: time.Second, own: of(c.own), idle: of(c.idle), stolen: of(c.stolen), cores: 8, quota: cgroup.Quota{Cores: cmp.Or(c.quota, math.Inf(1)), Used: of(c.own)}}
+		if got := after.roomySince(cpuUse{}, c.lanes); got != c.want {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }

@@ -27,9 +27,12 @@ type laneThread struct {
 	ended func() // of the turn that was last started
 }
 
-// newThreads gives a lane to each core but one, which sockets fill, or nil for one lane.
+// lanes gives a lane to each core but one, which sockets fill.
+func (l *life) lanes() int { return min(mostLanes, l.cores()-1, l.cfg.Self.MemoryMiB/mebibytesPerLane) }
+
+// newThreads gives nil for one lane.
 func (l *life) newThreads() env.Threads {
-	lanes := min(mostLanes, l.cores()-1, l.cfg.Self.MemoryMiB/mebibytesPerLane)
+	lanes := l.lanes()
 	if lanes <= 1 {
 		return nil
 	}

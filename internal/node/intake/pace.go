@@ -28,7 +28,11 @@ const (
 
 // pace keeps a pressed entry's calls in time. Its queue alone would keep every processor and disk on their way fully busy,
 // and each would then wait at every step. So it starts no more of them than have lately been answered as soon as usual.
+//
+// A node with idle cores is late for another cause, such as a host that is slow to wake its threads. To hold calls back, or to start
+// few in a turn, would make the very queue that passes for overload. See journal/bugs/strain/idle-edge-refuses-calls.md.
 type pace struct {
+	idleCores           bool
 	until, notBefore    time.Duration
 	restUntil           time.Duration
 	lateInARow, inVain  int     // samples. The second are often late at the slowest pace
@@ -47,7 +51,7 @@ func (p *pace) on(now time.Duration) bool { return now < p.until }
 
 // congested reports whether the node has shown that it can't have all of its calls in time.
 func (p *pace) congested(now time.Duration, t *trend) bool {
-	return t.swamped(now) || p.rate > 0 && t.pressed(now)
+	return !p.idleCores && (t.swamped(now) || p.rate > 0 && t.pressed(now))
 }
 
 func (p *pace) allows(now time.Duration) bool {
@@ -98,7 +102,7 @@ func (p *pace) adjust(node Node, t *trend) {
 	}
 	shown := max(rate, t.quickest) // a sample may span a stall, or a time when refused callers stayed away
 	switch {
-	case !t.strained(now):
+	case !t.strained(now) || p.idleCores:
 		p.until, p.rate, p.mean, p.fastest = 0, 0, rate, 0
 		p.usualLate += min(excess/8, 0.004) // slowly upwards, since overload begins before it is seen
 		return

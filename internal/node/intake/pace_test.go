@@ -82,3 +82,47 @@ func TestLatenessKeepsNoOverloadGoing(t *testing.T) {
 		}
 	}
 }
+
+// A host is slow to wake the lane, which so has a turn only every 2 ms, and for half a second it is starved too. Calls are late throughout.
+// Full turns would take four times the load, and short ones two thirds of it.
+func TestANodeWithIdleCoresRefusesNothingForSlowHandOvers(t *testing.T) {
+	const every, cost, handOver = time.Millisecond / 2, 100 * time.Microsecond, 2 * time.Millisecond
+	c, made, started := new(clock), 0, 0
+	q := New(c, "n", 1<<30)
+	starved := func() bool { return c.now > time.Second && c.now < 1500*time.Millisecond }
+	run := expendable(func() {
+		if c.now, started = c.now+cost, started+1; starved() {
+			c.now += 8 * cost
+		}
+		q.Answered(3 * inTime)
+	})
+	for ; c.now < 20*time.Second; c.now += handOver {
+		for ; time.Duration(made)*every <= c.now; made++ {
+			q.Add(&Job{Work: run, Source: Client, Arrived: time.Duration(made) * every, Deadline: time.Hour})
+		}
+		q.AskForIdleCores(func() bool { return true })
+		q.Serve()
+		q.EndTurn()
+	}
+	if started != made {
+		t.Errorf("%d of %d calls were started", started, made)
+	}
+}
+
+// One busy group can fill its lane, while the other cores idle.
+func TestANodeWithIdleCoresStillRefusesWhatItCannotRun(t *testing.T) {
+	const cost = 100 * time.Microsecond
+	c := new(clock)
+	q, run := New(c, "n", 1<<30), expendable(func() { c.now += cost })
+	for next := time.Duration(0); !q.Overloaded(); c.now += cost {
+		if c.now > 2*bearable {
+			t.Fatalf("%d calls wait, and none is refused", q.waiting)
+		}
+		for ; next <= c.now; next += cost / 2 {
+			q.Add(&Job{Work: run, Source: Client, Arrived: next, Deadline: time.Hour})
+		}
+		q.AskForIdleCores(func() bool { return true })
+		q.Serve()
+		q.EndTurn()
+	}
+}

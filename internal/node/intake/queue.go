@@ -189,6 +189,12 @@ func (q *Queue) TolerateGrowth() {
 	q.trend.toleratedUntil = max(q.trend.toleratedUntil, q.node.Now()+interval)
 }
 
+// AskForIdleCores has a queue that calls come too fast for find out whether more cores would help. If not, it starts all that it can.
+func (q *Queue) AskForIdleCores(has func() bool) {
+	now := q.node.Now()
+	q.pace.idleCores = (q.trend.rises > 0 || q.trend.strained(now) || q.trend.swamped(now)) && has()
+}
+
 // Overloaded reports whether the queue is refusing calls, or has been a moment ago.
 func (q *Queue) Overloaded() bool { return q.trend.overloaded(q.node.Now()) }
 
@@ -282,7 +288,7 @@ func (q *Queue) nextLine() *line {
 func (q *Queue) shed() bool {
 	now, before := q.node.Now(), q.waiting
 	if q.trend.started > 0 { // a queue that nothing leaves is held up by a stall
-		q.trend.note(now, q.calls(), float64(q.calls()) > q.trend.rate(now)*bearable.Seconds() || q.bytes > q.maxBytes/2)
+		q.trend.note(now, q.calls(), q.unbearable(now) || q.bytes > q.maxBytes/2)
 	}
 	for i := len(q.lines) - 1; i >= 0; i-- {
 		for l := &q.lines[i]; l.jobs.Len() > 0 && q.mayShed > 0; q.mayShed-- {
@@ -299,6 +305,19 @@ func (q *Queue) shed() bool {
 	}
 	q.sweep(now)
 	return q.waiting < before
+}
+
+// unbearable reports whether the calls would wait too long. With idle cores the last moment's rate foretells nothing, so one must have done so.
+func (q *Queue) unbearable(now time.Duration) bool {
+	if float64(q.calls()) <= q.trend.rate(now)*bearable.Seconds() {
+		return false
+	}
+	for i := range 2 * ranks {
+		if q.lines[i].wait(now) > bearable {
+			return true
+		}
+	}
+	return !q.pace.idleCores
 }
 
 // sweep ends the jobs whose time has run out behind one that has more, and those that are evicted.

@@ -13,8 +13,8 @@ func Now() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// usedCPU is that of the process.
-func usedCPU() time.Duration {
+// UsedCPU is that of the process.
+func UsedCPU() time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used)
 	return time.Duration(used.Nano())

@@ -57,8 +57,8 @@ func sinceBoot() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// usedCPU is that of the process. The call is raw, as an ordinary one would wake the runtime's monitor thread.
-func usedCPU() time.Duration {
+// UsedCPU is that of the process. The call is raw, as an ordinary one would wake the runtime's monitor thread.
+func UsedCPU() time.Duration {
 	var used unix.Timespec
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
 	return time.Duration(used.Nano())
