@@ -83,10 +83,12 @@ func bucketsFor(paths []string) (int, error) {
 	return int(min(1+total/bucketBytes, maxBuckets)), nil
 }
 
+// deal reads several files at once. Only changes have an order, so those wait for the files before theirs.
 func deal(ctx context.Context, paths []string, buckets []*bucket, killed int) (*circumstances, error) {
 	world, seed := new(circumstances), maphash.MakeSeed()
-	for _, path := range paths {
-		err := history.Lines(path, func(number int, line []byte) error {
+	var mu sync.Mutex // guards world and killed
+	dealFile := func(path string, awaitEarlier func()) error {
+		return history.Lines(path, func(number int, line []byte) error {
 			name, ok := history.PeekGroup(line)
 			if !ok {
 				record, err := history.Decode(bytes.Clone(line))
@@ -98,10 +100,13 @@ func deal(ctx context.Context, paths []string, buckets []*bucket, killed int) (*
 				case record.Group != nil:
 					name = []byte(record.Group.Name)
 				case record.Change != nil:
+					awaitEarlier()
 					name = []byte(record.Change.Name())
 				case record.Dump != nil:
 					name = []byte(record.Dump.Name)
 				default:
+					mu.Lock()
+					defer mu.Unlock()
 					world.note(record)
 					return nil
 				}
@@ -111,16 +116,32 @@ func deal(ctx context.Context, paths []string, buckets []*bucket, killed int) (*
 			}
 			return buckets[maphash.Bytes(seed, name)%uint64(len(buckets))].add(line)
 		})
-		if errors.Is(err, history.ErrBrokenOff) && killed > 0 {
-			killed--
-		} else if err != nil {
-			return nil, err
-		}
 	}
-	return world, nil
+	var dealers errgroup.Group
+	dealers.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
+	dealt := make([]chan struct{}, len(paths))
+	for i, path := range paths {
+		dealt[i] = make(chan struct{})
+		dealers.Go(func() error {
+			defer close(dealt[i])
+			err := dealFile(path, sync.OnceFunc(func() {
+				for _, earlier := range dealt[:i] {
+					<-earlier
+				}
+			}))
+			mu.Lock()
+			defer mu.Unlock()
+			if errors.Is(err, history.ErrBrokenOff) && killed > 0 {
+				killed, err = killed-1, nil
+			}
+			return err
+		})
+	}
+	return world, dealers.Wait()
 }
 
 type bucket struct {
+	mu   sync.Mutex // while it is added to
 	file *os.File
 	out  *s2.Writer
 	size int
@@ -138,6 +159,8 @@ func newBucket() (*bucket, error) {
 var newline = []byte{'\n'}
 
 func (b *bucket) add(line []byte) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.size += len(line) + 1
 	if _, err := b.out.Write(line); err != nil {
 		return err

@@ -77,12 +77,13 @@ func (p *pacer) startIn(ctx context.Context, window *bulk.Window, call func()) b
 
 // newBulkWindow gives this part its players' share of what the regionals can take, so that all parts end together.
 // A crowded one gets up to twice that, since a birth at a busy edge takes longer. It is also the last to yield to slow regionals, as it has most to do.
+// None yields at bulk.Slow, which a birth on many busy machines takes even while the regionals are idle.
 func (r *run) newBulkWindow() *bulk.Window {
 	widest := bulk.PerRegional * (len(r.net.nodes) - len(r.net.edges))
 	if r.game != nil {
 		widest = int(min(r.crowding(), 2) * float64(widest*len(r.game.numbers)/r.game.world.Players))
 	}
-	return bulk.NewWindow(widest, time.Duration(min(r.crowding(), 3)*float64(bulk.Slow)))
+	return bulk.NewWindow(widest, time.Duration((1+min(r.crowding(), 3))*float64(bulk.Slow)))
 }
 
 func (p *pacer) wait() { p.calls.Wait() }

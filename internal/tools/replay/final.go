@@ -2,14 +2,12 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,10 +52,11 @@ func (r *run) readFinally() error {
 		}
 	}
 	r.waitUntil(ownAt)
-	reads := &finalReads{run: r, converged: converged, progress: r.newMeter("final reads")}
-	own = reads.pass(own, false)
+	reads := r.newFinalReads(converged)
+	reads.begin(own)
 	r.waitUntil(sharedAt)
-	reads.insist(append(own, shared...))
+	reads.begin(shared)
+	reads.end()
 	if r.leads() && !r.OutsideFaults {
 		// No fault is in force now, so a node that doesn't answer has crashed or hung.
 		if err := r.eachNode(func(node int) error { _, err := r.status(r.ctx, node, false); return err }); err != nil {
@@ -93,116 +92,24 @@ func (r *run) flushPhones() {
 	}
 }
 
-// finalReads goes over the groups in passes, each of those that the last could not read.
-type finalReads struct {
-	*run
-	converged time.Duration // the time by which replicas must agree
-	progress  *meter
-
-	mu        sync.Mutex
-	succeeded time.Duration // last
-	failure   error         // the last
-	wrong     []error
-}
-
-func (f *finalReads) exhausted() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.ctx.Err() != nil || time.Since(f.start) > max(f.succeeded, f.converged)+readTimeout
-}
-
-func (f *finalReads) insist(groups []call.Group) {
-	f.succeeded = time.Since(f.start)
-	for groups = f.pass(groups, false); len(groups) > 0 && !f.exhausted(); groups = f.pass(groups, true) {
-		time.Sleep(pollEvery)
-	}
-	if len(groups) > 0 {
-		who := ""
-		if f.Part.Of > 1 {
-			who = fmt.Sprintf("part %d: ", f.Part.Index+1)
-		}
-		f.ledger.problem("%s%d groups could not be read after the faults had ended, such as %v", who, len(groups), f.failure)
-	}
-	if len(f.wrong) > 0 {
-		f.ledger.problem("%d neighbourhoods ended wrong, such as %v", len(f.wrong), f.wrong[0])
-	}
-}
-
-// pass reads groups, and gives back those that must be read again.
-func (f *finalReads) pass(groups []call.Group, again bool) (left []call.Group) {
-	answers := f.askEntries(groups)
-	reads := f.newPacer()
-	var untried []call.Group
-	for i, group := range groups {
-		a := f.ledger.accounts[group]
-		entries := f.entriesFor(group, a, answers, again)
-		note := func(err error) {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			if err != nil {
-				left, f.failure = append(left, group), fmt.Errorf("%s through %s: %w", group, f.net.nodes[entries[0]].Name, err)
-				return
-			}
-			f.succeeded = time.Since(f.start)
-			f.progress.tick()
-		}
-		if f.exhausted() || !reads.start(f.ctx, entries[0], func() { note(f.readGroup(group, a, entries)) }) {
-			untried = groups[i:]
-			break
-		}
-	}
-	reads.wait()
-	return append(left, untried...)
-}
-
-// askEntries finds out which of the groups' entries answer.
-func (f *finalReads) askEntries(groups []call.Group) (answers []bool) {
-	answers = make([]bool, len(f.net.nodes))
-	for _, group := range groups {
-		for _, entry := range f.ledger.accounts[group].entries {
-			answers[entry], answers[f.net.neighbour[entry]] = true, true
-		}
-	}
-	_ = f.eachNode(func(node int) error {
-		if answers[node] {
-			_, err := f.status(f.ctx, node, false)
-			answers[node] = err == nil
-		}
-		return nil
-	})
-	return answers
-}
-
-// entriesFor says where to read a group: where it was last called, or anywhere if that has failed.
-// A causal group whose history is kept is read wherever it was written, and at one more entry.
-func (f *finalReads) entriesFor(group call.Group, a *account, answers []bool, again bool) []int {
-	entries := append(slices.Clone(a.entries), f.net.neighbour[a.entries[0]])
-	everywhere := a.level == call.Causal && f.recorder.keeps(group.Name)
-	if !everywhere || f.OutsideFaults {
-		entries = slices.DeleteFunc(entries, func(entry int) bool { return !answers[entry] })
-	}
-	switch {
-	case len(entries) == 0 || again && !everywhere && (f.OutsideFaults || f.Part.Of > 1) && rand.N(2) == 0:
-		return []int{rand.N(len(f.net.nodes))}
-	case everywhere:
-		return entries
-	}
-	return entries[:1]
-}
-
 // readGroup fails if an entry doesn't answer, or if causal replicas are behind while they still may be.
-func (f *finalReads) readGroup(group call.Group, a *account, entries []int) error {
-	early := time.Since(f.start) < f.converged
-	var reads []client.Attempt
-	for _, entry := range entries {
-		read := f.readAt(group, entry)
+func (f *finalReads) readGroup(g *finalRead) error {
+	group, a, sample := g.group, g.account, samples[sampleOf(g.group.Function)]
+	if time.Since(f.start) < f.converged || g.early { // only later reads need not be made together
+		g.reads, g.early = nil, time.Since(f.start) < f.converged
+	}
+	for len(g.reads) < len(g.entries) {
+		entry := g.entries[len(g.reads)]
+		read := f.ask(group, f.waysIn(g, entry), g.timeout(), sample.readAll, sample.withAll)
 		if read.Err != nil {
-			return read.Err
+			f.passOver(g, entry)
+			return fmt.Errorf("through %s: %w", read.Entry, read.Err)
 		}
-		if reads = append(reads, read); early && !bytes.Equal(read.Reply.Result, reads[0].Reply.Result) {
+		if g.reads = append(g.reads, read); g.early && !bytes.Equal(read.Reply.Result, g.reads[0].Reply.Result) {
 			return errors.New("its replicas differ")
 		}
 	}
+	reads, entries, early := g.reads, g.entries, g.early
 	switch whole := reads[0].Reply.Result; {
 	case f.recorder.keeps(group.Name):
 		for _, read := range reads {
@@ -237,7 +144,7 @@ func (r *run) lookAround(group call.Group, entries []int, whole []byte) error {
 		if listed[p] {
 			continue
 		}
-		read := r.askAt(group, entries[i%len(entries)], r.aroundMethod(), fmt.Sprintf(`{"lat":%v,"lon":%v}`, p.Lat, p.Lon))
+		read := r.ask(group, r.net.entries[entries[i%len(entries)]][:1], 0, r.aroundMethod(), fmt.Sprintf(`{"lat":%v,"lon":%v}`, p.Lat, p.Lon))
 		if read.Err != nil {
 			return read.Err
 		}
@@ -250,20 +157,14 @@ func (r *run) lookAround(group call.Group, entries []int, whole []byte) error {
 	return err
 }
 
-// readAt reads a whole group through one entry.
-func (r *run) readAt(group call.Group, entry int) client.Attempt {
-	sample := samples[sampleOf(group.Function)]
-	return r.askAt(group, entry, sample.readAll, sample.withAll)
-}
-
-// askAt reads as a stranger with no session would.
-func (r *run) askAt(group call.Group, entry int, method, argument string) client.Attempt {
-	stranger := r.auditors.NewClient(client.Options{Entries: r.net.entries[entry][:1]})
+// ask reads as a stranger with no session would.
+func (r *run) ask(group call.Group, entries []client.Entry, timeout time.Duration, method, argument string) client.Attempt {
+	stranger := r.auditors.NewClient(client.Options{Entries: entries})
 	defer func() { _ = stranger.Close() }() // it only reads
-	req := client.Request{Function: group.Function, Group: group.Name, Method: method, Argument: []byte(argument)}
-	read := client.Attempt{Request: req, Entry: r.net.nodes[entry].Name, Sent: time.Now()}
+	req := client.Request{Function: group.Function, Group: group.Name, Method: method, Argument: []byte(argument), Timeout: timeout}
+	read := client.Attempt{Request: req, Sent: time.Now()}
 	reply, err := stranger.Call(r.ctx, req)
-	read.Received, read.Reply, read.Err = time.Now(), reply, refusal(err)
+	read.Received, read.Entry, read.Reply, read.Err = time.Now(), cmp.Or(reply.Entry, entries[0].Name), reply, refusal(err)
 	return r.restate(read)
 }
 

@@ -42,6 +42,7 @@ type belonging struct {
 	Function, Name string
 	Sessions       [2]string     // of its player and its server
 	Reread         bool          `json:",omitempty"`
+	Entry          int           `json:",omitempty"` // for that of a neighbourhood. One at the far end of the journey would have the group copied there
 	Total          *report.Total `json:",omitempty"`
 	Sightings      []sighting    `json:",omitempty"`
 }
@@ -114,7 +115,7 @@ func (l *ledger) withdraw(b *belonging, player int) {
 	case a == nil || a.shared:
 	case a.level == call.Causal:
 		b.Sightings = a.roll[listedAs(player)]
-		b.Reread = b.Sightings != nil
+		b.Reread, b.Entry = b.Sightings != nil, a.entries[0]
 		delete(a.roll, listedAs(player))
 	default:
 		b.Reread, b.Total = a.reread, l.tally.Totals[b.group().String()]
@@ -128,7 +129,9 @@ func (l *ledger) deposit(b belonging, p *player) {
 		return
 	}
 	a := l.account(&step{group: b.group()})
-	if a.reread = true; len(a.entries) == 0 {
+	if a.reread = true; len(a.entries) == 0 && a.level == call.Causal {
+		a.wroteAt(b.Entry)
+	} else if len(a.entries) == 0 {
 		a.wroteAt(int(p.cell.Load()))
 	}
 	if b.Total != nil {

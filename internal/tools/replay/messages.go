@@ -2,9 +2,11 @@ package replay
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"tagalong/internal/service"
 )
@@ -31,6 +33,9 @@ func (r *run) scrape(ctx context.Context, node int, s *service.Status) {
 	}
 	for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
 		for format, counts := range formats {
+			if name, _, _ := strings.Cut(format, "{"); !bytes.HasPrefix(lines.Bytes(), []byte(name)) {
+				continue
+			}
 			var label string
 			var count float64
 			if _, err := fmt.Sscanf(lines.Text(), format, &label, &count); err == nil {

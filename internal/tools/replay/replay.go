@@ -14,14 +14,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tagalong/client"
 	"tagalong/internal/api/turnstile"
@@ -129,16 +126,7 @@ func merge(ctx context.Context, reports, histories []string, amend func(*report.
 	if len(reports) == 0 || len(reports) > len(histories) {
 		return nil, fmt.Errorf("each part has a report and a history, but there are %d reports and %d histories", len(reports), len(histories))
 	}
-	parts := make([]*report.Tally, len(reports))
-	var loading errgroup.Group
-	loading.SetLimit(runtime.GOMAXPROCS(0))
-	for i, path := range reports {
-		loading.Go(func() (err error) { parts[i], err = report.LoadPart(path); return err })
-	}
-	if err := loading.Wait(); err != nil {
-		return nil, err
-	}
-	tally, err := report.Merge(parts)
+	tally, err := report.Merge(len(reports), func(i int) (*report.Tally, error) { return report.LoadPart(reports[i]) })
 	if err != nil {
 		return nil, err
 	}
@@ -302,6 +290,7 @@ func (r *run) perform() error {
 	defer r.watchDeploys()()
 	following, stop := context.WithCancel(r.ctx)
 	defer stop()
+	defer r.followMinutes()()
 	finish := r.followStrength(following)
 	err := r.playTimed()
 	if unquiet(); err == nil {
@@ -345,7 +334,6 @@ func (r *run) playTimed() error {
 	var watch *watch
 	if r.leads() {
 		launch(func() error { watch = r.newWatch(); return watch.follow() })
-		launch(r.followMinutes)
 		launch(func() (err error) { faults, err = r.injectFaults(); return err })
 	}
 	cpu, dials, counted := processCPU(), r.dials.Load(), r.ledger.keep()

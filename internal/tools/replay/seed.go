@@ -102,9 +102,10 @@ func (r *run) seedOne(ctx context.Context, s *step, again bool) error {
 		if req.Timeout, req.Once = call.MaxTimeout/4, true; again {
 			req.Timeout, req.Once = call.MaxTimeout/2, false
 		}
+		sent := time.Now()
 		reply, err := s.caller().Call(ctx, req)
 		if s.id = reply.ID; err == nil {
-			r.ledger.seeded(s)
+			r.ledger.seeded(s, time.Since(sent))
 		}
 		if client.CodeOf(err) != client.Overloaded || time.Since(began) > refusedFor {
 			return err

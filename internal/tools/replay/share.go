@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tagalong/internal/member"
 	"tagalong/internal/tools/city"
 	"tagalong/internal/tools/local"
 )
@@ -31,6 +32,16 @@ func (r *run) findCells() error {
 }
 
 func (r *run) plays(cell int) bool { return r.parts[cell] == r.Part.Index }
+
+// watched lists the nodes that this part asks how they are: those of its machine, and its share of any where no part is.
+func (r *run) watched() (nodes []int) {
+	for node, profile := range r.net.nodes {
+		if beside := r.parts != nil && profile.Kind == member.Edge; beside && r.plays(node) || !beside && node%r.Part.Of == r.Part.Index {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
 
 // share lists this part's players or tiles, of which there are count in all.
 func (r *run) share(count int, cellOf func(number int) int) (numbers []int) {

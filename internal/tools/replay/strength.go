@@ -29,8 +29,10 @@ func (r *run) followsStrength() bool { return r.Part.Of > 1 || r.OutsideFaults }
 func (r *run) followStrength(ctx context.Context) (finish func()) {
 	var followers sync.WaitGroup
 	finishing := make(chan struct{})
-	for node := r.Part.Index; node < len(r.net.nodes) && r.followsStrength(); node += r.Part.Of {
-		followers.Go(func() { r.followNode(ctx, node, finishing) })
+	for _, node := range r.watched() {
+		if r.followsStrength() {
+			followers.Go(func() { r.followNode(ctx, node, finishing) })
+		}
 	}
 	return func() { close(finishing); followers.Wait() }
 }

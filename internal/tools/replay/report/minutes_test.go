@@ -37,3 +37,29 @@ func TestALongRunIsGivenMinuteByMinute(t *testing.T) {
 		t.Errorf("the JSON lacks the second minute: %v", err)
 	}
 }
+
+func TestThePartsAddUpWhatTheirNodesUsed(t *testing.T) {
+	var parts []*Tally
+	for part, stolen := range []float64{0.1, 0.3} {
+		tally := NewTally(Run{Seconds: 61, Part: part + 1, Parts: 2})
+		tally.Add(&Outcome{})
+		for _, used := range []*Usage{tally.Minutes.At(0), tally.After.At(part)} {
+			used.Add(Usage{Machines: 1, Stolen: stolen})
+			used.AddSince(Usage{NodeSeconds: 5, Frames: 1, Counts: map[string]uint64{Moves: 7}}, Usage{NodeSeconds: 35, Frames: 4, Counts: map[string]uint64{Moves: 67}})
+		}
+		parts = append(parts, tally)
+	}
+	whole, err := mergeAll(parts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	text := strings.Join(strings.Fields(New(whole, nil).String()), " ")
+	for _, want := range []string{"from 0s 1.0 0.00 0.10 0.00 2.00", "from 30s 1.0 0.00 0.10 0.00 2.00 0.00 0.00 0.0% 30.0%"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("no row %q in %s", want, text)
+		}
+	}
+	if m := New(whole, nil).Minutes[0]; m.FramesPerCall != 3 || m.Counts[Moves] != 120 || inPercent(m.Stolen) != "20.0" {
+		t.Errorf("the first minute is %+v", m)
+	}
+}

@@ -36,7 +36,7 @@ func TestMergedPartsSayWhereTheTimeWent(t *testing.T) {
 		}
 		tallies = append(tallies, loaded)
 	}
-	sum, err := Merge(tallies)
+	sum, err := mergeAll(tallies)
 	if err != nil {
 		t.Fatal(err)
 	}

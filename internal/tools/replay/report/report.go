@@ -126,6 +126,7 @@ type Report struct {
 	Faults              []Fault       `json:"faults"`
 	Sweep               *Sweep        `json:"sweep,omitempty"`
 	Minutes             []Minute      `json:"minutes,omitempty"`
+	After               Periods       `json:"after_the_game,omitempty"`
 	Loads               []Load        `json:"by_cell_load,omitempty"`
 	Breakdowns          []Breakdown   `json:"where_the_time_goes,omitempty"`
 	Stages              []Course      `json:"stages,omitempty"`
@@ -164,7 +165,7 @@ func New(t *Tally, verdict *check.Report) *Report {
 		r.Timings[TimeToAnswer] = answers.Spread(answers.Count)
 	}
 	r.Worst, r.Minutes, r.Loads = worst(t.Seconds), t.minutes(), t.loads()
-	r.Breakdowns, r.Stages = t.breakdowns(), courses(t.Generators)
+	r.Breakdowns, r.Stages, r.After = t.breakdowns(), courses(t.Generators), t.After
 	if t.Cluster != nil && t.Strength != nil {
 		t.Cluster.FullStrength = t.fullStrength()
 	}

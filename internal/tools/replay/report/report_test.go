@@ -62,7 +62,7 @@ func TestLateCallsAreCountedInAllAndByTheirCellsLoad(t *testing.T) {
 			parts[i%2].Add(o)
 		}
 	}
-	whole, _ := Merge(parts)
+	whole, _ := mergeAll(parts)
 	r := New(whole, passed)
 	if want := []Load{{0, 2, Cell{134, 0}}, {1000, 1, Cell{1000, 37}}}; !slices.Equal(r.Loads, want) {
 		t.Errorf("the loads are %v", r.Loads)
@@ -132,7 +132,7 @@ func TestSavedPartsMergeIntoTheWhole(t *testing.T) {
 		}
 		parts = append(parts, loaded)
 	}
-	merged, err := Merge(parts)
+	merged, err := mergeAll(parts)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -142,11 +142,11 @@ func TestSavedPartsMergeIntoTheWhole(t *testing.T) {
 	if want, _ := json.Marshal(New(whole, passed)); string(got) != string(want) {
 		t.Errorf("merged:\n%s\nwhole:\n%s", got, want)
 	}
-	if half, err := Merge(parts[:1]); err != nil || New(half, passed).Passed || !strings.Contains(half.Problems[0], "2/2 is missing") {
+	if half, err := mergeAll(parts[:1]); err != nil || New(half, passed).Passed || !strings.Contains(half.Problems[0], "2/2 is missing") {
 		t.Errorf("a run without one of its parts gives %v, %v", half.Problems, err)
 	}
 	for want, wrong := range map[string][]*Tally{"twice": {parts[0], parts[0]}, "different": {parts[0], NewTally(Run{Part: 2})}} {
-		if _, err := Merge(wrong); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := mergeAll(wrong); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -173,11 +173,15 @@ func TestPartsAgreeOnTheTimeBackToFullStrength(t *testing.T) {
 		}
 	}
 	parts[0].Cluster = &Cluster{}
-	merged, _ := Merge(parts)
+	merged, _ := mergeAll(parts)
 	text := New(merged, nil).String()
 	for _, want := range []string{"full 2.0 s after the end", "from 1 to 3 s (7 groups at most), from 4 to 6 s (3 groups at most)"} {
 		if !strings.Contains(text, want) {
 			t.Errorf("%q is not in\n%s", want, text)
 		}
 	}
+}
+
+func mergeAll(parts []*Tally) (*Tally, error) {
+	return Merge(len(parts), func(i int) (*Tally, error) { return parts[i], nil })
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Deadline is how soon after its scheduled time a call must be answered to be on time.
@@ -147,7 +149,9 @@ type Tally struct {
 	// Only the first generator injects faults and watches the nodes.
 	Faults  []Fault  `json:"faults"`
 	Cluster *Cluster `json:"cluster"`
-	Minutes []Usage  `json:"minutes"`
+	// Each follows its share of the nodes through a long run, and by Stretches after it.
+	Minutes Periods `json:"minutes"`
+	After   Periods `json:"after"`
 	// Problems are the reasons, apart from the checker's, why the run doesn't pass.
 	Problems []string `json:"problems"`
 }
@@ -199,30 +203,41 @@ func (t *Tally) second(i int) *Counts {
 	return t.Seconds[i]
 }
 
-// Merge adds up the tallies of the generators of one run. One that is missing fails the run.
-func Merge(parts []*Tally) (*Tally, error) {
-	whole := parts[0].Run
-	whole.Part = 0
-	sum, seen := NewTally(whole), map[int]bool{}
-	for _, part := range parts {
-		run := part.Run
-		if seen[run.Part] {
-			return nil, fmt.Errorf("part %d is given twice", run.Part)
+// Merge adds up the tallies of the generators of one run, of which it loads only a few at a time. One that is missing fails the run.
+func Merge(count int, load func(i int) (*Tally, error)) (*Tally, error) {
+	const atOnce = 16
+	var sum *Tally
+	seen := map[int]bool{}
+	for first := 0; first < count; first += atOnce {
+		parts := make([]*Tally, min(atOnce, count-first))
+		var loading errgroup.Group
+		for i := range parts {
+			loading.Go(func() (err error) { parts[i], err = load(first + i); return err })
 		}
-		seen[run.Part], run.Part = true, 0
-		if run != whole {
-			return nil, fmt.Errorf("the reports are of different runs: %+v and %+v", whole, run)
+		if err := loading.Wait(); err != nil {
+			return nil, err
 		}
-		sum.merge(part)
+		for _, part := range parts {
+			run := part.Run
+			if seen[run.Part] {
+				return nil, fmt.Errorf("part %d is given twice", run.Part)
+			}
+			if seen[run.Part], run.Part = true, 0; sum == nil {
+				sum = NewTally(run)
+			} else if run != sum.Run {
+				return nil, fmt.Errorf("the reports are of different runs: %+v and %+v", sum.Run, run)
+			}
+			sum.merge(part)
+		}
 	}
 	slices.SortFunc(sum.Generators, func(a, b Generator) int { return a.Part - b.Part })
 	for _, d := range sum.Drafts {
 		sum.allowFor(d)
 		sum.Problems = append(sum.Problems, fmt.Sprintf("part %d died after about %.0f s, so its own groups had no final read, and its teams' totals have no upper bound", d.Part, max(d.Seconds, 0)))
 	}
-	for i := 1; i <= whole.Parts; i++ {
+	for i := 1; i <= sum.Run.Parts; i++ {
 		if !seen[i] {
-			sum.Problems = append(sum.Problems, fmt.Sprintf("the report of part %d/%d is missing, so groups that it wrote may be found wrong", i, whole.Parts))
+			sum.Problems = append(sum.Problems, fmt.Sprintf("the report of part %d/%d is missing, so groups that it wrote may be found wrong", i, sum.Run.Parts))
 		}
 	}
 	return sum, nil
@@ -263,13 +278,14 @@ func (t *Tally) merge(other *Tally) {
 	addCounts(t.Events, other.Events)
 	t.GeneratorCPU += other.GeneratorCPU
 	t.Faults, t.Problems = append(t.Faults, other.Faults...), append(t.Problems, other.Problems...)
-	t.Minutes = append(t.Minutes, other.Minutes...)
+	t.Minutes.merge(other.Minutes)
+	t.After.merge(other.After)
 	if other.Cluster != nil {
 		t.Cluster = other.Cluster
 	}
 }
 
-func addCounts[K comparable](into, from map[K]int64) {
+func addCounts[K comparable, N int64 | uint64](into, from map[K]N) {
 	for key, count := range from {
 		into[key] += count
 	}

@@ -61,7 +61,7 @@ func (r *Report) headline() string {
 
 func (r *Report) tables() []table {
 	rows := slices.Concat([]Row{r.All}, r.Rows, []Row{r.Worst})
-	tables := []table{latencyTable(rows), missTable(slices.Concat(rows, r.Methods)), loadTable(r.Loads, r.All.Late), r.timingTable(), minuteTable(r.Minutes)}
+	tables := []table{latencyTable(rows), missTable(slices.Concat(rows, r.Methods)), loadTable(r.Loads, r.All.Late), r.timingTable(), minuteTable(r.Minutes), afterTable(r.After)}
 	tables = append(tables, breakdownTable(r.Breakdowns), courseTable(r.Stages), machineTable(r.Stages), worstTable(r.Generators))
 	if r.Sweep != nil {
 		tables = append(tables, r.Sweep.table())
