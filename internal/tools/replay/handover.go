@@ -3,6 +3,7 @@ package replay
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -48,22 +49,11 @@ type belonging struct {
 }
 
 // expected lists the travellers of other parts who may come to this one's machine.
-func (l *lanternfield) expected() (numbers []int) {
+func (l *lanternfield) expected() []int {
 	if l.run.parts == nil {
 		return nil
 	}
-	ours := map[string]bool{}
-	for _, edge := range l.run.net.edges {
-		if l.run.plays(edge) {
-			ours[l.run.net.nodes[edge].Metro] = true
-		}
-	}
-	for number := range l.world.Players {
-		if l.world.Travels(number) && ours[l.world.Metros[l.world.Metro(number)].Name] && !l.run.plays(int(l.world.Locate(number, 0).Cell)) {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers
+	return slices.DeleteFunc(l.world.Passing(l.run.plays), func(number int) bool { return l.run.plays(int(l.world.Locate(number, 0).Cell)) })
 }
 
 // seeOff hands a traveller over once it has come to another machine.

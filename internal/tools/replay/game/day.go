@@ -91,12 +91,12 @@ func (w *World) planDay(r *rand.Rand, rate float64) error {
 	}
 	for i := range w.players {
 		p := &w.players[i]
-		d := &diary{lodging: p.route, home: p.route.at(0), homeMetro: int(p.metro), newcomer: r.Float64() < newcomerShare}
+		d := &diary{lodging: w.route(i), home: w.route(i).at(0), homeMetro: int(p.metro), newcomer: r.Float64() < newcomerShare}
 		if others := len(w.Metros) - 1; others > 0 && !d.newcomer && r.Float64() < visitorShare {
 			d.homeMetro = (d.homeMetro + 1 + r.IntN(others)) % len(w.Metros)
 			d.home = anywhere(r, w.Metros[d.homeMetro])
 		}
-		p.route = d
+		w.setRoute(p, d)
 	}
 	opening, turn := w.Duration-length*3/2, 0
 	for open := range Poisson(r, online/length.Seconds(), opening) {
@@ -139,7 +139,7 @@ func (w *World) place(r *rand.Rand, s *Session, d *diary) {
 }
 
 func (w *World) diary(player int) *diary {
-	d, _ := w.players[player].route.(*diary)
+	d, _ := w.route(player).(*diary)
 	return d
 }
 

@@ -21,8 +21,8 @@ func (w *World) planGathering(r *rand.Rand) {
 	slices.Sort(arrivals)
 	for i, open := range arrivals {
 		p := &w.players[i]
-		s := &Session{Player: i, Open: open, Close: 2 * w.Duration, Phase: park, Elsewhere: true, route: p.route}
-		p.route = &diary{lodging: p.route, home: anywhere(r, w.Metros[p.metro]), homeMetro: int(p.metro), sessions: []*Session{s}}
+		s := &Session{Player: i, Open: open, Close: 2 * w.Duration, Phase: park, Elsewhere: true, route: w.route(i)}
+		w.setRoute(p, &diary{lodging: s.route, home: anywhere(r, w.Metros[p.metro]), homeMetro: int(p.metro), sessions: []*Session{s}})
 		w.Sessions = append(w.Sessions, s)
 	}
 }

@@ -53,8 +53,10 @@ type Config struct {
 	Tracks    []Track // shared out among the players
 }
 
+// player has no pointer, so that a collection need not look at millions of them.
 type player struct {
-	route          route
+	stroll         stroll
+	otherRoute     int32 // one more than its place among the World's routes, or zero for one who strolls
 	metro, team    int32
 	rate, teamRate float32 // shares of the personal and of the team calls
 }
@@ -66,6 +68,7 @@ type World struct {
 	Teams, Tiles int
 	Sessions     []*Session // of a day, in order of opening
 	players      []player
+	routes       []route
 	members      [][]int // by team
 	cells        *city.Cells
 }
@@ -120,9 +123,24 @@ func NewWorld(cfg Config, c *city.City) (*World, error) {
 }
 
 func (w *World) add(metro int, r route, count int) {
+	p := player{metro: int32(metro)}
+	w.setRoute(&p, r)
 	for range min(count, w.Players-len(w.players)) {
-		w.players = append(w.players, player{route: r, metro: int32(metro)})
+		w.players = append(w.players, p)
 	}
+}
+
+func (w *World) setRoute(p *player, r route) {
+	w.routes = append(w.routes, r)
+	p.otherRoute = int32(len(w.routes))
+}
+
+func (w *World) route(player int) route {
+	p := &w.players[player]
+	if p.otherRoute == 0 {
+		return &p.stroll
+	}
+	return w.routes[p.otherRoute-1]
 }
 
 func anywhere(r *rand.Rand, m *Metro) Point {
@@ -177,7 +195,7 @@ func (w *World) addStrollers(r *rand.Rand) {
 		if shrink := g.width() / 8 / s.radius; shrink < 1 {
 			s.radius, s.turn = s.radius*shrink, s.turn/shrink
 		}
-		w.add(metro, s, 1)
+		w.players = append(w.players, player{stroll: *s, metro: int32(metro)})
 	}
 }
 
@@ -216,11 +234,11 @@ func (w *World) formTeams(r *rand.Rand) {
 	for metro, m := range w.Metros {
 		districts := grid{m.Radius, int(math.Ceil(2 * m.Radius * math.Sqrt2 / teamSpanMetres))}
 		pools := make([][]int, districts.size()+1)
-		for i, p := range w.players {
-			if int(p.metro) != metro {
+		for i := range w.players {
+			if w.Metro(i) != metro {
 				continue
 			}
-			pool := districts.square(p.route.at(0))
+			pool := districts.square(w.route(i).at(0))
 			if r.Float64() < metroWideShare {
 				pool = districts.size()
 			}
@@ -257,9 +275,8 @@ type Fix struct {
 
 // Locate gives a player's fix at a time into the run.
 func (w *World) Locate(player int, t time.Duration) Fix {
-	p := w.players[player]
-	m := w.Metros[p.metro]
-	at := p.route.at(t.Seconds()).plus(noise(w.Seed, player, int64(t/time.Second)))
+	m := w.Metros[w.Metro(player)]
+	at := w.route(player).at(t.Seconds()).plus(noise(w.Seed, player, int64(t/time.Second)))
 	lat, lon := m.LatLon(at)
 	return Fix{Cell: int32(w.cells.Nearest(lat, lon)), Tile: int32(m.firstTile + m.tiles.square(at)), Lat: lat, Lon: lon}
 }
@@ -286,13 +303,13 @@ func (w *World) Places(t time.Duration) []Place {
 
 // HasLeft reports whether a player who dithered has gone away for good.
 func (w *World) HasLeft(player int, t time.Duration) bool {
-	d, dithers := w.players[player].route.(*dither)
+	d, dithers := w.route(player).(*dither)
 	return dithers && t.Seconds() >= d.leave
 }
 
 // Travels reports whether a player rides or drives somewhere.
 func (w *World) Travels(player int) bool {
-	switch w.players[player].route.(type) {
+	switch w.route(player).(type) {
 	case *trip, *Track:
 		return w.Sessions == nil
 	}
