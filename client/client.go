@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,8 +71,8 @@ func (p *Pool) NewClient(options Options) *Client {
 
 // unlock releases the lock and runs what was put off, so that no callback or link is entered under it.
 func (c *Client) unlock() {
-	deferred := c.deferred
-	c.deferred = nil
+	deferred := append(make([]func(), 0, 4), c.deferred...)
+	c.deferred = slices.Delete(c.deferred, 0, len(deferred))
 	c.mu.Unlock()
 	for _, f := range deferred {
 		f()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -169,11 +170,14 @@ func (l *link) open(ctx context.Context, c *connection, node string) {
 
 func (l *link) write(ctx context.Context, c *connection) {
 	defer c.drop()
-	for {
+	const mostSpare = 2 << 10
+	for messages := [][]byte(nil); ; {
 		l.mu.Lock()
-		var messages [][]byte
-		if l.news.connection == c {
-			messages, l.unsent, l.bytes = l.unsent, nil, 0
+		if len(messages) > 0 && cap(messages[0]) <= mostSpare {
+			l.spare = messages[0][:0]
+		}
+		if messages = slices.Delete(messages, 0, len(messages)); l.news.connection == c {
+			messages, l.unsent, l.bytes = l.unsent, messages, 0
 		}
 		l.mu.Unlock()
 		for _, message := range messages {

@@ -13,11 +13,12 @@ import (
 // fences any other. Otherwise it is a call-off, which never runs, and is answered once no attempt of the write can.
 // So is a write whose session has lost what it had seen. Only that keeps its argument, by which a site can tell that it is stamped.
 func (op *operation) standIn(end *call.Reply) *operation {
+	if op.client.closing || end.Saved != 0 {
+		return nil
+	}
 	stub := &operation{request: op.request, mintedAt: op.mintedAt, raise: op.raise, reused: op.reused, serial: op.serial, losses: op.losses, done: func(Reply, error) {}, maybe: true, finished: true}
 	stub.place = place{nonce: op.nonce, givenUp: true, callOff: op.callOff, sentAsWrite: op.sentAsWrite, borrows: op.borrows || op.group.ownerRunsWrites()}
 	switch writes, known := op.client.pool.methods.writes(&op.request); {
-	case op.client.closing, end.Saved != 0:
-		return nil
 	case op.givenUp && barred(end.Err):
 		stub.borrows = true
 	case op.givenUp && end.Err != nil && end.Err.Code == SessionLost:

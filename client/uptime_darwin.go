@@ -1,5 +1,14 @@
 package client
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
 
-const sleeplessClock = unix.CLOCK_MONOTONIC
+	"golang.org/x/sys/unix"
+)
+
+// uptime counts the time that the device has slept, which Go's monotonic clock here doesn't.
+func uptime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an unknown clock
+	return time.Duration(now.Nano())
+}
