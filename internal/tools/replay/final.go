@@ -43,19 +43,13 @@ func (r *run) readFinally() error {
 	if cluster := r.ledger.tally.Cluster; cluster != nil && !r.followsStrength() {
 		cluster.FullStrength = r.awaitStrength()
 	}
-	var own, shared []call.Group
-	for group, a := range r.ledger.accounts {
-		if a.reread && (a.shared || a.level == call.Causal) {
-			shared = append(shared, group)
-		} else if a.reread {
-			own = append(own, group)
-		}
-	}
 	r.waitUntil(ownAt)
 	reads := r.newFinalReads(converged)
-	reads.begin(own)
-	r.waitUntil(sharedAt)
-	reads.begin(shared)
+	reads.begin(r.ledger.takeUnread(func(a *account) bool { return !a.shared && a.level != call.Causal }))
+	if r.waitUntil(sharedAt) && r.game != nil && len(r.game.travellers) > 0 {
+		r.game.claimLeftLuggage()
+	}
+	reads.begin(r.ledger.takeUnread(func(*account) bool { return true }))
 	reads.end()
 	if r.leads() && !r.OutsideFaults {
 		// No fault is in force now, so a node that doesn't answer has crashed or hung.
@@ -70,6 +64,16 @@ func (r *run) readFinally() error {
 		})
 	})
 	return context.Cause(r.ctx)
+}
+
+// takeUnread gives some of the groups that are yet to have their final read.
+func (l *ledger) takeUnread(wanted func(*account) bool) (groups []call.Group) {
+	for group, a := range l.accounts {
+		if a.reread && wanted(a) {
+			a.reread, groups = false, append(groups, group)
+		}
+	}
+	return groups
 }
 
 func (r *run) flushPhones() {

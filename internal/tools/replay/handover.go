@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -139,9 +140,12 @@ func (l *lanternfield) post(bags luggage, part int) {
 	r := l.run
 	value, _ := json.Marshal(bags)
 	argument, _ := json.Marshal(map[string]string{"key": fmt.Sprint(bags.Player, "@", time.Since(r.start)), "value": string(value)})
-	for ; r.ctx.Err() == nil && time.Since(r.start) < r.Duration; time.Sleep(pollEvery) {
+	for ; r.ctx.Err() == nil; time.Sleep(pollEvery) {
 		if _, err := r.callParts(mailbox(part), "put", string(argument)); err == nil {
 			break
+		} else if time.Since(r.start) > r.Duration+convergence/2 {
+			r.ledger.problem("player %d could not be handed over, so its totals are not checked: %v", bags.Player, err)
+			return
 		}
 	}
 	r.ledger.update(func(t *report.Tally) { t.Events[handedOver]++ })
@@ -149,27 +153,62 @@ func (l *lanternfield) post(bags luggage, part int) {
 
 // welcome takes in the travellers that other parts have posted, until the run ends.
 func (l *lanternfield) welcome() {
-	r, box := l.run, mailbox(l.run.Part.Index)
-	taken := map[string]bool{} // a put that got no answer is made again
-	for ; r.ctx.Err() == nil && time.Since(r.start) < r.Duration; time.Sleep(pollEvery) {
-		var posted struct{ Values map[string]string }
-		if all, err := r.callParts(box, "dump", `{}`); err != nil || json.Unmarshal(all, &posted) != nil {
-			continue
-		}
-		for key, value := range posted.Values {
-			var bags luggage
-			if !taken[key] && json.Unmarshal([]byte(value), &bags) == nil {
-				taken[key] = true
-				p := l.travellers[bags.Player]
-				p.crew.errands <- func(at time.Duration) { p.crew.unpack(at, p, bags) }
-			}
-			go func() { _, _ = r.callParts(box, "delete", fmt.Sprintf(`{"key":%q}`, key)) }() // or it is found again
+	for r := l.run; r.ctx.Err() == nil && time.Since(r.start) < r.Duration; time.Sleep(pollEvery) {
+		arrivals, _ := l.fetchLuggage()
+		for _, bags := range arrivals {
+			p := l.travellers[bags.Player]
+			p.crew.errands <- func(at time.Duration) { p.crew.unpack(at, p, bags) }
 		}
 	}
 }
 
+// fetchLuggage gives what has been posted since it last did.
+func (l *lanternfield) fetchLuggage() (arrivals []*luggage, _ error) {
+	r, box := l.run, mailbox(l.run.Part.Index)
+	var posted struct{ Values map[string]string }
+	all, err := r.callParts(box, "dump", `{}`)
+	if err = cmp.Or(err, json.Unmarshal(all, &posted)); err != nil {
+		return nil, err
+	}
+	for key, value := range posted.Values {
+		if bags := new(luggage); l.fetched[key] == nil && json.Unmarshal([]byte(value), bags) == nil {
+			l.fetched[key], arrivals = bags, append(arrivals, bags)
+		}
+		go func() { _, _ = r.callParts(box, "delete", fmt.Sprintf(`{"key":%q}`, key)) }() // or it is found again
+	}
+	return arrivals, nil
+}
+
+// claimLeftLuggage takes over the final check of those who came too late to play here.
+func (l *lanternfield) claimLeftLuggage() {
+	r := l.run
+	_, err := l.fetchLuggage()
+	for began := time.Now(); err != nil && time.Since(began) < readTimeout && sleep(r.ctx, pollEvery); {
+		_, err = l.fetchLuggage()
+	}
+	if err != nil {
+		r.ledger.problem("part %d could not ask for its last travellers: %v", r.Part.Index+1, err)
+	}
+	for _, bags := range l.fetched {
+		if bags.Groups != nil {
+			r.ledger.takeIn(bags, l.travellers[bags.Player])
+		}
+	}
+}
+
+// takeIn leaves the luggage empty.
+func (l *ledger) takeIn(bags *luggage, p *player) {
+	l.update(func(t *report.Tally) {
+		t.Events[takenIn]++
+		for _, b := range bags.Groups {
+			l.deposit(b, p)
+		}
+	})
+	bags.Groups = nil
+}
+
 // unpack opens a traveller's app here, and makes the calls that it missed on its way.
-func (c *crew) unpack(at time.Duration, p *player, bags luggage) {
+func (c *crew) unpack(at time.Duration, p *player, bags *luggage) {
 	fix := c.world.Locate(p.number, at)
 	p.cell.Store(fix.Cell)
 	p.tile.Store(fix.Tile)
@@ -187,12 +226,7 @@ func (c *crew) unpack(at time.Duration, p *player, bags luggage) {
 		}
 		c.followAll(p)
 	})
-	c.run.ledger.update(func(t *report.Tally) {
-		t.Events[takenIn]++
-		for _, b := range bags.Groups {
-			c.run.ledger.deposit(b, p)
-		}
-	})
+	c.run.ledger.takeIn(bags, p)
 	p.away.Store(false)
 	for _, action := range p.owed {
 		c.act(at, p, action)

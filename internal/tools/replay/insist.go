@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -18,8 +19,8 @@ const (
 	// triesNearby is how often a read is tried near its group before it may go anywhere.
 	triesNearby = 3
 	// roundsOfReads sets each entry's window, so that a busy cell's reads end with the others'.
-	roundsOfReads     = 100
-	finalReadsRetried = "final reads tried again"
+	roundsOfReads    = 100
+	finalReadsFailed = "tries of final reads that got "
 )
 
 // finalReads keeps trying each group until it is read. Every entry has a queue of its own, and no read waits for another's failure,
@@ -90,7 +91,6 @@ func (f *finalReads) serve(queue []*finalRead) {
 			for window.Leave(place, 0); !read && !f.exhausted(); <-f.retrying {
 				time.Sleep(pollEvery + rand.N(pollEvery))
 				f.retrying <- struct{}{}
-				f.ledger.update(func(t *report.Tally) { t.Events[finalReadsRetried]++ })
 				read = !f.exhausted() && f.try(g)
 			}
 		})
@@ -99,6 +99,9 @@ func (f *finalReads) serve(queue []*finalRead) {
 
 func (f *finalReads) try(g *finalRead) (read bool) {
 	err := f.readGroup(g)
+	if refused, ok := errors.AsType[*client.Error](err); ok {
+		f.ledger.update(func(t *report.Tally) { t.Events[finalReadsFailed+string(refused.Code)]++ })
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err != nil {

@@ -55,7 +55,7 @@ func TestAStalledEntryHoldsUpOnlyItsOwnFinalReads(t *testing.T) {
 	reads := r.newFinalReads(0)
 	reads.begin(groups)
 	reads.end()
-	if got := r.ledger.tally; len(got.Totals) != 2*each || len(got.Problems) > 0 || got.Events[finalReadsRetried] == 0 || got.Events[finalReadsRetried] > windowPerCell {
+	if got := r.ledger.tally; len(got.Totals) != 2*each || len(got.Problems) > 0 || got.Events[finalReadsFailed+string(call.FunctionError)] != 1 || got.Events[finalReadsFailed+string(call.Timeout)] > windowPerCell {
 		t.Errorf("%d groups were read, after %v: %v", len(got.Totals), got.Events, got.Problems)
 	}
 }
