@@ -31,6 +31,7 @@ type air struct {
 	bell       chan struct{} // rings on each beat, for the goroutine that plays
 
 	transmitting sync.Mutex // which keeps a connection's messages in order
+	unrecorded   []*message // wait for a slow disk, and hold up only their own phones' later ones
 
 	mu       sync.Mutex
 	up, down messages
@@ -177,12 +178,12 @@ func (a *air) transmit(until time.Duration) time.Duration {
 	if !a.transmitting.TryLock() {
 		return unset
 	}
-	for m := a.take(&a.up, a.now()); m != nil; m = a.take(&a.up, a.now()) {
-		if a.now() > until || !m.recording.isRecorded() {
-			go a.transmitFrom(m)
-			return unset
-		}
-		a.reachEntry(m)
+	if !a.drain(until) {
+		go func() {
+			defer a.transmitting.Unlock()
+			a.drain(unset)
+		}()
+		return unset
 	}
 	a.transmitting.Unlock()
 	a.mu.Lock()
@@ -193,11 +194,26 @@ func (a *air) transmit(until time.Duration) time.Duration {
 	return a.up[0].due
 }
 
-func (a *air) transmitFrom(first *message) {
-	defer a.transmitting.Unlock()
-	for m := first; m != nil; m = a.take(&a.up, a.now()) {
-		a.reachEntry(m)
+func (a *air) drain(until time.Duration) (drained bool) {
+	for m := a.nextToSend(); m != nil; m = a.nextToSend() {
+		if a.reachEntry(m); a.now() > until {
+			return false
+		}
 	}
+	return true
+}
+
+func (a *air) nextToSend() (m *message) {
+	if len(a.unrecorded) > 0 && a.unrecorded[0].recording.isRecorded() {
+		m, a.unrecorded = a.unrecorded[0], a.unrecorded[1:]
+		m.phone.unrecorded--
+		return m
+	}
+	for m = a.take(&a.up, a.now()); m != nil && (m.phone.unrecorded > 0 || !m.recording.isRecorded()); m = a.take(&a.up, a.now()) {
+		m.phone.unrecorded++
+		a.unrecorded = append(a.unrecorded, m)
+	}
+	return m
 }
 
 func (a *air) reachEntry(m *message) {
@@ -227,9 +243,15 @@ func (a *air) close() {
 	a.mu.Lock()
 	a.closed = true
 	a.mu.Unlock()
+	a.transmitting.Lock()
+	for _, m := range a.unrecorded {
+		a.reachEntry(m)
+	}
 	for m := a.take(&a.up, unset); m != nil; m = a.take(&a.up, unset) {
 		a.reachEntry(m)
 	}
+	a.unrecorded = nil
+	a.transmitting.Unlock()
 	for _, queue := range []*messages{&a.down, &a.idle} {
 		for m := a.take(queue, unset); m != nil; m = a.take(queue, unset) {
 			if m.arrive != nil {

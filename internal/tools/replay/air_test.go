@@ -99,3 +99,17 @@ func TestABacklogDoesNotHoldUpTheBeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatWaitsForItsRecordHoldsUpOnlyItsOwnPhone(t *testing.T) {
+	a, writer, slow := newAir(time.Now(), time.Millisecond, unset), new(phone), &batch{recorded: make(chan struct{})}
+	var sent []int
+	for i, m := range []*message{{phone: writer, recording: slow}, {phone: writer}, {phone: new(phone)}} {
+		m.due, m.arrive = -time.Second, func() { sent = append(sent, i) }
+		a.carry(m, true)
+	}
+	a.transmit(unset)
+	close(slow.recorded)
+	if a.transmit(unset); !slices.Equal(sent, []int{2, 0, 1}) {
+		t.Errorf("they were sent in the order %v", sent)
+	}
+}

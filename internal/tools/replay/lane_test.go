@@ -25,7 +25,7 @@ func phoneAt(ctx context.Context, t *testing.T, node *apitest.Node, since, durat
 	if r.metronome, err = newMetronome(0); err != nil {
 		t.Fatal(err)
 	}
-	r.Radio = time.Second // so the recorder takes its time, and the air none
+	r.Radio = 30 * time.Millisecond // so the recorder takes its time, and the air none
 	if r.recorder, err = newRecorder(r); err != nil {
 		t.Fatal(err)
 	}

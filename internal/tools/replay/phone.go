@@ -30,7 +30,8 @@ type phone struct {
 	acting  atomic.Int64           // one more than the time as of which it is acting, or zero
 	calling atomic.Pointer[result] // the call that it is starting
 
-	recording atomic.Pointer[batch] // that has its last attempt to be recorded
+	recording  atomic.Pointer[batch] // that has its last attempt to be recorded
+	unrecorded int                   // its messages that its air holds for that, under the lock for transmitting
 }
 
 // app is a phone's clients, from one launch.

@@ -47,7 +47,7 @@ func newRecorder(r *run) (*recorder, error) {
 		rec.restate = r.restate
 	}
 	go rec.serve()
-	go rec.recordSendings(beatFor(r.Radio))
+	go rec.recordSendings(r.Radio / 6) // a third of the way up, since a sleep may take a millisecond longer
 	return rec, nil
 }
 

@@ -357,6 +357,7 @@ func (r *run) playTimed() error {
 		r.ledger.tally.Cluster = watch.finish()
 	}
 	r.ledger.tally.GeneratorCPU = processCPU() - cpu
+	r.ledger.update(func(t *report.Tally) { r.recorder.sendings.flushTimes(t.Timing("flushes of the history")) })
 	r.noteFaults(faults)
 	r.ledger.update(func(t *report.Tally) { t.Events["connections opened"] = r.dials.Load() - dials })
 	if refused := r.filesRefused.Load(); refused > 0 {

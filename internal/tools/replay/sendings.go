@@ -6,13 +6,15 @@ import (
 
 	"tagalong/client"
 	"tagalong/internal/tools/history"
+	"tagalong/internal/tools/replay/report"
 )
 
 // sendings puts each write's attempts into the history's file before they leave, so that a generator's death hides none.
 // They wait for that while they are in the air, which as a rule takes longer, and share a flush with all others there.
 type sendings struct {
 	mu      sync.Mutex
-	next    *batch // nil if none waits
+	next    *batch           // nil if none waits
+	took    report.Histogram // by each flush
 	bell    chan struct{}
 	stopped chan struct{}
 }
@@ -81,11 +83,22 @@ func (rec *recorder) recordSendings(pause time.Duration) {
 		if s.mu.Unlock(); b == nil {
 			continue
 		}
+		began := time.Now()
 		for _, op := range b.ops {
 			rec.out.Op(op)
 		}
 		_ = rec.out.Flush() // closing gives the error too
 		b.ops = nil
+		s.mu.Lock()
+		s.took.Add(time.Since(began))
+		s.mu.Unlock()
 		close(b.recorded)
 	}
+}
+
+// flushTimes gives how long they have taken so far. One that outlasts the radio's way makes its writes late.
+func (s *sendings) flushTimes(into *report.Histogram) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	into.Merge(&s.took)
 }
