@@ -19,7 +19,7 @@ func (m *model) checkStep(before, after *world) {
 	}
 	for i := range m.calls {
 		fresh := after.group.merged &^ before.group.merged & effectsOf(i)
-		if fresh != 0 && before.group.merged&effectsOf(i) != 0 && after.group.era > 0 {
+		if fresh != 0 && before.group.merged&effectsOf(i) != 0 && (after.group.era > 0 || m.newGroup) {
 			m.fail("a request takes effect twice")
 		}
 		for j := i + 1; fresh != 0 && j < len(m.calls); j++ {
@@ -109,7 +109,10 @@ func (m *model) checkHealing(w world) {
 	}
 	spent := w.left.disks < m.left.disks || w.left.restarts < m.left.restarts || w.left.counts < m.left.counts
 	clash := w.met[0]&w.met[1] != 0 || w.known.horizon > 0 || w.left.lists < m.left.lists
-	if spent || w.group.era > 0 && clash || w.group.floor > 0 && m.hasLastingPut() {
+	if m.ownKeys {
+		clash = clash && (w.known.unportable != [2]bool{} || w.known.unrun)
+	}
+	if spent || (w.group.era > 0 || m.newGroup) && clash || w.group.floor > 0 && m.hasLastingPut() {
 		return
 	}
 	at := w.node(owner)

@@ -38,6 +38,9 @@ const (
 	unlistedSheetFollowsOtherCode
 	listedSheetFollowsUnlisted
 	turningWriteIsRaised
+	unportableIsNoClash
+	unrunIsNoClash
+	unlistedMergeExpiresNothing
 
 	// Stamps.
 	staleWriteIsAnswered
@@ -99,6 +102,9 @@ var flaws = []struct {
 	{unlistedSheetFollowsOtherCode, "sheet with no list follows one of other code", "long-sheet"},
 	{listedSheetFollowsUnlisted, "sheet follows one of other code that had no list", "long-sheet"},
 	{turningWriteIsRaised, "write that a deploy makes read is raised unasked", "turning-session"},
+	{unportableIsNoClash, "players' sheet passes code that has decided a call as no site could", "own-turning"},
+	{unrunIsNoClash, "players' sheet passes a write that was settled by its age", "own-then-other"},
+	{unlistedMergeExpiresNothing, "merge of other code's sheet with no list leaves its IDs unexpired", "own-turning"},
 	{staleWriteIsAnswered, "stale write is answered as a success", "rivals"},
 	{staleWriteIsRaised, "stale write is raised", "rivals"},
 	{lastMergeWins, "last merge wins", "rivals"},

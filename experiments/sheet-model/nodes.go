@@ -23,6 +23,9 @@ func (m *model) stamp(g *group, key int) uint8 {
 // clashes reports whether other code may have decided a request that a sheet has answered, and the group has yet to take.
 func (m *model) clashes(w *world, s *sheet) bool {
 	g, known := &w.group, &w.known
+	if m.ownKeys && !(known.unportable[1-s.era] && m.flaw != unportableIsNoClash) && !(known.unrun && m.flaw != unrunIsNoClash) {
+		return false
+	}
 	if s.unlisted {
 		return s.era != g.era || s.turns != g.turns && m.flaw != unlistedSheetFollowsOtherCode
 	}
@@ -88,6 +91,7 @@ func (m *model) handIn(w *world, s sheet) {
 	if m.flaw == sheetInParts && s.keys[0].stamp > m.stamp(&w.group, 0) && s.keys[1].stamp > m.stamp(&w.group, 1) {
 		s.keys[0], s.counts, s.merged = entry{}, counts{}, effect(s.keys[1].call(), 1)
 	}
+	before := w.group
 	w.group = m.view(&node{w.group, s})
 	w.group.version++
 	for name, count := range s.counts {
@@ -112,8 +116,15 @@ func (m *model) handIn(w *world, s sheet) {
 		if w.group.turns++; m.flaw != mergeLeavesMark {
 			w.group.mark = max(w.group.mark, s.top)
 		}
+		if s.unlisted && m.flaw != unlistedMergeExpiresNothing {
+			w.known.horizon = max(w.known.horizon, w.known.handed)
+		}
 	}
 	w.known.newest = max(w.known.newest, s.top)
+	if w.group.written = m.newGroup; s.era > w.group.era && before.keys != w.group.keys {
+		w.left.deploys--
+		m.barrier(w)
+	}
 }
 
 // update gives a site the owner's state.
@@ -128,6 +139,7 @@ func (m *model) update(w *world, n int) {
 
 func (m *model) barrier(w *world) {
 	w.group.era++
+	w.group.written = m.newGroup
 	w.group.turns++
 	w.group.version++
 	w.group.mark = w.known.newest
@@ -186,11 +198,13 @@ func (m *model) attemptAtOwner(w *world, i int, givenUp bool) outcome {
 	case givenUp && (known.fenced.has(i) || !portable || m.flaw == ownerFencesPortableWrite):
 		if !known.fenced.has(i) && m.flaw != fenceIsNoClash {
 			w.decide(i, w.group.era)
+			m.noteUnportable(w, c)
 		}
 		return m.fence(w, i)
 	case expired && m.flaw == expiredWriteIsSettled:
 		return settled
 	case expired && id <= w.group.mark && m.flaw != expiredWriteAlwaysRuns:
+		known.unrun = m.ownKeys
 		return settled
 	}
 	result := m.run(w, i, &w.group, !portable && m.raises(c), givenUp)
@@ -200,11 +214,20 @@ func (m *model) attemptAtOwner(w *world, i int, givenUp bool) outcome {
 	}
 	if result == written {
 		w.group.version++
+		w.group.written = m.newGroup
+		m.noteUnportable(w, c)
 		known.recorded |= only(i)
 		w.decide(i, w.group.era)
 		known.newest = max(known.newest, id)
 	}
 	return result
+}
+
+// noteUnportable passes over a call that always reads, since no sheet has its method.
+func (m *model) noteUnportable(w *world, c call) {
+	if m.ownKeys && c.kind != reading && !m.portable(c, w.group.era) {
+		w.known.unportable[w.group.era] = true
+	}
 }
 
 func (m *model) fence(w *world, i int) outcome {

@@ -36,6 +36,8 @@ type scene struct {
 	left       faults
 	players    bool // client n is the player that owns key n, and client 1 lies
 	devices    bool // the clients are one player's, so that no write is raised
+	ownKeys    bool // each client is a player who writes its own key, under any code that a site can run
+	newGroup   bool // a site may hear of the deploy before the owner has written anything
 	bareSheets bool // a sheet brings no request records
 }
 
@@ -63,6 +65,13 @@ var scenes = []scene{
 	{name: "turning-twice", calls: []call{{0, turning, 0}, {0, put, 0}}, left: faults{sessions: 2, deploys: 1}},
 	{name: "long-sheet", calls: []call{{0, put, 0}, {0, put, 0}}, left: faults{deploys: 1, lists: 1}},
 	{name: "long-sheets", calls: []call{{0, put, 0}, {0, put, 1}}, left: faults{deploys: 1, lists: 2, records: 1}},
+	{name: "new-group", calls: []call{{0, put, 0}, {0, put, 0}}, left: faults{deploys: 1, records: 1}, newGroup: true},
+	{name: "new-long-sheet", calls: []call{{0, put, 0}, {0, put, 1}}, left: faults{deploys: 1, lists: 1}, newGroup: true},
+	{name: "own-keys", calls: []call{{0, brief, 0}, {0, brief, 0}}, left: faults{deploys: 1, records: 1, lists: 1}, ownKeys: true},
+	{name: "own-rivals", calls: []call{{0, brief, 0}, {1, brief, 1}}, left: faults{deploys: 1, records: 1, lists: 1}, ownKeys: true},
+	{name: "own-then-other", calls: []call{{0, put, 0}, {0, reading, 1}}, left: faults{deploys: 1, records: 1}, ownKeys: true},
+	{name: "own-turning", calls: []call{{0, turning, 0}, {0, put, 0}}, left: faults{deploys: 1, records: 1, lists: 1}, ownKeys: true},
+	{name: "own-turned", calls: []call{{0, turned, 0}, {0, put, 0}}, left: faults{deploys: 1, records: 1}, ownKeys: true, newGroup: true},
 	{name: "heir", calls: []call{{0, put, 0}, {0, put, 1}}, left: faults{successors: 1, deploys: 1}},
 	{name: "counts", calls: []call{{0, put, 0}, {0, remove, 0}}, left: faults{counts: 1, delays: 1, ticks: 1}},
 	{name: "forgery", calls: []call{{0, brief, 0}, {1, brief, 1}}, players: true},
@@ -89,7 +98,7 @@ func (s *scene) foreign(c call) bool  { return s.players && c.key != c.client }
 
 // raises reports whether a write that only the owner runs may be stamped above its ID. A server's must say so, and is then never portable.
 func (m *model) raises(c call) bool {
-	return !m.devices && (!m.players || m.foreign(c)) && (c.kind != turning && c.kind != turned || m.flaw == turningWriteIsRaised)
+	return !m.devices && !m.ownKeys && (!m.players || m.foreign(c)) && (c.kind != turning && c.kind != turned || m.flaw == turningWriteIsRaised)
 }
 
 func (s *scene) reads(c call, era uint8) bool {
@@ -101,6 +110,12 @@ var keyLists = [][]int{{0}, {1}, both: {0, 1}}
 func (s *scene) keys(c call, era uint8) []int {
 	if c.key == both {
 		return keyLists[both]
+	}
+	if s.ownKeys && s.reads(c, era) && c.kind != reading {
+		return keyLists[c.key^1]
+	}
+	if s.ownKeys {
+		return keyLists[c.key]
 	}
 	return keyLists[c.key^int(era)]
 }

@@ -52,6 +52,7 @@ type group struct {
 	era     uint8   // which version of the code has last written it
 	mark    uint8   // the highest ID that other code has decided
 	turns   uint8   // how often it has taken a decision of other code
+	written bool    // until then, in a scene of a new group, a site may run either code
 	merged  effects // ghost: all that came in, whether it won or not
 }
 
@@ -62,6 +63,8 @@ type requests struct {
 	decided          [2]calls // by era: recorded, noted, or fenced off and not called off
 	horizon          uint8    // an ID up to this has expired, unless it is recorded
 	newest           uint8    // the highest ID that was recorded, fenced, expired or in a sheet
+	unportable       [2]bool  // by era: a call was run or fenced off as no site could have
+	unrun            bool     // a given-up write was settled by its age
 	handed           uint8    // the highest ID that a sheet with no list has brought
 }
 

@@ -185,7 +185,7 @@ func (m *model) answer(w *world, i, n int) bool {
 func (m *model) settle(w *world, i, n int) bool {
 	at, cl := w.node(n), &w.clients[m.calls[i].client]
 	if m.attempt(w, i, n, true) == refused {
-		ordinary := m.portable(m.calls[i], 0) && w.group.era == 0 && w.names < maxSheets
+		ordinary := m.portable(m.calls[i], 0) && w.group.era+at.group.era+at.sheet.era == 0 && w.names < maxSheets
 		if ordinary && m.holds(&at, w.requests[i].session) {
 			m.fail("a player can't go on after a lost update")
 		}
@@ -239,6 +239,9 @@ func (m *mover) sessionEnds(c int) {
 func (m *mover) siteSteps(n int) {
 	m.try(func(w *world) bool { m.update(w, n); return true }, "site %d updates its copy", n)
 	was, left := &m.from.sites[n], m.from.left
+	if m.newGroup && !was.group.written && was.group.era == 0 && was.sheet.name == 0 {
+		m.try(func(w *world) bool { w.sites[n].group.era = 1; return true }, "site %d hears of the deploy", n)
+	}
 	if was.sheet.name == 0 {
 		return
 	}

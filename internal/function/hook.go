@@ -26,6 +26,9 @@ func (d *Deployment) declaresHook() bool {
 // LastHook is the latest version up to this one that HasHook, or zero. Only Append's versions know it.
 func (d *Deployment) LastHook() uint64 { return d.lastHook }
 
+// HadHook names the last hook that a state of this version has had, by the first version with that code. It is zero for none.
+func (d *Deployment) HadHook() uint64 { return d.hooks.had }
+
 // A hookRange names each hook by the first version that had its code.
 type hookRange struct {
 	had   uint64 // the last that a state of this version has had, or zero

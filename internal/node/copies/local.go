@@ -79,6 +79,9 @@ func (r *replica) answerLocally(q *Request, job *invoke.Job, run *function.Outco
 	if record == nil && err == nil && !settled {
 		var wins bool
 		wins, err = request.Admit(keys, &run.Effects[0], k.invoker.LatestID())
+		if !wins && err == nil && r.mayLoseStamp(&request, run.Effects[0].Key) {
+			return false
+		}
 		if err != nil && err.Code != call.StaleID || !c.ID.OfThisEra(keys) || err == nil && !r.addToSheet(c.ID, request.Digest, job, run, wins) {
 			return false
 		}
@@ -93,6 +96,16 @@ func (r *replica) answerLocally(q *Request, job *invoke.Job, run *function.Outco
 		a.Result, a.Saved = run.Result, call.SavedLocal
 	}
 	return true
+}
+
+// mayLoseStamp reports whether the owner may have taken a key's stamp back since it last confirmed the copy. A write that has lost to it could then still run.
+func (r *replica) mayLoseStamp(request *state.Request, key string) bool {
+	k := r.keeper
+	latest, _ := request.Date()
+	if r.proved.valid {
+		latest = k.invoker.LatestID() - (k.Now() - r.proved.at).Milliseconds()
+	}
+	return k.Time.Generation() > 0 && state.StampIsFarAhead(r, key, latest) && !mutant.On("a site settles a write by a stamp that is far ahead")
 }
 
 func (r *replica) takesWritesOf(functionVersion uint64) bool {
@@ -119,7 +132,7 @@ func (r *replica) addToSheet(id state.RequestID, digest uint64, job *invoke.Job,
 	if s == nil {
 		s = r.beginSheet(job.Version)
 	}
-	s.answer(id, job.Method)
+	s.answer(id, job.Method, job.Caller)
 	if w != nil {
 		s.take(w)
 	}

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,9 +33,10 @@ type sheet struct {
 	keeper   *Keeper
 	group    state.Group
 	bytes    int
-	synced   turn.Mark    // covers all its writes
-	view     *state.Draft // the copy with the sheet laid over it, or nil until that is needed
-	replaced int          // bytes of the writes whose records only the view still has
+	counted  time.Duration // up to when the Left of those has been counted down
+	synced   turn.Mark     // covers all its writes
+	view     *state.Draft  // the copy with the sheet laid over it, or nil until that is needed
+	replaced int           // bytes of the writes whose records only the view still has
 	offerAt  time.Duration
 	offering bool
 	judged   uint64 // the Count that the owner has last taken or refused
@@ -47,7 +49,18 @@ const listed = 1 << 63
 // Code is for the sheet's head. On disk that has the number zero, and each write has its own.
 func (s *sheet) Code(c *wire.Coder) {
 	s.CodeHead(c)
-	wire.Fixed64(c, &s.lineage)
+	if wire.Fixed64(c, &s.lineage); wire.More(c, s.Layout != 0) {
+		s.Terms.Code(c)
+	}
+}
+
+// storedWrite is a write on disk. How much of its lifetime has passed is not known after a restart.
+type storedWrite struct{ *state.SheetWrite }
+
+func (w storedWrite) Code(c *wire.Coder) {
+	if w.SheetWrite.Code(c); wire.More(c, w.Left != 0) {
+		wire.Int(c, &w.Left)
+	}
 }
 
 func (s *sheet) keyOf(number uint64) []byte { return keyspace.Sheet.Numbered(number, string(s.group)) }
@@ -65,7 +78,7 @@ func (k *Keeper) openSheets() {
 			return true
 		}
 		var w state.SheetWrite
-		wire.MustDecode(slices.Clone(value), &w)
+		wire.MustDecode(slices.Clone(value), storedWrite{&w})
 		k.sheets[state.Group(group)].append(&w)
 		return true
 	})
@@ -76,7 +89,7 @@ func (k *Keeper) openSheets() {
 }
 
 func (k *Keeper) addSheet(group state.Group) *sheet {
-	s := &sheet{keeper: k, group: group}
+	s := &sheet{keeper: k, group: group, counted: k.Now()}
 	k.sheets[group], k.sheetsInOrder = s, append(k.sheetsInOrder, s)
 	return s
 }
@@ -86,6 +99,12 @@ func (r *replica) beginSheet(functionVersion uint64) *sheet {
 	s := k.addSheet(r.group)
 	s.FunctionVersion, s.lineage, k.lastNonce = functionVersion, k.Guard.Lineage(), state.NextNonce(k.lastNonce, k.Rand)
 	s.SheetName = state.SheetName{Born: r.Header.Born, Seq: r.Header.Position.Seq, Node: k.Self, Incarnation: k.Guard.Incarnation(), Nonce: k.lastNonce}
+	if k.Links.Version() >= version.Fifth {
+		s.Terms = state.Terms{Layout: k.invoker.Layout(r.group, functionVersion), Writer: r.Header.FunctionVersion, OfPlayers: true}
+		if k.Time.DoubtAlone() == "" {
+			s.Generation = k.Time.Generation()
+		}
+	}
 	return s
 }
 
@@ -98,10 +117,11 @@ func (s *sheet) storeHead() {
 	s.synced = s.keeper.Dirty()
 }
 
-// answer counts a write. A sheet whose list finds no room goes on without one, and then passes no change of code.
-func (s *sheet) answer(id state.RequestID, method string) {
+// answer counts a write. A sheet whose list finds no room goes on without one, and then passes a change of code only by its methods.
+func (s *sheet) answer(id state.RequestID, method string, caller call.Caller) {
 	k, before := s.keeper, len(s.IDs)
-	mayList := k.Links.Version() >= version.Fifth && s.Count < uint64(k.limits.Listed) && k.listBytes.Total() < k.limits.SheetBytes
+	s.OfPlayers = s.OfPlayers && (caller.Player() != "" || mutant.On("a server's sheet passes for a player's"))
+	mayList := s.Layout != 0 && s.Count < uint64(k.limits.Listed) && k.listBytes.Total() < k.limits.SheetBytes
 	if s.Answer(id, method, mayList); s.Listed() {
 		k.Disk.Set(s.keyOf(listed+s.Count), []byte(id.UUID()))
 	} else if before > 0 {
@@ -144,13 +164,27 @@ func (s *sheet) take(w *state.SheetWrite) {
 		s.replaced += s.Writes[i].Bytes()
 		s.Writes = slices.Delete(s.Writes, i, i+1)
 	}
-	w.Number = s.Count
+	if w.Number = s.Count; s.Layout != 0 && w.Effect.At != 0 {
+		w.Left = max(w.Effect.N, 0)
+	}
+	s.countDown()
 	s.append(w)
-	s.keeper.Disk.Set(s.keyOf(w.Number), wire.Encode(w))
+	s.keeper.Disk.Set(s.keyOf(w.Number), wire.Encode(storedWrite{w}))
 	if s.view != nil && s.replaced <= s.bytes {
 		s.view.MergeWrite(&s.Sheet, w)
 	} else {
 		s.view = nil
+	}
+}
+
+// countDown takes the time that has passed off the lifetimes of its puts. None comes to zero, which stands for no lifetime.
+func (s *sheet) countDown() {
+	passed := (s.keeper.Now() - s.counted).Truncate(time.Millisecond)
+	s.counted += passed
+	for i := range s.Writes {
+		if w := &s.Writes[i]; w.Left != 0 {
+			w.Left = cmp.Or(w.Left-passed.Milliseconds(), -1)
+		}
 	}
 }
 
@@ -269,6 +303,7 @@ func (s *sheet) tick() (more bool) {
 		return !s.ended()
 	}
 	s.offering = true
+	s.countDown()
 	c, count := &route.Call{Group: s.group, Op: route.HandIn, Argument: wire.Encode(&s.Sheet)}, s.Count
 	k.Await(s.synced, func() {
 		k.rooms.Send(c, route.Options{Timeout: 4 * offerEvery}, func(a *route.Answer) { s.offered(count, a) })

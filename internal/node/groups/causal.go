@@ -33,13 +33,16 @@ func (s causalTrigger) checkSpent(g *group, c *route.Call, job *invoke.Job) verd
 		s.replyFromRecords(g, c, a)
 		return stop
 	}
-	if !s.settlesByRunning(g, c, job) {
+	settles := s.settlesByRunning(g, c, job)
+	if settles && requests.LetsGivenUpRun(keys, c.ID) {
+		return s.checkOrder(g, c, job)
+	}
+	s.noteUnrun(g, c)
+	if !settles {
 		return s.requestTrigger.checkSpent(g, c, job)
 	}
-	if !requests.LetsGivenUpRun(keys, c.ID) {
-		if v := s.checkRepeat(g, c, job.Method, job.Argument); v == stop {
-			return stop
-		}
+	if v := s.checkRepeat(g, c, job.Method, job.Argument); v == stop {
+		return stop
 	}
 	return s.checkOrder(g, c, job)
 }

@@ -84,6 +84,9 @@ func (s *Server) fence(g *group, c *route.Call, err *call.Error, observed int64)
 	d.Fence(c.ID, c.Player(), &c.Order, err)
 	if !c.Order.CallOff && g.Header.Level == call.Causal && s.mayHaveSheets(g) { // a write that is called off may still be saved
 		d.NoteFence(c.ID, s.VersionOf(g.Group), s.Invoker.LatestID())
+		if c.Player() != "" && s.wasWrite(c) {
+			d.NoteUnportable(c.Method, s.VersionOf(g.Group))
+		}
 	}
 	s.commit(g, c, d, func(a *route.Answer) { a.Err = refusalOf(c, err) })
 }

@@ -31,6 +31,10 @@ func (s *Server) handIn(g *group, c *route.Call, sheet *state.Sheet) {
 		if v := s.checkFeed(g, c); v == stop {
 			return
 		}
+		lags := s.Time.ClocksLead() > 0 && !mutant.On("a lag stretches a sheet's lifetimes")
+		if lags && sheet.Shorten(s.Time.Now().UnixMilli()) && s.awaitTime(g, c) == stop {
+			return
+		}
 		d := g.admitted(changeKeys)
 		s.feeder.Leap(g.Replica, d.Draft)
 		d.KeepsSteps = true

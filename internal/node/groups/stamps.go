@@ -7,6 +7,7 @@ import (
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
+	"tagalong/internal/version"
 )
 
 // stamp gives a causal write's effects their stamps. If the write may not be, it answers the call.
@@ -22,6 +23,9 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 	if request.Prefix == "" {
 		return goOn
 	}
+	if request.Player != "" && c.ID.Dated() && !request.Portable(run) {
+		d.NoteUnportable(job.Method, job.Version)
+	}
 	// An era's barrier leaves out the IDs that are far ahead. To a node that was frozen, the last era's newest are.
 	cutsBarrier := !g.Header.TakesWritesOf(job.Version) && g.Header.Requests.Newest > s.Invoker.LatestID()
 	if cutsBarrier && !mutant.On("a frozen node begins an era") && s.awaitTime(g, c) == stop {
@@ -32,7 +36,7 @@ func (s *Server) stamp(g *group, c *route.Call, job *invoke.Job, d *state.Draft,
 		now = 0 // a raised stamp needs no date, and a wrong one would lock its key
 	} else if s.Time.Generation() > 0 && !mutant.On("a stamp stays ahead after a jump") {
 		// To a node that was frozen, every new stamp is far ahead.
-		if d.ForgiveJump(&request, run.Effects, s.Invoker.LatestID()) && !mutant.On("a frozen node forgives stamps") && s.awaitTime(g, c) == stop {
+		if d.ForgiveJump(&request, run.Effects, s.Time.Generation(), s.Invoker.LatestID()) && !mutant.On("a frozen node forgives stamps") && s.awaitTime(g, c) == stop {
 			return stop
 		}
 	}
@@ -58,6 +62,18 @@ func (s *Server) settlesByRunning(g *group, c *route.Call, job *invoke.Job) bool
 		s.Invoker.LocalKeys(g.Group, job.Version) != "" && !mutant.On("a given-up portable write is fenced off")
 }
 
+// noteUnrun comes before a player's given-up write is told that its ID has expired. Its client then goes on, so no sheet may bring it later.
+func (s *Server) noteUnrun(g *group, c *route.Call) {
+	if !c.Order.GivenUp || c.Order.CallOff || c.Player() == "" || !g.Header.Requests.Forgot(g.Keys(), c.ID) {
+		return
+	}
+	if s.Links.Version() >= version.Fifth && s.mayHaveSheets(g) && !mutant.On("a write that is settled by its age is no clash") {
+		d := g.admitted(changeKeys)
+		d.NoteUnrun()
+		s.write(g, d, nil)
+	}
+}
+
 // asOfItsEra gives the group as an admitted write must judge its ID. The first write by other code is already judged as the later ones will be.
 func (s *Server) asOfItsEra(g *group, job *invoke.Job) (*state.Requests, state.Keys) {
 	if g.Header.TakesWritesOf(job.Version) || mutant.On("an era's first write is judged by the last era") {
@@ -78,7 +94,7 @@ func (s *Server) noteEra(g *group, d *state.Draft) {
 	case replaces:
 		d.BeginEra(s.Invoker.LatestID())
 	default:
-		d.ChangeCode(was, s.Invoker.OldestAlike(g.Group, h.FunctionVersion), s.Invoker.LatestID())
+		d.ChangeCode(was, s.Invoker.Layout(g.Group, was.FunctionVersion), s.Invoker.Layout(g.Group, h.FunctionVersion), s.Invoker.LatestID())
 	}
 }
 

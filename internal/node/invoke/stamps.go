@@ -1,10 +1,11 @@
 package invoke
 
 import (
+	"fmt"
 	"iter"
-	"slices"
 
-	"tagalong/internal/function"
+	"github.com/cespare/xxhash/v2"
+
 	"tagalong/internal/node/mutant"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -31,17 +32,14 @@ func (iv *Invoker) EveryLocalKeys(group state.Group) iter.Seq[string] {
 	}
 }
 
-// OldestAlike gives the earliest version since which a group's function has had the local keys and the migrations of a later one.
-func (iv *Invoker) OldestAlike(group state.Group, functionVersion uint64) uint64 {
-	versions := iv.versionsOf(group)
-	for ; functionVersion > 1 && functionVersion <= uint64(len(versions)); functionVersion-- {
-		d, before := &versions[functionVersion-1], &versions[functionVersion-2]
-		sameForm := slices.Equal(d.Manifest.Migrations, before.Manifest.Migrations) && function.HookBetween(versions, before.Version, d.Version) == 0
-		if !sameForm || d.Manifest.LocalKeys != before.Manifest.LocalKeys && !mutant.On("a sheet passes another prefix") {
-			break
-		}
+// Layout stands for the form that a version gives a group's keys: its local keys, its migrations and its hook. It is zero if that has no local keys.
+func (iv *Invoker) Layout(group state.Group, functionVersion uint64) uint64 {
+	prefix := iv.LocalKeys(group, functionVersion)
+	if prefix == "" {
+		return 0
 	}
-	return functionVersion
+	d := &iv.versionsOf(group)[functionVersion-1]
+	return max(xxhash.Sum64(fmt.Appendf(nil, "%q %q %d", mutant.Zero("a sheet passes another prefix", prefix), d.Manifest.Migrations, d.HadHook())), 1)
 }
 
 // RequestOf describes a causal write for its stamp.

@@ -45,6 +45,7 @@ const (
 	openKeys      = streamKeys + "\x00" // the rest of a stream's ID, whose first byte is zero
 	endKeys       = streamKeys + "e"    // a stream's ID
 	stallKeys     = streamKeys + "f"    // the same
+	methodKeys    = streamKeys + "g"    // a method: the last version to have decided a player's call of it as no site could
 	mergedKeys    = streamKeys + "h"    // a site and a random part: the serial and Count that were last merged
 	recentKeys    = streamKeys + "i"    // a place in a ring: one of the mergedKeys
 	lineageKey    = streamKeys + "l"
@@ -118,6 +119,7 @@ func init() {
 			fallDue: func(d *Draft, _ string, now int64) { d.giveUpImport(now) }},
 
 		{prefix: barriersKey, check: holds(func(key string, _ *barriers) bool { return key == barriersKey })},
+		{prefix: methodKeys, check: func(_ string, value []byte) bool { return len(value) == 8 }},
 		{prefix: mergedKeys, check: func(key string, value []byte) bool { return len(key) == len(rowKey(SheetName{})) && len(value) == 8 }},
 		{prefix: recentKeys, check: func(_ string, value []byte) bool {
 			return len(value) == len(rowKey(SheetName{})) && string(value[:len(mergedKeys)]) == mergedKeys

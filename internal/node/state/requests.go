@@ -231,6 +231,9 @@ func (r *Requests) Taken(keys Keys, id RequestID) bool {
 	return taken
 }
 
+// Forgot reports whether an ID is too old to tell if it has run.
+func (r *Requests) Forgot(keys Keys, id RequestID) bool { return r.expired(id) && !r.Taken(keys, id) }
+
 // Admit decides on a write: it gives the record of a repeat, or an error, or neither if the write may run.
 func (r *Requests) Admit(keys Keys, id RequestID, digest uint64, player string) (*Record, *call.Error) {
 	if record, ok := r.find(keys, id); ok {

@@ -29,7 +29,8 @@ const (
 	// A sheet's Nonce is a random part and then a serial. Its site draws that part anew unless all its earlier sheets have been saved,
 	// so a group needs one row for each part, with the last serial and Count that it has merged.
 	serialBits, countBits = 24, 40
-	rowsRemembered        = 1024
+	// Before version.Fifth each sheet has a row of its own, and a group keeps so many.
+	formerRows = 1024
 )
 
 // NextNonce gives a site's next, which has a new random part if last is zero.
@@ -54,14 +55,35 @@ type Sheet struct {
 	Methods         methodSet    // that it has answered
 	Writes          []SheetWrite // one for each key, in the order that they were taken
 	IDs             []byte       // the UUIDs of all that it has answered, in that order, or none. Empty before version.Fifth
+	Terms
+}
+
+// Terms say what a sheet's writes rest on, and so which changes of its group they outlast. They are zero if it began before version.Fifth.
+type Terms struct {
+	Layout     uint64 // of its code
+	Writer     uint64 // the FunctionVersion of its copy, when it began
+	Generation uint64 // of the time then, or zero if its site doubted that
+	OfPlayers  bool   // it has answered nobody else
+}
+
+// Code implements wire.Value.
+func (t *Terms) Code(c *wire.Coder) {
+	wire.Fixed64(c, &t.Layout)
+	wire.Uint(c, &t.Writer)
+	wire.Uint(c, &t.Generation)
+	wire.Flags(c, &t.OfPlayers)
 }
 
 // Code implements wire.Value.
 func (s *Sheet) Code(c *wire.Coder) {
 	s.CodeHead(c)
-	if wire.Slice(c, &s.Writes); wire.More(c, len(s.IDs) > 0) {
+	if wire.Slice(c, &s.Writes); wire.More(c, s.Layout != 0) {
+		s.Terms.Code(c)
 		wire.Bytes(c, &s.IDs)
-		c.Require(s.Listed)
+		c.Require(func() bool { return s.Layout != 0 && (len(s.IDs) == 0 || s.Listed()) })
+		for i := range s.Writes {
+			wire.Int(c, &s.Writes[i].Left)
+		}
 	}
 	c.Require(func() bool { return s.Count < 1<<countBits })
 }
@@ -80,7 +102,7 @@ func (s *Sheet) idsAfter(count uint64) iter.Seq[RequestID] {
 	}
 }
 
-// CodeHead codes all but the Writes and the IDs.
+// CodeHead codes all but the Writes, the IDs and the Terms.
 func (s *Sheet) CodeHead(c *wire.Coder) {
 	s.SheetMark.Code(c)
 	wire.Uint(c, &s.FunctionVersion)
@@ -119,6 +141,7 @@ type SheetWrite struct {
 	Cause  Cause
 	Result []byte
 	Effect function.Effect
+	Left   int64 // milliseconds of a put's lifetime, by its site's count, or zero if it has none. Its Sheet codes this
 }
 
 // Code implements wire.Value.
@@ -162,7 +185,8 @@ func (h *Header) TakesWritesOf(functionVersion uint64) bool {
 // A put that is at or below the floor may be older than a delete which has been forgotten, or newer, and nothing can tell.
 func (s *Sheet) Fits(h *Header, keys Keys) bool {
 	b := barriersOf(keys)
-	if sameEra := s.Born == h.Born && !h.Deleted && !h.Importing && s.Seq >= b.era; (!sameEra || s.clashes(h, keys, &b)) && !mutant.On("a sheet passes a barrier") {
+	sameEra := s.Born == h.Born && !h.Deleted && !h.Importing && s.Seq >= b.era
+	if (!sameEra || s.spansJump(&b) || s.clashes(h, keys, &b)) && !mutant.On("a sheet passes a barrier") {
 		return false
 	}
 	return !slices.ContainsFunc(s.Writes, func(w SheetWrite) bool {
@@ -173,6 +197,16 @@ func (s *Sheet) Fits(h *Header, keys Keys) bool {
 		last, floored := stampOfKey(keys, w.Effect.Key)
 		return floored && !own.above(last) && !mutant.On("an old put is dropped alone")
 	})
+}
+
+// Shorten has no put last beyond what is left of its lifetime, and reports whether one would have. Its ID may be by another clock than the cluster's.
+func (s *Sheet) Shorten(now int64) (shortened bool) {
+	for i := range s.Writes {
+		if w := &s.Writes[i]; w.Left != 0 && w.Left < w.Effect.At-now-DatesAgree {
+			w.Effect.At, shortened = max(now+DatesAgree+w.Left, 1), true
+		}
+	}
+	return shortened
 }
 
 // formerKey has the Count of one sheet, before version.Fifth.
@@ -222,7 +256,7 @@ func (d *Draft) MergeSheet(s *Sheet) {
 	b, r := barriersOf(d), &d.Header.Requests
 	for id := range s.idsAfter(MergedCount(d, s.SheetName)) {
 		if !r.expired(id) && !r.Taken(d, id) && !mutant.On("a merge notes no replaced write") {
-			d.note(id, ranOnSheet, s.FunctionVersion)
+			d.setRecord(id.note(ranOnSheet), Record{Version: s.Seq, FunctionVersion: s.FunctionVersion})
 		}
 	}
 	if s.Listed() {
@@ -230,27 +264,32 @@ func (d *Draft) MergeSheet(s *Sheet) {
 	} else {
 		b.handedIn, b.methods = max(b.handedIn, s.Newest), b.methods.with(s.Methods...)
 	}
-	if s.Listed() && s.FunctionVersion != d.Header.FunctionVersion {
+	if s.Layout != 0 && s.FunctionVersion != d.Header.FunctionVersion {
 		b.takeOthers(s.Newest, d.Seq())
+		if !s.Listed() {
+			b.expireUnlisted(r)
+		}
 	}
 	d.rememberCount(s.SheetMark, &b)
 	d.setBarriers(&b)
 }
 
+// rememberCount keeps a row for good, since a session may come back at any time. Only a site's start, or a sheet that it drops, leads to another.
 func (d *Draft) rememberCount(mark SheetMark, b *barriers) {
-	key, value := rowKey(mark.SheetName), rowOf(mark)
-	if d.Cluster < version.Fifth {
-		key, value = formerKey(mark.SheetName), mark.Count
+	if d.Cluster >= version.Fifth {
+		d.set(rowKey(mark.SheetName), []byte(bigEndian(rowOf(mark))))
+		return
 	}
+	key := formerKey(mark.SheetName)
 	if _, known := d.Get(key); !known {
-		place := recentKeys + bigEndian(b.sheets%rowsRemembered)
+		place := recentKeys + bigEndian(b.sheets%formerRows)
 		if oldest, ok := d.Get(place); ok {
 			d.delete(string(oldest))
 		}
 		d.set(place, []byte(key))
 		b.sheets++
 	}
-	d.set(key, []byte(bigEndian(value)))
+	d.set(key, []byte(bigEndian(mark.Count)))
 }
 
 // MergeWrite keeps the higher stamp. It records even a write that has lost, so that a repeat gets its result.
@@ -259,7 +298,7 @@ func (d *Draft) MergeWrite(s *Sheet, w *SheetWrite) {
 	if last, _ := stampOfKey(d, w.Effect.Key); own.above(last) || last == own && w.Effect.At < endUnder(d, w.Effect.Key, own) || mutant.On("the last merge wins") {
 		effects := []function.Effect{w.Effect}
 		effects[0].Stamp = own
-		if h.NeverWritten() || mutant.On("a merge takes the code back") {
+		if h.NeverWritten() || h.FunctionVersion < s.FunctionVersion || mutant.On("a merge takes the code back") {
 			h.FunctionVersion = s.FunctionVersion
 		}
 		d.Apply(effects, 0)

@@ -1,13 +1,11 @@
 package state
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"tagalong/internal/call"
 	"tagalong/internal/function"
-	"tagalong/internal/knownbug"
 	"tagalong/internal/session"
 	"tagalong/internal/version"
 	"tagalong/internal/wire"
@@ -25,7 +23,7 @@ func emptyCausalDraft() *Draft {
 }
 
 func sheetOf(nonce uint64) *Sheet {
-	s := &Sheet{SheetMark: SheetMark{SheetName: SheetName{Born: 2, Nonce: nonce}}, FunctionVersion: 1}
+	s := &Sheet{SheetMark: SheetMark{SheetName: SheetName{Born: 2, Nonce: nonce}}, FunctionVersion: 1, Terms: Terms{Layout: 1, OfPlayers: true}}
 	id := ParseRequestID("019b76da-a800-7000-8000-000000000001")
 	s.Answer(id, "put", true)
 	s.Writes = []SheetWrite{{Number: 1, ID: id, Effect: function.Effect{Op: function.Put, Key: "p/ann", Value: []byte("here")}}}
@@ -35,19 +33,19 @@ func sheetOf(nonce uint64) *Sheet {
 func TestAGroupRemembersAllSheetsOfASite(t *testing.T) {
 	d, random := emptyCausalDraft(), rand.New(rand.NewPCG(1, 1))
 	former := sheetOf(random.Uint64())
-	former.IDs, d.Cluster = nil, version.Fourth
+	former.IDs, former.Terms, d.Cluster = nil, Terms{}, version.Fourth
 	d.MergeSheet(former)
 	d.Cluster = version.Fifth
 	first, busy := NextNonce(0, random), uint64(0)
 	d.MergeSheet(sheetOf(first))
-	for range 2 * rowsRemembered {
+	for range 2 * formerRows {
 		busy = NextNonce(busy, random)
 		d.MergeSheet(sheetOf(busy))
 	}
 	longer := sheetOf(busy).SheetMark
 	longer.Count++
 	for mark, want := range map[SheetMark]Standing{
-		former.SheetMark: Met, sheetOf(first).SheetMark: Met, sheetOf(busy).SheetMark: Met, sheetOf(busy - rowsRemembered - 1).SheetMark: Met,
+		former.SheetMark: Met, sheetOf(first).SheetMark: Met, sheetOf(busy).SheetMark: Met, sheetOf(busy - formerRows - 1).SheetMark: Met,
 		longer: Behind, sheetOf(first + 1).SheetMark: Behind, sheetOf(NextNonce(0, random)).SheetMark: Behind,
 	} {
 		if got, _ := d.Header.JudgeSheets(session.SheetMarks{mark}, "f/g", d, nil); got != want {
@@ -63,15 +61,12 @@ func TestAGroupRemembersASheetAfterManyRestartsOfItsSites(t *testing.T) {
 	d, random := emptyCausalDraft(), rand.New(rand.NewPCG(1, 1))
 	first := sheetOf(NextNonce(0, random))
 	d.MergeSheet(first)
-	for range rowsRemembered {
+	for range formerRows {
 		d.MergeSheet(sheetOf(NextNonce(0, random)))
 	}
-	knownbug.Shows(t, "sheet-is-forgotten-after-many-restarts", func() error {
-		if MergedCount(d, first.SheetName) < first.Count {
-			return errors.New("a saved sheet passes for one that is yet to come")
-		}
-		return nil
-	})
+	if MergedCount(d, first.SheetName) < first.Count {
+		t.Error("a saved sheet passes for one that is yet to come")
+	}
 }
 
 func TestAnArchiveHasNoStamps(t *testing.T) {
@@ -92,6 +87,7 @@ func FuzzSheet(f *testing.F) {
 		if wire.Decode(data, &s) != nil || !s.Fits(&d.Header, d) {
 			return
 		}
+		s.Shorten(1 << 40)
 		d.MergeSheet(&s)
 		d.Expire(1 << 50)
 		for _, ch := range d.Changes() {

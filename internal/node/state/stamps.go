@@ -357,15 +357,17 @@ func (d *Draft) FreeTombstones(effects []function.Effect) int64 {
 	return mutant.Zero("a full group refuses a delete", d.buried)
 }
 
-// ForgiveJump takes from a run's keys the stamps that a wrong time has left far in the future, where no ID could beat them.
-// That begins an era, since a sheet relies on stamps that never fall. It reports whether there were any.
-func (d *Draft) ForgiveJump(r *Request, effects []function.Effect, latest int64) (forgave bool) {
+// StampIsFarAhead reports whether a wrong time has left a key's stamp where no ID could beat it.
+func StampIsFarAhead(keys Keys, key string, latest int64) bool {
 	const farAhead = 60_000
+	last, _ := stampOfKey(keys, key)
+	return last.date() > latest+farAhead
+}
+
+// ForgiveJump takes such stamps from a run's keys, and reports whether there were any.
+func (d *Draft) ForgiveJump(r *Request, effects []function.Effect, generation uint64, latest int64) (forgave bool) {
 	for i := range effects {
-		if !r.covers(&effects[i]) {
-			continue
-		}
-		if last, _ := stampOfKey(d, effects[i].Key); last.date() <= latest+farAhead {
+		if !r.covers(&effects[i]) || !StampIsFarAhead(d, effects[i].Key, latest) {
 			continue
 		}
 		old := d.open(valueKeys + effects[i].Key)
@@ -377,7 +379,7 @@ func (d *Draft) ForgiveJump(r *Request, effects []function.Effect, latest int64)
 			b.floor = stampAt(latest - MaxStampLead - StampLasts)
 			d.setBarriers(&b)
 		}
-		d.BeginEra(latest)
+		d.takeStampBack(generation, latest)
 		forgave = true
 	}
 	return forgave

@@ -19,8 +19,8 @@ import (
 const (
 	places       = "places"
 	placesPrefix = "p/"
-	// These releases have other local keys, read before a set, set another key, and migrate. All others are alike.
-	OtherPrefixRelease, ReadingRelease, MovedRelease, MigratingRelease = 5, 6, 7, 8
+	// These releases pad their values, have other local keys, read before a set, set another key, and migrate. All others are alike.
+	PaddingRelease, OtherPrefixRelease, ReadingRelease, MovedRelease, MigratingRelease = 4, 5, 6, 7, 8
 	// newForm ends the values that the last of them writes.
 	newForm = '\t'
 )
@@ -35,7 +35,10 @@ func init() {
 		}
 		c.noteCode()
 		e := function.Effect{Op: function.Put, Key: placesPrefix + key, Value: []byte(strconv.FormatInt(c.Arg.N, 10) + strings.Repeat(" ", c.Arg.Limit))}
-		if c.Code.Module == placesModule(MigratingRelease) {
+		switch c.Code.Module {
+		case placesModule(PaddingRelease):
+			e.Value = append(e.Value, ' ')
+		case placesModule(MigratingRelease):
 			e.Value = append(e.Value, newForm)
 		}
 		if e.N = c.Arg.Lat; e.N > 0 {

@@ -1,11 +1,11 @@
-# Of two sites' first writes to a new group, those under the later code are dropped
+# Of two sites' first writes to a new group, those under the later code were dropped
 
-**Open.** **Found by** an independent tester (a model), working on the fixes to cut-off sites.
+**Fixed. Found by** an independent tester (a model), working on the fixes to cut-off sites.
 
-**How it shows.** A group has never been written. One site takes a write in a cut, a version is deployed, and another site takes one in a cut of its own. If the first is back first, the second's writes are dropped. The sessions get `session_lost`. The sixth release drops them after any deploy.
+**How it showed.** A group has never been written. One site takes a write in a cut, a version is deployed, and another site takes one in a cut of its own. If the first was back first, the second's writes were dropped.
 
-**Cause.** The first merge gives the group the earlier version, and `Sheet.clashes` refuses any sheet of a later one.
+**Cause.** The first merge gave the group the earlier version, and a group took only the sheets of a range of versions that ended at its own.
 
-**To try.** Let a listed sheet of a later version of the same form change the code, as a write would. Its site must then keep it too. No attempt has been made: it changes which sheets fit, so it must first pass the model of sheets.
+**Fix.** A sheet and a group each name their *layout*, and no range. A merge of later code's sheet changes the group's code, as a write would. See [the decision](../../decisions/bounded-and-causal/what-a-sheet-rests-on.md).
 
-**Test.** `TestTwoSitesFirstWritesAreSavedAcrossADeploy` is expected to fail.
+**Test.** The three stories "a group's first writes are on two codes' sheets", and the model's scenes `new-group` and `new-long-sheet`.

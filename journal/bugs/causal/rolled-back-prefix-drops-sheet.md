@@ -1,11 +1,11 @@
-# A deploy that never wrote a group still drops a site's writes
+# A deploy that never wrote a group dropped a site's writes
 
-**Open.** **Found by** an independent tester (a model), working on the fixes to cut-off sites.
+**Fixed. Found by** an independent tester (a model), working on the fixes to cut-off sites.
 
-**How it shows.** During a cut, a version with other local keys is deployed and rolled back. The old code then writes the group, and the site's writes are dropped. The sessions get `session_lost`. The sixth release drops them after any deploy.
+**How it showed.** During a cut, a version with other local keys is deployed and rolled back. The old code then writes the group, and the site's writes were dropped.
 
-**Cause.** `OldestAlike` needs an unbroken line of versions of one form, whether or not they have written the group.
+**Cause.** A sheet needed an unbroken line of versions of one form, whether or not they had written the group.
 
-**To try.** Compare the group's last writer with the new one, and extend the line from that. No attempt has been made: it changes which sheets fit, so it must first pass the model of sheets.
+**Fix.** Only the last writer's layout and the new one's are compared. See [the decision](../../decisions/bounded-and-causal/what-a-sheet-rests-on.md).
 
-**Test.** `TestASheetOutlastsADeployThatNeverWroteItsGroup` is expected to fail.
+**Test.** The story "a deploy changes the local keys, and is taken back before it has written the group".

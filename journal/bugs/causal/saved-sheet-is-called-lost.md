@@ -12,4 +12,4 @@
 
 **What failed.** Using the copy's Seq as the serial. A copy that is fetched again from a deposed owner can go back, and its sheet would pass for saved.
 
-**Cost.** Cluster version 9. The ring [still turns](sheet-is-forgotten-after-many-restarts.md), but only after 1,024 other sites, or runs of one, have handed sheets in to that group.
+**Cost.** Cluster version 9. The ring still turned after 1,024 other sites, or runs of one, and [has since gone](sheet-is-forgotten-after-many-restarts.md).

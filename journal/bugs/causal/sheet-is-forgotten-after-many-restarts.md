@@ -1,9 +1,13 @@
-# A saved local write is called lost, after very many restarts of its group's sites
+# A saved local write was called lost, after very many restarts of its group's sites
 
-**Open. Found by** the developer who fixed [the common case](saved-sheet-is-called-lost.md), of which this is what is left.
+**Fixed. Found by** the developer who fixed [the common case](saved-sheet-is-called-lost.md), of which this was what was left.
 
-**How it shows.** A session names a sheet, and makes no call while its group takes sheets from 1,024 other sites. A site counts anew each time that it restarts or drops a sheet. The session then gets `session_lost`, though its write was saved.
+**How it showed.** A session names a sheet, and makes no call while its group takes sheets from 1,024 other sites. A site counts anew each time that it restarts or drops a sheet. The session then got `session_lost`, though its write was saved.
 
-**Cause.** A group's rows of merged sheets are bounded. Answering "unknown" would strand the session for good.
+**Cause.** A group's rows of merged sheets were in a ring.
 
-**Test.** `TestAGroupRemembersASheetAfterManyRestartsOfItsSites` is expected to fail.
+**Fix.** From cluster version 9 a row stays for good, as the end of a stream does. The ring was needed while each sheet had a row.
+
+**Cost.** 25 bytes for each run of a site that has been cut off with writes to the group. They don't count toward its size.
+
+**Test.** `TestAGroupRemembersASheetAfterManyRestartsOfItsSites`.

@@ -8,6 +8,6 @@
 
 **Fix.** While the time lags, a lifetime begins at most 2 s after the cluster's time. Two runs of one put may then differ, so the earlier end stands, in a second run and in a merge. See [the decision](../../decisions/time/dates-of-two-scales.md).
 
-**Cost.** Such a key lasts 2 s too long. A cut-off site that doubts the time, or ran through the power cut, [still goes by the ID](cut-off-site-stretches-local-lifetimes.md).
+**Cost.** Such a key lasts 2 s too long. A cut-off site that doubts the time, or ran through the power cut, [was fixed later](cut-off-site-stretches-local-lifetimes.md).
 
 **Test.** The stories "a local key keeps its length while the time lags" and "a put runs at a site and later at the owner", and the local key in the seeds with wrong clocks.

@@ -34,5 +34,6 @@ A regional's word puts the node in doubt. An edge's makes every caller's time co
 **Bounded reads.** A cut-off copy that was frozen sees what one does that has only just been cut off, which must serve until its bound has passed. That has no fix.
 A copy with a peer in reach could await a witness, as a write does. We tried that in the simulator, with one take of each story, and didn't keep it.
 The bug still showed, and we didn't trace why. One read took 5.6 ms in place of 1. Another, within its bound at a cut-off copy, waited 5 s and was refused.
+Any fix must cost every read at a copy a round trip. Until a frame comes that was sent after the call, a copy that has just woken sees all that one does which never stopped, and frames from before the freeze may still be queued. That is the cost that a copy exists to save, so we have left it.
 
 **Tests.** The story "an owner wakes from a freeze, and at once sets a key for a caller that lags by as much", the two after it, and two mutants. `TestAFrozenCopyKeepsItsBoundForACallerThatLagsByTheFreeze` is expected to fail. So are `TestAFrozenCopyInReachKeepsItsBoundForACallerThatLagsByTheFreeze` and `TestAKeyLastsThoughItsWitnessWasFrozenToo`.

@@ -53,7 +53,9 @@ func cutOff(q stage.Square, site *sim.Machine) (heal func()) {
 // seeEndsAhead gives a session that has seen a key end at a site which ran through a power cut. The cluster's time is a minute before that end.
 func seeEndsAhead(q stage.Square) *sim.Visitor {
 	q.KeepsMemory = false
-	heal, v := q.Isolate(q.C), q.At(q.C, "ann")
+	q.MustWrite(q.At(q.Owner, "ann"), "set", sim.Argument{Key: "ann", Lat: 115_000}, stage.Yes)
+	q.OpenSites()
+	heal, v := q.Isolate(q.C), q.At(q.C, "bob")
 	for _, m := range allBut(q.Stage, q.C) {
 		m.CrashKeeping(0)
 	}

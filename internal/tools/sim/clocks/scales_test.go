@@ -1,7 +1,6 @@
 package clocks
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -37,57 +36,14 @@ func TestASiteThatHasStartedInACutReadsOnceAKeyHasEnded(t *testing.T) {
 	}
 }
 
-func trustDisk(q stage.Square, m *sim.Machine) {
-	q.TrustsDisks, q.KeepsMemory = true, false
-	restartAfter(q, m, time.Second, func() {})
-}
-
-func TestAKeyThatIsPutInACutKeepsItsLengthWhileTheTimeLags(t *testing.T) {
-	t.Parallel()
-	for how, cutAndLag := range map[string]func(stage.Square) (heal func()){
-		"the site runs through the power cut": func(q stage.Square) func() {
-			q.KeepsMemory = false
-			heal := q.Isolate(q.C)
-			q.CutPower(allBut(q.Stage, q.C), time.Minute)
-			q.Pass(10 * time.Second)
-			return heal
-		},
-		"the site doubts the time": func(q stage.Square) func() {
-			trustDisk(q, q.C)
-			lag(q)
-			q.Pass(3 * time.Second)
-			heal := cutOff(q, q.C)
-			restartAfter(q, q.C, time.Second, func() {})
-			return heal
-		},
-	} {
-		t.Run(how, func(t *testing.T) {
-			stage.ShowsOnSquare(t, "cut-off-site-stretches-local-lifetimes", func(q stage.Square) error {
-				heal, v := cutAndLag(q), q.At(q.C, "ann")
-				q.Want(q.Try(v, putBriefly(v)), stage.Local)
-				heal()
-				q.Pass(2 * lifetime)
-				seen := q.CallAt(q.Owner, stage.Invoking(q.Plaza.Group, "all", "{}", ""))
-				if q.MustWork(seen.Err); sim.ValuesOf(seen.Result)["ann"] != 0 {
-					return errors.New("a key of twenty seconds is there after forty")
-				}
-				return nil
-			})
-		})
-	}
-}
-
-func TestASheetOutlastsATimeThatIsPutBack(t *testing.T) {
+func TestASheetOutlastsATimeThatIsPutBackDuringItsCut(t *testing.T) {
 	t.Parallel()
 	stage.ShowsOnSquare(t, "time-put-back-drops-local-writes", func(q stage.Square) error {
-		q.Jump(time.Hour)
-		bob := q.At(q.Owner, "bob")
-		bob.Skew = time.Hour
-		q.Set(bob, stage.Yes)
-		q.Jump(0)
-		q.OpenSites()
+		writeAhead(q, "bob")
 		heal, ann := cutOff(q, q.C), q.At(q.C, "ann")
+		ann.Skew = time.Hour
 		q.Set(ann, stage.Local)
+		putBackBeside(q, q.C)
 		q.Set(q.At(q.Owner, "bob"), stage.Yes)
 		heal()
 		ann.Entry = q.Owner

@@ -5,6 +5,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/node"
+	"tagalong/internal/node/state"
 	"tagalong/internal/tools/sim"
 	"tagalong/internal/tools/sim/stage"
 )
@@ -60,6 +61,18 @@ func twoCodes(oldFirst bool, short func(stage.Square) *sim.Machine) func(stage.S
 	}
 }
 
+// firstWrites cuts c off before a deploy and d after it. Once they have been written, it lets c hand in.
+func firstWrites(q stage.Square, release int, write func()) {
+	heal := cut(q, q.C)
+	q.Demand("deploy", q.PlacesDeployment(release))
+	q.Look(q.At(q.D, ""))
+	q.Pass(2 * time.Second)
+	cut(q, q.D)
+	write()
+	heal()
+	q.Pass(5 * time.Second)
+}
+
 // Sheets and changes of code.
 var _ = Stories.Tell(
 	stage.OnSquare("a sheet outlasts two deploys, and the end of its process", func(q stage.Square) {
@@ -104,6 +117,47 @@ var _ = Stories.Tell(
 		})
 	}, "a sheet passes another prefix"),
 
+	stage.OnSquare("a deploy changes the local keys, and is taken back before it has written the group", func(q stage.Square) {
+		cut(q, q.C)
+		server := q.At(q.C, "")
+		own := q.Set(server, stage.Local)
+		q.Demand("deploy", q.PlacesDeployment(sim.OtherPrefixRelease))
+		deploy(q, 1)
+		mustEndWith(q, map[string]*sim.Move{"k": own}, server)
+	}),
+
+	stage.OnSquare("a group's first writes are on two codes' sheets, and the old comes first", func(q stage.Square) {
+		q = openEmpty(q)
+		old, later := q.At(q.C, ""), q.At(q.D, "")
+		var want map[string]*sim.Move
+		firstWrites(q, 1, func() {
+			want = map[string]*sim.Move{"k": q.Set(old, stage.Local), "later": q.MustWrite(later, "set", sim.Argument{Key: "later"}, stage.Local)}
+		})
+		mustEndWith(q, want, old, later)
+		if archive, _ := state.ParseArchive(export(q)); archive.WriterVersion != 2 {
+			q.Failf("the group holds what version 2 has written, and names %d as its writer", archive.WriterVersion)
+		}
+	}),
+
+	stage.OnSquare("a group's first writes are on two codes' sheets, which have one request", func(q stage.Square) {
+		q = openEmpty(q)
+		later := q.At(q.D, "")
+		firstWrites(q, sim.MovedRelease, func() { q.Want(arrive(q, q.Set(later, stage.Local), q.C), stage.Local) })
+		q.Heal()
+		mustBeLost(q, later)
+	}),
+
+	stage.OnSquare("a group's first writes are on two codes' sheets, and the later code migrates", func(q stage.Square) {
+		q = openEmpty(q)
+		later := q.At(q.D, "bob")
+		firstWrites(q, sim.MigratingRelease, func() {
+			q.Set(q.At(q.C, "ann"), stage.Local)
+			q.Set(later, stage.Local)
+		})
+		q.Heal()
+		mustBeLost(q, later)
+	}),
+
 	stage.OnSquare("new code runs a request that is on a sheet", func(q stage.Square) {
 		cut(q, q.C)
 		server := q.At(q.C, "")
@@ -117,13 +171,13 @@ var _ = Stories.Tell(
 
 	stage.OnSquare("new code runs a request that is on a sheet, and forgets it", func(q stage.Square) {
 		cut(q, q.C)
-		ann := q.At(q.C, "ann")
-		own := q.Set(ann, stage.Local)
-		deploy(q, 1)
+		server := q.At(q.C, "")
+		own := q.MustWrite(server, "set", sim.Argument{Key: "k", Lat: 600_000}, stage.Local) // which no floor drops
+		deploy(q, sim.MovedRelease)
 		q.Want(arrive(q, own, q.Owner), stage.Yes)
 		age(q)
-		loseSheet(q, ann)
-	}, "a sheet passes other code though its IDs have expired"),
+		loseSheet(q, server)
+	}, "a sheet passes other code though its IDs have expired", "a server's sheet passes for a player's"),
 
 	stage.OnSquare("new code fences off a request that is on a sheet, and writes nothing", func(q stage.Square) {
 		cut(q, q.C)

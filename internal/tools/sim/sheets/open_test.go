@@ -9,18 +9,18 @@ import (
 	"tagalong/internal/tools/sim/stage"
 )
 
-func TestASheetOutlastsADeployInALongCut(t *testing.T) {
+func TestAServersSheetOutlastsADeployInALongCut(t *testing.T) {
 	stage.Shows(t, "deploy-in-long-cut-drops-local-writes", func(s *stage.Stage) (broken error) {
 		stage.OnSquare("", func(q stage.Square) {
 			cut(q, q.C)
-			ann := q.At(q.C, "ann")
-			q.Set(ann, stage.Local)
+			server := q.At(q.C, "")
+			q.Set(server, stage.Local)
 			deploy(q, 1)
 			age(q)
-			q.Set(ann, stage.Local)
+			q.Set(server, stage.Local)
 			q.Heal()
-			if ann.Entry = q.Owner; q.Within(sim.ProgressWithin, func() bool { return stage.Status(q.C).Sheets == 0 }) {
-				if err := sim.Outcome(q.World, ann.Flush).Err; err != nil {
+			if server.Entry = q.Owner; q.Within(sim.ProgressWithin, func() bool { return stage.Status(q.C).Sheets == 0 }) {
+				if err := sim.Outcome(q.World, server.Flush).Err; err != nil {
 					broken = fmt.Errorf("no request has met both versions, and a flush gives %w", err)
 				}
 			}
@@ -42,44 +42,5 @@ func TestTwoCallsUnderOneIDAreNotBothAppliedAcrossACut(t *testing.T) {
 			return fmt.Errorf("one ID has written %s", shown.Result)
 		}
 		return nil
-	})
-}
-
-// flushAfterHealing gives the error of a session whose sheet has been dropped.
-func flushAfterHealing(q stage.Square, v *sim.Visitor) error {
-	q.Heal()
-	q.Pass(5 * time.Second)
-	v.Entry = q.Owner
-	if err := sim.Outcome(q.World, v.Flush).Err; err != nil {
-		return fmt.Errorf("a flush gives %w", err)
-	}
-	return nil
-}
-
-func TestTwoSitesFirstWritesAreSavedAcrossADeploy(t *testing.T) {
-	stage.ShowsOnSquare(t, "earlier-sheet-drops-later-codes-sheet", func(q stage.Square) error {
-		q = openEmpty(q)
-		heal := cut(q, q.C)
-		q.Set(q.At(q.C, "ann"), stage.Local)
-		q.Demand("deploy", q.PlacesDeployment(1))
-		bob := q.At(q.D, "bob")
-		q.Look(bob)
-		q.Pass(2 * time.Second)
-		cut(q, q.D)
-		q.Set(bob, stage.Local)
-		heal()
-		q.Pass(5 * time.Second)
-		return flushAfterHealing(q, bob)
-	})
-}
-
-func TestASheetOutlastsADeployThatNeverWroteItsGroup(t *testing.T) {
-	stage.ShowsOnSquare(t, "rolled-back-prefix-drops-sheet", func(q stage.Square) error {
-		cut(q, q.C)
-		ann := q.At(q.C, "ann")
-		q.Set(ann, stage.Local)
-		q.Demand("deploy", q.PlacesDeployment(sim.OtherPrefixRelease))
-		deploy(q, 1)
-		return flushAfterHealing(q, ann)
 	})
 }
