@@ -23,8 +23,8 @@ such as the date and time. Give all folders the same one: only nodes with the sa
 A node that was not put back must not be stamped. Start it with an empty folder and a join token.
 
 The folders must all be from one instant, as when they were copied while every node was stopped. Snapshots that were taken
-even a second apart won't do: the nodes set their stores aside, and the cluster may never start. So keep the folders that you replace.
-If that happens, put those back and give them a new stamp, or restore a backup into a new cluster.
+even a second apart won't do: the nodes set their stores aside, and the cluster may never start.
+Make a backup from such folders with "tagalong rescue", before or after that, and restore it into a new cluster.
 
 Check this machine's date first: versions jump ahead to it.
 Feeds stop their readers with a gap. Messages that were waiting are kept as "may have run": see "tagalong failed".`,

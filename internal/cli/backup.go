@@ -32,14 +32,23 @@ but the groups agree on every message between them, so nothing in trade is doubl
 If some groups or code can't be saved, it names them, saves the rest to FILE` + partialSuffix + `, and exits 1.`,
 		Args: operands(1, 1),
 	}
+	save := backupFlags(cmd)
+	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+		return save(args[0], func(w io.Writer) (operate.Summary, error) { return cluster.Backup(cmd.Context(), w) })
+	})
+	return cmd
+}
+
+// backupFlags gives the way to save a backup's file and report on it.
+func backupFlags(cmd *cobra.Command) (save func(file string, write func(io.Writer) (operate.Summary, error)) error) {
 	asJSON := jsonFlag(cmd)
 	overwrite := cmd.Flags().Bool("overwrite", false, "replace the file even if it is no backup")
-	cmd.RunE = targetFlags(cmd).run(func(cmd *cobra.Command, cluster *operate.Cluster, args []string) error {
+	return func(file string, write func(io.Writer) (operate.Summary, error)) error {
 		var summary operate.Summary
-		path := args[0]
-		mayReplace := func(name string) bool { return *overwrite && name == args[0] || replaceable(name) }
+		path := file
+		mayReplace := func(name string) bool { return *overwrite && name == file || replaceable(name) }
 		err := saveFile(cmd, path, mayReplace, func(w io.Writer) (_ string, err error) {
-			if summary, err = cluster.Backup(cmd.Context(), w); summary.Partial() && path != standardStream {
+			if summary, err = write(w); summary.Partial() && path != standardStream {
 				path = partialName(path)
 			}
 			return path, err
@@ -60,8 +69,7 @@ If some groups or code can't be saved, it names them, saves the rest to FILE` + 
 			err = errors.Join(err, fmt.Errorf("%s lacks some code: %s", path, printable(lost.Cause)))
 		}
 		return err
-	})
-	return cmd
+	}
 }
 
 // partialName is where an incomplete backup goes, so that it takes the place of neither a whole one nor any other file.
@@ -240,8 +248,11 @@ func printSummary(cmd *cobra.Command, verb string, s operate.Summary, report any
 	if asJSON {
 		return printJSON(cmd, report)
 	}
-	printf(cmd, "%s %d functions and %d groups (%d bytes), each as it stood between %s and %s.\n",
-		verb, s.Functions, s.Groups, s.Bytes, s.Began.Format(time.RFC3339), s.Ended.Format(time.RFC3339))
+	when := fmt.Sprintf("as it stood between %s and %s", s.Began.Format(time.RFC3339), s.Ended.Format(time.RFC3339))
+	if s.Rescued {
+		when = "as the stores of stopped nodes had it"
+	}
+	printf(cmd, "%s %d functions and %d groups (%d bytes), each %s.\n", verb, s.Functions, s.Groups, s.Bytes, when)
 	return nil
 }
 

@@ -93,39 +93,49 @@ func (l *life) putModule(ctx context.Context, hash string, module []byte) *call.
 
 // Module gives the bytes of a deployed module.
 func (l *life) Module(ctx context.Context, hash string) ([]byte, *call.Error) {
+	module, err := unpackModule(hash, func(name string) ([]byte, error) {
+		blob, failure := api.Ask(ctx, l.api, func(n service.Node, done func([]byte, *call.Error)) { n.GetBlob(name, done) })
+		return blob, asError(failure)
+	})
+	if failure, ok := errors.AsType[*call.Error](err); ok {
+		return nil, call.Errorf(failure.Code, "can't fetch module %.64q: %s", hash, failure.Detail)
+	} else if err != nil {
+		return nil, call.Errorf(call.Conflict, "%v", err)
+	}
+	return module, nil
+}
+
+// unpackModule puts a module together from its blobs. It passes on the error of one that can't be had.
+func unpackModule(hash string, getBlob func(name string) ([]byte, error)) (module []byte, _ error) {
 	if hash == samples.Hash() {
 		return samples.Module(), nil
 	}
-	var module []byte
-	unpacker, err := gzip.NewReader(&blobReader{ctx: ctx, life: l, hash: hash})
+	blobs := &blobReader{get: getBlob, hash: hash}
+	unpacker, err := gzip.NewReader(blobs)
 	if err == nil {
 		unpacker.Multistream(false)
 		module, err = io.ReadAll(io.LimitReader(unpacker, sandbox.MaxModuleBytes+1))
 	}
-	if failure, ok := errors.AsType[*call.Error](err); ok {
-		return nil, call.Errorf(failure.Code, "can't fetch module %.64q: %s", hash, failure.Detail)
-	}
 	if sum := sha256.Sum256(module); err != nil || hex.EncodeToString(sum[:]) != hash {
-		return nil, call.Errorf(call.Conflict, "the stored module doesn't match its hash, %.64q", hash)
+		return nil, cmp.Or(blobs.failed, fmt.Errorf("the stored module doesn't match its hash, %.64q", hash))
 	}
 	return module, nil
 }
 
 // blobReader reads a module's blobs one after another. The stream in them says where it ends.
 type blobReader struct {
-	ctx  context.Context
-	life *life
-	hash string
-	next int
-	blob bytes.Reader
+	get    func(name string) ([]byte, error)
+	hash   string
+	next   int
+	blob   bytes.Reader
+	failed error
 }
 
 func (r *blobReader) Read(into []byte) (int, error) {
 	if r.blob.Len() == 0 {
-		name := blobName(r.hash, r.next)
-		blob, failure := api.Ask(r.ctx, r.life.api, func(n service.Node, done func([]byte, *call.Error)) { n.GetBlob(name, done) })
-		if failure != nil {
-			return 0, failure
+		var blob []byte
+		if blob, r.failed = r.get(blobName(r.hash, r.next)); r.failed != nil {
+			return 0, r.failed
 		}
 		r.blob.Reset(blob)
 		r.next++

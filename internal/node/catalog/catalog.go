@@ -18,7 +18,6 @@ import (
 	"tagalong/internal/node/clustertime"
 	"tagalong/internal/node/directory"
 	"tagalong/internal/node/frames"
-	"tagalong/internal/node/keyspace"
 	"tagalong/internal/node/liveness"
 	"tagalong/internal/node/mesh"
 	"tagalong/internal/node/mutant"
@@ -137,13 +136,10 @@ func Open(m *mesh.Mesh, send Router, self member.Profile, seeds []member.Profile
 	for _, seed := range seeds {
 		k.Links.Learn(seed.Name, seed.Address)
 	}
-	var stored []entry
-	k.Disk.Scan(keyspace.Catalog.Start(), keyspace.Catalog.End(), func(_, value []byte) bool {
-		stored = append(stored, entry{})
-		wire.MustDecode(append([]byte(nil), value...), &stored[len(stored)-1])
-		stored[len(stored)-1].summarize()
-		return true
-	})
+	stored := storedEntries(k.Disk)
+	for i := range stored {
+		stored[i].summarize()
+	}
 	k.add(stored)
 	seal, _ := k.Disk.Get(sealRecord)
 	k.seal = slices.Clone(seal)

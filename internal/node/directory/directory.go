@@ -4,6 +4,7 @@
 package directory
 
 import (
+	"bytes"
 	"strconv"
 	"time"
 
@@ -238,6 +239,31 @@ func Entries(keys function.State, visit func(state.Group, *Entry)) {
 		}
 		return true
 	})
+}
+
+// A Record is a group's entry, with its state.Remains if it has left any.
+type Record struct {
+	Entry
+	Remains []byte
+}
+
+// Records gives all that a shard, or the root, holds.
+func Records(keys function.State) map[state.Group]Record {
+	all := map[state.Group]Record{}
+	keys.Scan(entryKeys, "", func(key, value []byte) bool {
+		var r Record
+		if wire.Decode(bytes.Clone(value), &r.Entry) == nil {
+			all[state.Group(key[len(entryKeys):])] = r
+		}
+		return true
+	})
+	keys.Scan(remainsKeys, "", func(key, value []byte) bool {
+		if r, listed := all[state.Group(key[len(remainsKeys):])]; listed {
+			all[state.Group(key[len(remainsKeys):])] = Record{r.Entry, bytes.Clone(value)}
+		}
+		return true
+	})
+	return all
 }
 
 // EntriesOf is Entries for some of the groups.

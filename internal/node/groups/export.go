@@ -6,6 +6,7 @@ import (
 
 	"tagalong/internal/call"
 	"tagalong/internal/env"
+	"tagalong/internal/function"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/route"
 	"tagalong/internal/node/state"
@@ -58,24 +59,25 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 	if tooLarge(g.Header.SnapshotBytes()) {
 		return
 	}
-	archive := state.NewArchive(&g.Header)
-	archive.Source, archive.Born = g.Group, g.Header.Born
-	archive.Lasting, archive.Mortal = s.lasts(g)
-	archive.Function, archive.Lineage = g.Group.Public().Function, state.LineageOf(&g.Header, g.Keys())
-	if versions := s.Catalog.Versions(archive.Function); g.Header.Form() > uint64(len(versions)) {
+	versions := s.Catalog.Versions(g.Group.Public().Function)
+	if g.Header.Form() > uint64(len(versions)) {
 		s.Catalog.Refresh(nil)
-		s.Router.Answer(c, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", archive.Function))
+		s.Router.Answer(c, route.NotNow(call.Timeout, "the latest version of %q has yet to reach the group's node", g.Group.Public().Function))
 		return
-	} else {
-		archive.NameWriter(&g.Header, g.Keys(), versions)
 	}
+	unheard, v := s.awaitLeftovers(g, c)
+	if v == stop {
+		return
+	}
+	archive := NewArchive(g.Group, &g.Header, g.Keys(), versions)
+	archive.Unheard = unheard
 	if self := s.Catalog.Member(s.Self); self != nil {
 		archive.Home = state.HomeAt(self.Lat, self.Lon)
 	}
 	archive.LeaveOutSpent(&g.Header, g.Keys(), s.Time.Now().UnixMilli(), g.Age(), s.quietFor(g))
 	part := archive.Part(g.Keys(), "")
-	v := verification{want: g.Header.Checksum}
-	if tooLarge(int64(state.Size(part.Keys))) || !s.verify(g, c, &v, g.Keys(), part) {
+	check := verification{want: g.Header.Checksum}
+	if tooLarge(int64(state.Size(part.Keys))) || !s.verify(g, c, &check, g.Keys(), part) {
 		return
 	}
 	if part.Next != "" {
@@ -87,7 +89,7 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 		}
 		archive.ID = s.Rand.Uint64()
 		part.ID = archive.ID
-		s.exports = append(s.exports, &export{archive, g.Slot.In(snapshot), snapshot, s.Now() + exportTimeout, v})
+		s.exports = append(s.exports, &export{archive, g.Slot.In(snapshot), snapshot, s.Now() + exportTimeout, check})
 	}
 	a := s.answer(g)
 	a.Result = part.Bytes()
@@ -101,6 +103,19 @@ func (s *Server) export(g *group, c *route.Call, wanted *route.Exporting) {
 		s.firstParts.Add(-size)
 		s.settle(g, c, ok, a)
 	})
+}
+
+// NewArchive begins the archive of a state. The versions are its function's, and include its writer.
+func NewArchive(name state.Group, h *state.Header, keys state.Keys, versions []function.Deployment) state.Archive {
+	a := state.NewArchive(h)
+	a.Source, a.Born = name, h.Born
+	a.Function, a.Lineage = name.Public().Function, state.LineageOf(h, keys)
+	a.NameWriter(h, keys, versions)
+	if len(versions) > 0 && versions[len(versions)-1].Manifest.Lifespan != 0 {
+		_, a.Mortal = endSince(0, name, h, keys, versions)
+		a.Lasting = !a.Mortal
+	}
+	return a
 }
 
 // quietFor is the least time since a group's last write, in milliseconds. A write with no date came before the upgrade, and counts as long ago.

@@ -3,6 +3,7 @@ package groups
 import (
 	"time"
 
+	"tagalong/internal/call"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/leftover"
 	"tagalong/internal/node/mutant"
@@ -97,6 +98,22 @@ func (s *Server) flush(g *group, stream *state.Stream) {
 		d.CutShort(stream, "")
 		s.write(g, d, nil)
 	}
+}
+
+// awaitLeftovers has an export wait a while for the leftover writes that were answered as saved. It names a node that has yet to bring its own.
+func (s *Server) awaitLeftovers(g *group, c *route.Call) (unheard string, _ verdict) {
+	if g.Header.Level != call.Causal || mutant.On("an export passes over leftover writes") {
+		return "", goOn
+	}
+	unheard, holder := state.UnheardHolder(g.Keys(), s.Links.Name, s.Table.Retired)
+	if unheard == "" {
+		return "", goOn
+	}
+	if s.flushStreams(g, true); !s.Health.Up(holder) || s.Now()-c.Arrived > min(c.Timeout, maxWait)/2 {
+		return unheard, goOn
+	}
+	s.wait(g, c, forLeftovers)
+	return "", stop
 }
 
 // awaitStream lets a call go on if the owner holds the writes that a site of the fifth release had answered before it forwarded the call.

@@ -112,6 +112,11 @@ func lastWritten(life state.Life, h *state.Header, versions []function.Deploymen
 // A group that has never been written ends too if its name was minted under a life span. It would otherwise stay for good.
 // No span counts from before the end of a restore, since no caller could reach the group until then.
 func (s *Server) endOf(name state.Group, h *state.Header, keys state.Keys, versions []function.Deployment) (end int64, mortal bool) {
+	_, reopened := s.Catalog.LastClosure(name.Public().Function)
+	return endSince(mutant.Zero("a life span counts while its function is closed", reopened), name, h, keys, versions)
+}
+
+func endSince(reopened int64, name state.Group, h *state.Header, keys state.Keys, versions []function.Deployment) (end int64, mortal bool) {
 	life, found := state.LifeOf(keys)
 	if !found {
 		if !h.NeverWritten() {
@@ -127,20 +132,7 @@ func (s *Server) endOf(name state.Group, h *state.Header, keys state.Keys, versi
 		return 0, true
 	}
 	span := function.LifespanSince(versions, lastWritten(life, h, versions))
-	if _, reopened := s.Catalog.LastClosure(name.Public().Function); !mutant.On("a life span counts while its function is closed") {
-		life.Began = max(life.Began, reopened)
-	}
-	return life.Began + span.Milliseconds(), span != 0
-}
-
-// lasts reports whether a group stays although its function has a life span, or ends by it.
-func (s *Server) lasts(g *group) (lasting, mortal bool) {
-	versions, _ := s.spans(g, &g.Header)
-	if versions == nil {
-		return false, false
-	}
-	_, mortal = s.endOf(g.Group, &g.Header, g.Keys(), versions)
-	return !mortal, mortal
+	return max(life.Began, reopened) + span.Milliseconds(), span != 0
 }
 
 func (s *Server) isOverdue(g *group) bool {

@@ -29,6 +29,7 @@ var (
 	forVoters        = &reason{call.Timeout, "its voters to change", true}
 	forOtherExports  = &reason{call.Overloaded, "other exports", true}
 	forOtherMove     = &reason{call.Timeout, "another move", true}
+	forLeftovers     = &reason{call.Timeout, "the writes that its sites took under an earlier release", true}
 	forSession       = &reason{call.SessionBehind, "writes that this session has seen at another site", true}
 	forEnds          = &reason{call.SessionBehind, "the end of keys that this session has seen end at another site", true}
 )

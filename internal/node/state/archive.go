@@ -162,6 +162,17 @@ func (a *Archive) Part(keys Keys, from string) *Archive {
 	return &part
 }
 
+// Whole encodes the archive with all of a state's keys.
+func (a *Archive) Whole(keys Keys) []byte {
+	part := a.Part(keys, "")
+	data := part.Bytes()
+	for part.Next != "" {
+		part = a.Part(keys, part.Next)
+		data = append(data, part.Bytes()...)
+	}
+	return data
+}
+
 // scanArchived is Scan without the keys that belong to the group's place in its cluster.
 func scanArchived(keys Keys, from, to string, visit func(key, value []byte) bool) {
 	going := true

@@ -79,6 +79,21 @@ func decodeStream(value []byte) (s Stream, ok bool) {
 // Streams lists the open streams.
 func Streams(keys Keys) []Stream { return loadAll[Stream](keys, openKeys, math.MaxInt) }
 
+// UnheardHolder names a node that may hold writes which its site answered as saved, and which a state lacks. Such a write had reached a buddy.
+func UnheardHolder(keys Keys, nameOf func(member.ID) string, retired func(VoterID) bool) (name string, node member.ID) {
+	for _, s := range Streams(keys) {
+		if buddies := uint64(1)<<len(s.Holders) - 2; s.Drained&buddies == buddies {
+			continue
+		}
+		for i, holder := range s.Holders {
+			if s.Drained&(1<<i) == 0 && !retired(holder) {
+				return nameOf(holder.Node), holder.Node
+			}
+		}
+	}
+	return "", 0
+}
+
 // SetStream updates an open stream.
 func (d *Draft) SetStream(s *Stream) {
 	d.set(streamKeys+bigEndian(s.ID), wire.Encode(s))

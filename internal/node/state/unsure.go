@@ -44,6 +44,13 @@ func (d *Draft) doubtMessages(group Group, now int64) {
 	}
 }
 
+// DoubtAllMessages is doubtMessages for a state that is only to be exported.
+func (d *Draft) DoubtAllMessages(group Group, now int64) {
+	for d.doubtMessages(group, now); d.Header.Importing; {
+		d.Install(group, now)
+	}
+}
+
 // doubtFrom does one write's worth of that. An endpoint keeps no count, and the group's own has gone back too.
 func (d *Draft) doubtFrom(group Group, from string, now int64) {
 	const atOnce, bytesAtOnce = 512, 256 << 10

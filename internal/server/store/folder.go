@@ -33,6 +33,12 @@ func formatText(version int) string {
 	return line + line
 }
 
+// Exists reports whether dir holds a store.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, formatFile))
+	return err == nil
+}
+
 // readFormat gives the format of the store in dir, or zero if there is none.
 func readFormat(files vfs.FS, dir string) (version int, err error) {
 	text, err := readFile(files, files.PathJoin(dir, formatFile), 100)

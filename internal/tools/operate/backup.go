@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ type Summary struct {
 	Groups    int64     `json:"groups"`
 	Bytes     int64     `json:"bytes"` // of groups, before compression
 	Failed    []Failure `json:"failed,omitempty"`
+
+	// Rescued says that the groups are from stopped nodes' stores, and so from before Began.
+	Rescued bool `json:"rescued,omitempty"`
 
 	LostModules []LostModule `json:"lost_modules,omitempty"`
 }
@@ -143,7 +147,6 @@ func (c *Cluster) fetchArchive(ctx context.Context, request func(*client.Admin) 
 	}
 }
 
-// backUpCatalog goes on without a module that it can't read, since the players' groups can't be built again.
 func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter, summary *Summary) (_ []client.Deployment, err error) {
 	m := manifest{Format: backupFormat}
 	if m.Functions, err = c.Functions(ctx); err != nil {
@@ -155,8 +158,16 @@ func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter, sum
 	if m.switches, _, err = c.readSwitches(ctx); err != nil {
 		return nil, err
 	}
-	if err := archive.putJSON(manifestEntry, m); err != nil {
-		return nil, err
+	err = archive.putCatalog(m, func(hash string) ([]byte, error) {
+		return Get(ctx, c, func(a *client.Admin) ([]byte, error) { return a.Module(ctx, hash) })
+	}, summary)
+	return m.Functions, cmp.Or(err, ctx.Err())
+}
+
+// putCatalog goes on without a module that it can't read, since the players' groups can't be built again.
+func (w *archiveWriter) putCatalog(m manifest, fetch func(hash string) ([]byte, error), summary *Summary) error {
+	if err := w.putJSON(manifestEntry, m); err != nil {
+		return err
 	}
 	saved := map[string]bool{}
 	for _, d := range m.Functions {
@@ -164,12 +175,12 @@ func (c *Cluster) backUpCatalog(ctx context.Context, archive *archiveWriter, sum
 			continue
 		}
 		saved[d.Code.Module] = true
-		module, err := Get(ctx, c, func(a *client.Admin) ([]byte, error) { return a.Module(ctx, d.Code.Module) })
+		module, err := fetch(d.Code.Module)
 		if err != nil {
 			summary.LostModules = append(summary.LostModules, LostModule{d.Code.Module, fmt.Sprintf("fetch version %d of %s: %v", d.Version, d.Name, err)})
-		} else if err := archive.put(modulesPrefix+d.Code.Module, module); err != nil {
-			return nil, err
+		} else if err := w.put(modulesPrefix+d.Code.Module, module); err != nil {
+			return err
 		}
 	}
-	return m.Functions, ctx.Err()
+	return nil
 }

@@ -190,6 +190,30 @@ var _ = Stories.Tell(
 		l.mustMergeWhatFits()
 	}), Catches: []string{"a start forgets leftover writes", "a leftover write is dropped unanswered", "merge counts a repeat twice", "owner ignores the token"}},
 
+	stage.Story{Name: "a group is exported before and after the holders of a saved leftover write are back", Kind: stage.Causal, Play: startStored(stage.Testdata("leftovers.gob.gz"),
+		func(s *stage.Stage) {
+			for _, holder := range []*sim.Machine{s.D, s.A} {
+				s.Drop(holder, stage.Anyone, wire.Call, wire.Held, wire.Flush)
+			}
+		},
+		func(l leftovers) {
+			l.back()
+			l.Pass(10 * time.Second) // in which they vouch for the owner's disk
+			l.Isolate(l.D, l.A)
+			l.Pass(10 * time.Second)
+			if archive := l.group("early").Export(); archive.Lack() == nil {
+				l.Failf("a bump to 8 was answered as saved, and an export that seems whole has %s", sim.Encode(archive.Contents(time.Time{})))
+			}
+			l.Heal()
+			l.Pass(10 * time.Second)
+			for _, name := range []string{"early", "idle"} {
+				if lack := l.group(name).Export().Lack(); lack != nil {
+					l.Failf("all nodes are back, and %v", lack)
+				}
+			}
+			mustHave(l.group("early"), `{"n":8}`, `{}`)
+		}), Catches: []string{"an export passes over leftover writes"}},
+
 	stage.Story{Name: "the writer of a leftover write watches beside others", Kind: stage.Causal, Play: withLeftovers(func(l leftovers) {
 		g := l.group("plain")
 		mustHave(g, `{"n":101}`, `{"gone":"x"}`)
