@@ -31,7 +31,9 @@ func (d *Detector) noteAnswer(id member.ID, took time.Duration) {
 	p, now := d.peer(id), d.turns.Now()
 	late, worst := took-d.RoundTrip(id), p.tail.now(now)
 	p.tail = tail{max(worst-worst/tailAnswers, min(late, worstTail)), now}
-	p.noteAnswer(late > d.bearable(id))
+	unbearable := late > d.bearable(id)
+	p.noteAnswer(unbearable)
+	d.allAnswers.noteAnswer(unbearable)
 }
 
 // Slow reports whether a peer has lately been so late that a call shouldn't rest on it alone.

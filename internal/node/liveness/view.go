@@ -39,6 +39,7 @@ type opinions interface {
 	Tardy(member.ID) bool
 	Timely(member.ID) bool
 	Spare(member.ID) bool
+	Noise() float64
 
 	Diverting(member.ID) bool
 	DivertedLately(member.ID) bool
