@@ -77,21 +77,26 @@ func (b *blame) bestHome(key teamPeriod) int {
 	if home, known := b.homes[key]; known {
 		return home
 	}
-	world, cells, metro := b.players.world, map[int]int{}, ""
+	type group struct{ cell, members int }
+	var groups []group
+	world := b.players.world
 	for _, player := range world.Members(key.team) {
 		cell := int(world.Locate(player, min(time.Duration(key.period)*teamStay+teamStay/2, world.Duration)).Cell)
-		cells[cell]++
-		metro = b.net.nodes[cell].Metro
+		if i := slices.IndexFunc(groups, func(g group) bool { return g.cell == cell }); i >= 0 {
+			groups[i].members++
+		} else {
+			groups = append(groups, group{cell, 1})
+		}
 	}
-	home, most := 0, -1
-	for node, profile := range b.net.nodes {
-		if profile.Metro != metro {
+	home, most, metro := 0, -1, b.net.nodes[groups[0].cell].Metro
+	for node := range b.net.nodes {
+		if b.net.nodes[node].Metro != metro {
 			continue
 		}
 		inReach := 0
-		for cell, members := range cells {
-			if b.radio+b.net.roundTrips[cell][node]+b.net.nearQuorum[node] <= report.Deadline {
-				inReach += members
+		for _, g := range groups {
+			if b.radio+b.net.roundTrips[g.cell][node]+b.net.nearQuorum[node] <= report.Deadline {
+				inReach += g.members
 			}
 		}
 		if inReach > most {
