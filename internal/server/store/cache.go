@@ -12,19 +12,48 @@ import (
 // A call on a warm group so reads one block of memory, and neither a layer nor Pebble, even for a scan or for a key that doesn't exist.
 type cache struct {
 	below         env.Reader
-	slots         map[family][]page // in order, and not overlapping
+	slots         byFamily[shelf]
 	bytes, budget int
 
 	key, start, end, entries []byte // scratch
 }
 
+// shelf is a family's pages, in order and not overlapping. Most have one, which then costs no further wait for memory.
+type shelf struct {
+	only    [1]page
+	several []page
+}
+
+func (s *shelf) pages() []page {
+	switch {
+	case s == nil:
+		return nil
+	case s.several != nil:
+		return s.several
+	}
+	return s.only[:]
+}
+
+func (c *cache) pagesOf(f family) []page { return c.slots.get(f).pages() }
+
+func (c *cache) setPages(f family, pages []page) {
+	switch len(pages) {
+	case 0:
+		c.slots.remove(f)
+	case 1:
+		*c.slots.add(f) = shelf{only: [1]page(pages)}
+	default:
+		*c.slots.add(f) = shelf{several: pages}
+	}
+}
+
 const (
 	prefixBytes       = env.SlotPrefixBytes
-	pageOverheadBytes = 96
+	pageOverheadBytes = 128
 )
 
 func newCache(below env.Reader, budget int) cache {
-	return cache{below: below, slots: map[family][]page{}, budget: budget}
+	return cache{below: below, budget: budget}
 }
 
 // inSlot reports whether a key has a kind, and a slot that is a family to itself.
@@ -90,14 +119,18 @@ func (c *cache) Scan(from, to []byte, visit func(key, value []byte) bool) {
 
 // locate gives the place of the page that covers a name, or of the first after it.
 func locate(pages []page, name []byte) (place int, covered bool) {
-	place = sort.Search(len(pages), func(i int) bool {
+	if len(pages) == 0 {
+		return 0, false
+	}
+	place = sort.Search(len(pages)-1, func(i int) bool {
 		_, to, _ := pages[i].open()
 		return string(name) < string(to)
 	})
-	if place == len(pages) {
-		return place, false
+	pages[place].warm()
+	from, to, _ := pages[place].open()
+	if string(name) >= string(to) {
+		return place + 1, false
 	}
-	from, _ := nextField(pages[place].data)
 	return place, string(from) <= string(name)
 }
 
@@ -105,7 +138,7 @@ func locate(pages []page, name []byte) (place int, covered bool) {
 func (c *cache) pageOf(key []byte) *page {
 	f := familyOf(key)
 	prefix, name, _ := split(key)
-	pages := c.slots[f]
+	pages := c.pagesOf(f)
 	place, covered := locate(pages, name)
 	if !covered {
 		// Most groups fit one page, and so do most kinds of the others.
@@ -114,7 +147,7 @@ func (c *cache) pageOf(key []byte) *page {
 		}
 		c.load(prefix, name[:1])
 		c.load(prefix, name)
-		pages = c.slots[f]
+		pages = c.pagesOf(f)
 		place, _ = locate(pages, name)
 	}
 	pages[place].used = true
@@ -124,7 +157,7 @@ func (c *cache) pageOf(key []byte) *page {
 // load adds a page that starts at a name, unless one covers it.
 func (c *cache) load(prefix, name []byte) {
 	f := familyOf(prefix)
-	pages := c.slots[f]
+	pages := c.pagesOf(f)
 	place, covered := locate(pages, name)
 	if covered {
 		return
@@ -144,7 +177,7 @@ func (c *cache) load(prefix, name []byte) {
 		return true
 	})
 	p := newPage(name, to, c.entries)
-	c.slots[f] = slices.Insert(pages, place, p)
+	c.setPages(f, slices.Insert(pages, place, p))
 	c.bytes += p.size()
 }
 
@@ -160,7 +193,7 @@ func (c *cache) apply(op op, key, value []byte) {
 		return
 	}
 	f := familyOf(key)
-	pages := c.slots[f]
+	pages := c.pagesOf(f)
 	place, covered := locate(pages, name)
 	if !covered {
 		return
@@ -183,13 +216,13 @@ func (c *cache) apply(op op, key, value []byte) {
 }
 
 func (c *cache) replace(f family, from, to int, with ...page) {
-	for _, p := range c.slots[f][from:to] {
+	for _, p := range c.pagesOf(f)[from:to] {
 		c.bytes -= p.size()
 	}
 	for _, p := range with {
 		c.bytes += p.size()
 	}
-	c.slots[f] = slices.Replace(c.slots[f], from, to, with...)
+	c.setPages(f, slices.Replace(c.pagesOf(f), from, to, with...))
 }
 
 func (c *cache) forget(first, last family) {
@@ -198,34 +231,32 @@ func (c *cache) forget(first, last family) {
 		c.drop(first, all)
 		return
 	}
-	for f := range c.slots {
+	for _, f := range slices.Collect(c.slots.all) {
 		if first <= f && f <= last {
 			c.drop(f, all)
 		}
 	}
 }
 
-// evict drops pages while there are too many. It starts anywhere, as a map does, and gives a page in use a second chance.
+// evict drops pages while there are too many. It takes slots at random, and gives a page in use a second chance.
 // Only so many get one, since all are in use when the cache first fills, and a pass over them would hold up its turn.
 func (c *cache) evict() {
 	for chances := 256; c.bytes > c.budget; {
-		for f := range c.slots {
-			c.drop(f, func(p *page) (unused bool) {
-				if p.used {
-					chances--
-				}
-				unused, p.used = !p.used || chances < 0, false
-				return unused
-			})
-			if c.bytes <= c.budget {
-				break
+		c.drop(c.slots.any(), func(p *page) (unused bool) {
+			if p.used {
+				chances--
 			}
-		}
+			unused, p.used = !p.used || chances < 0, false
+			return unused
+		})
 	}
 }
 
 func (c *cache) drop(f family, doomed func(*page) bool) {
-	pages := c.slots[f]
+	pages := c.pagesOf(f)
+	if pages == nil {
+		return
+	}
 	kept := pages[:0]
 	for i := range pages {
 		if p := &pages[i]; doomed(p) {
@@ -235,7 +266,5 @@ func (c *cache) drop(f family, doomed func(*page) bool) {
 		}
 	}
 	clear(pages[len(kept):])
-	if c.slots[f] = kept; len(kept) == 0 {
-		delete(c.slots, f)
-	}
+	c.setPages(f, kept)
 }

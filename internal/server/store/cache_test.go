@@ -62,12 +62,12 @@ func TestTheScheduleIsScannedWithoutPebbleAndLeavesNoTrailOfPages(t *testing.T) 
 func TestACacheThatFillsMakesRoomWithoutAPassOverAllItsPages(t *testing.T) {
 	s := newRig(t, vfs.NewMem(), "store")
 	defer s.mustClose(t)
-	for slot := 0; len(s.cache.slots) == slot; slot++ {
+	for slot := 0; s.cache.slots.count == slot; slot++ {
 		s.Get(keyspace.Data.Numbered(uint64(slot), "akey"))
 	}
 	passed := 0
-	for _, pages := range s.cache.slots {
-		if !pages[0].used {
+	for f := range s.cache.slots.all {
+		if !s.cache.pagesOf(f)[0].used {
 			passed++
 		}
 	}

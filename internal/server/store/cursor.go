@@ -28,7 +28,7 @@ func (c *cursor) start(m moment, from, to []byte) {
 	first, last := familiesOf(from, to)
 	c.mu.Lock()
 	if c.family, c.gapped = first, c.gaps.mayTouch(from, to); first != last {
-		for f := range c.families {
+		for f := range c.families.all {
 			if first < f && f <= last {
 				c.later = append(c.later, f)
 			}

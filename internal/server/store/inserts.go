@@ -53,6 +53,7 @@ func (l *layer) warm(writes []insert) {
 	}
 	for i := range writes {
 		found[i] = l.index[int(hashes[i])&(len(l.index)-1)]
+		l.warmed += l.families.places[l.families.firstChoice(familyOf(writes[i].key))].value.keys
 	}
 	for i := range writes {
 		if found[i].key != nowhere && found[i].hash == hashes[i] {

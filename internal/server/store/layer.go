@@ -19,7 +19,7 @@ type layer struct {
 	index    []indexed // open addressing, at most half full
 	seed     maphash.Seed
 	keys     int
-	families map[family]chain
+	families byFamily[chain]
 	sorted   map[family]*run
 	gaps     gaps
 	large    map[address]struct{} // the keys that have had a value of several pieces
@@ -47,11 +47,13 @@ func newLayer() *layer { return newLayerFor(0, 0) }
 
 // newLayerFor has room for so many keys and families, since to grow its index holds up a turn.
 func newLayerFor(keys, families int) *layer {
-	return &layer{
+	l := &layer{
 		index: make([]indexed, 1<<max(bits.Len(uint(2*keys)), 10)), seed: maphash.MakeSeed(),
-		families: make(map[family]chain, families), sorted: map[family]*run{}, gaps: gaps{narrow: map[family]gap{}},
+		sorted: map[family]*run{}, gaps: gaps{narrow: map[family]gap{}},
 		large: map[address]struct{}{},
 	}
+	l.families.makeRoom(families)
+	return l
 }
 
 func (l *layer) apply(op op, key, value []byte) {
@@ -108,7 +110,10 @@ func (l *layer) find(key []byte) (place *indexed, hash uint32) {
 func (l *layer) keysOf(f family) uint32 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.families[f].keys
+	if c := l.families.get(f); c != nil {
+		return c.keys
+	}
+	return 0
 }
 
 func (l *layer) growIndex() {

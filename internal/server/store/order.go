@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"tagalong/internal/env"
@@ -45,18 +44,18 @@ type run []address
 const maxUnsorted = 256
 
 func (l *layer) join(f family, key address) {
-	c := l.families[f]
+	c := l.families.add(f)
 	if c.keys == 0 {
 		l.bytes += familyOverheadBytes
 	}
 	l.cell(key).set(previous, uint32(c.latest))
-	if l.families[f] = (chain{key, c.keys + 1}); c.keys%maxUnsorted == maxUnsorted-1 {
+	if c.latest, c.keys = key, c.keys+1; c.keys%maxUnsorted == 0 {
 		l.sort(f)
 	}
 }
 
 // sortLatest gives the last n keys of a chain in order, in buffer if that has room.
-func (l *layer) sortLatest(c chain, n int, buffer []address) []address {
+func (l *layer) sortLatest(c *chain, n int, buffer []address) []address {
 	keys := slices.Grow(buffer[:0], n)[:n]
 	for at := c.latest; n > 0; at = l.cell(at).link(previous) {
 		n--
@@ -68,8 +67,8 @@ func (l *layer) sortLatest(c chain, n int, buffer []address) []address {
 
 // sort brings a family's run up to date. It gives nil if the family has no keys here.
 func (l *layer) sort(f family) *run {
-	c, ok := l.families[f]
-	if !ok {
+	c := l.families.get(f)
+	if c == nil {
 		return nil
 	}
 	r := l.sorted[f]
@@ -100,9 +99,9 @@ func (l *layer) search(r run, key []byte) int {
 // all visits the keys of a layer that is no longer written, in order.
 func (l *layer) all(visit func(key, value []byte) bool) {
 	buffer := make([]address, maxUnsorted)
-	for _, f := range slices.Sorted(maps.Keys(l.families)) {
+	for _, f := range slices.Sorted(l.families.all) {
 		var keys []address
-		if c := l.families[f]; c.keys < maxUnsorted {
+		if c := l.families.get(f); c.keys < maxUnsorted {
 			keys = l.sortLatest(c, int(c.keys), buffer)
 		} else {
 			l.mu.Lock()

@@ -8,9 +8,10 @@ import (
 // page is all the keys of one range of a slot, in order and in one block of memory: the two ends of the range,
 // and then each name and value. All are without the slot's prefix, and each comes after its length.
 type page struct {
-	data []byte
-	last int32 // where find last ended, or zero. A large write goes through its keys in order
-	used bool  // since the last look for pages to evict
+	data   []byte
+	last   int32 // where find last ended, or zero. A large write goes through its keys in order
+	used   bool  // since the last look for pages to evict
+	warmed byte  // keeps the compiler from dropping the loads of warm
 }
 
 const (
@@ -51,6 +52,16 @@ func nextEntry(entries []byte) (name, value, rest []byte) {
 func newPage(from, to, entries []byte) page {
 	data := slices.Grow([]byte(nil), len(from)+len(to)+len(entries)+4)
 	return page{data: append(appendField(appendField(data, from), to), entries...), used: true}
+}
+
+// warm reads a byte of each cache line, so that the processor waits for them together, and not one after another as a walk would.
+func (p *page) warm() {
+	const lineBytes = 64
+	var sum byte
+	for at := 0; at < len(p.data); at += lineBytes {
+		sum += p.data[at]
+	}
+	p.warmed = sum
 }
 
 func (p *page) open() (from, to, entries []byte) { return nextEntry(p.data) }

@@ -139,8 +139,8 @@ func TestSlotsMatchAModelWhateverIsCached(t *testing.T) {
 					})
 				}
 			}
-			if s.cache.forget(0, 1<<64-1); s.cache.bytes != 0 || len(s.cache.slots) > 0 {
-				t.Errorf("an emptied cache counts %d bytes and %d slots", s.cache.bytes, len(s.cache.slots))
+			if s.cache.forget(0, 1<<64-1); s.cache.bytes != 0 || s.cache.slots.count > 0 {
+				t.Errorf("an emptied cache counts %d bytes and %d slots", s.cache.bytes, s.cache.slots.count)
 			}
 		})
 	}
