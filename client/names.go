@@ -14,8 +14,7 @@ import (
 const (
 	spareNames  = 2
 	spareLasts  = 10 * time.Minute // after a quarter of an hour, a name's first call goes by the directory
-	restockIn   = 2 * time.Second  // at most, after a leap: a whole crowd may make it at once
-	restockNear = 30 * time.Second // at most, and half of it at least, after a step to a nearby entry: many soon step back
+	restockAway = 30 * time.Second // at most, and half of it at least, after leaving their entry: many soon step back
 	restockRest = 30 * time.Second // after a failure
 )
 
@@ -27,7 +26,7 @@ type Names struct {
 
 	// Under the Client's lock:
 	spare    []string
-	from     []string      // the URLs of the entries at hand when it last asked, the one that it asked first
+	from     string        // the URL of the entry that it last asked first
 	settled  bool          // no restock is under way, or about to be
 	away     bool          // from that entry
 	mintedAt time.Duration // on the Pool's monotonic clock
@@ -99,7 +98,9 @@ func (n *Names) mint(ctx context.Context, count int) (names []string, err error)
 func (n *Names) restock() {
 	c := n.client
 	c.mu.Lock()
-	n.from, n.settled = c.entryURLs(), false
+	if n.settled = false; c.home != nil {
+		n.from = c.home.url
+	}
 	c.unlock()
 	names, err := n.mint(c.pool.alive, spareNames)
 	c.mu.Lock()
@@ -120,24 +121,19 @@ func (n *Names) restockAfter(wait time.Duration) {
 	n.timer.Reset(wait)
 }
 
-// follow has the spare names follow the Client to its present entry. Those of a neighbour are nearly as good, and
-// a phone between two cells changes entry every few seconds.
+// follow renews the spare names once their entry has been out, or not among the Client's, for a while.
+// A neighbour's names are nearly as good as home's, and a phone between two cells changes entries every few seconds.
 func (n *Names) follow() {
 	c := n.client
-	if c.home == nil || !n.settled {
+	away := !slices.ContainsFunc(c.routes, func(r *route) bool { return r.url == n.from && (r == c.home || !r.leaving && r.outSince == 0) })
+	if c.home == nil || !n.settled || away == n.away {
 		return
 	}
-	wait, away := n.due-c.elapsed(), slices.Index(n.from, c.home.url) != 0
-	switch {
-	case !slices.ContainsFunc(c.routes, func(r *route) bool { return !r.leaving && slices.Contains(n.from, r.url) }):
-		n.settled = false
-		n.timer.Reset(min(wait, rand.N(restockIn)))
-	case away && !n.away:
-		n.timer.Reset(min(wait, restockNear-rand.N(restockNear/2)))
-	case n.away && !away:
-		n.timer.Reset(wait)
+	wait := n.due - c.elapsed()
+	if n.away = away; away {
+		wait = min(wait, restockAway-rand.N(restockAway/2))
 	}
-	n.away = away
+	n.timer.Reset(wait)
 }
 
 func (c *Client) renewNames() {

@@ -13,8 +13,8 @@ namespace Tagalong
         private const int Spares = 2;
         /// <summary>After a quarter of an hour, a name's first call goes by the directory.</summary>
         private const double SpareLastsMs = 10 * 60_000;
-        /// <summary>A phone between two cells changes entry every few seconds, and a neighbour's names are nearly as good.</summary>
-        private const double NearbyLastsMs = 20_000;
+        /// <summary>A phone between two cells changes entries every few seconds.</summary>
+        private const double AwayLastsMs = 20_000;
         private const double RestAfterFailureMs = 30_000;
         private const double AnswerWithinMs = 5000;
 
@@ -40,8 +40,9 @@ namespace Tagalong
         internal async void Tend()
         {
             var home = context.Routes.Home;
-            if (from == home) thereOn = Date;
-            var near = from == home || (context.Routes.Links.Contains(from) && Date - thereOn < NearbyLastsMs);
+            var nearby = context.Routes.Links.Any(link => link == from && link.OutSince == null);
+            if (from == home || nearby) thereOn = Date; // a neighbour's names are nearly as good as home's
+            var near = Date - thereOn < AwayLastsMs;
             if ((spare.Count > 0 && near && Date - mintedOn < SpareLastsMs / 2) || context.Loop.Now < restUntil) return;
             restUntil = context.Loop.Now + RestAfterFailureMs;
             try

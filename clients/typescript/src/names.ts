@@ -11,7 +11,7 @@ export interface Names {
 
 const spareNames = 2;
 const spareLastsMs = 10 * 60_000; // after a quarter of an hour, a name's first call goes by the directory
-const nearbyLastsMs = 20_000; // a phone between two cells changes entry every few seconds, and a neighbour's names are nearly as good
+const awayLastsMs = 20_000; // a phone between two cells changes entries every few seconds
 const restAfterFailureMs = 30_000;
 const answerWithinMs = 5000;
 
@@ -38,9 +38,9 @@ export class SpareNames implements Names {
   /** Renews the spare names if they are used up, old, or from an entry that the player has left. */
   tend(): void {
     const home = this.context.routes.home?.url;
-    if (this.#from === home) this.#thereAt = Date.now();
-    const nearby = [...this.context.routes.links].some(({ url }) => url === this.#from);
-    const near = this.#from === home || (nearby && Date.now() - this.#thereAt < nearbyLastsMs);
+    const nearby = this.context.routes.links.some(({ url, outSince }) => url === this.#from && outSince === undefined);
+    if (this.#from === home || nearby) this.#thereAt = Date.now(); // a neighbour's names are nearly as good as home's
+    const near = Date.now() - this.#thereAt < awayLastsMs;
     const good = this.#spare.length > 0 && near && Date.now() - this.#mintedAt < spareLastsMs / 2;
     if (good || performance.now() < this.#restUntil) return;
     this.#restUntil = performance.now() + restAfterFailureMs;
