@@ -113,15 +113,20 @@ func (t *Table) pay(d debt) (cost int) {
 	case r.Owns():
 		cost += r.payBy(r.lead.link(voter), d)
 	case r.Sound() && !r.Changing() && r.QuorumInReach() && !mutant.On("a restart forgives all debts"):
-		t.Listener.Touch(r.Group)
+		if t.Listener.Touch(r.Group); r.Header.Position.Ballot.Owner != t.Self { // the group's owner will feed its backstop, or note that it can't
+			t.Disk.Delete(d.key())
+		}
 		cost += electionCost
 	}
 	return cost
 }
 
 // owedBy gives the replica that a debt is to, or none if that is gone. Nor is it owed once another node has written, since that one stores its own debts.
+// But that one may crash first, and no election brings a backstop up to date before it is needed. So a debt to it is passed on by a touch.
 func (t *Table) owedBy(own *Voter, d debt) state.VoterID {
-	if h := &own.Header; h.Position.Ballot.Owner == t.Self && !t.Retired(d.disk) {
+	h := &own.Header
+	toBackstop := diskOf(h.Config.Backstop) == d.disk && !mutant.On("a takeover forgives a debt to a backstop")
+	if (h.Position.Ballot.Owner == t.Self || toBackstop) && !t.Retired(d.disk) {
 		for _, voter := range h.Config.Replicas() {
 			if diskOf(voter) == d.disk {
 				return voter

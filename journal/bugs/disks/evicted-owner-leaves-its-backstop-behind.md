@@ -6,6 +6,6 @@
 
 **Cause.** A backstop is sent nothing until the ballot's first write has committed. With no call waiting, that commit follows a lazy sync, and the replica was evicted meanwhile.
 
-**Fix.** That wait keeps the replica resident, if the group has a backstop. A crash in the same moment is [still open](takeover-and-crash-forgive-a-debt.md).
+**Fix.** That wait keeps the replica resident, if the group has a backstop. A crash in the same moment [was fixed later](takeover-and-crash-forgive-a-debt.md).
 
 **Test.** Seed 3550, which CI plays.

@@ -1,13 +1,15 @@
-# A takeover and a crash leave a backstop behind
+# A takeover and a crash left a backstop behind
 
-**Open.** **Found by** an independent tester (a model), working on the fixes to restores and disks.
+**Fixed. Found by** an independent tester (a model), working on the fixes to restores and disks.
 
-**How it shows.** A backstop's regional is down during a write. Four seconds later a read has another voter take the group over, and that voter is killed at once. When all are back, 4 of 30 backstops lack the write. With 4 s between the takeover and the kill, none does.
+**How it showed.** A backstop's regional is down during a write. Four seconds later a read has another voter take the group over, and that voter is killed at once. When all were back, 4 of 30 backstops lacked the write.
 
-**Cause,** by reading. The old owner drops its debt once another node has written, since that one stores its own. But the new owner stores a debt lazily, and only once it has given the backstop up.
+**Cause.** The old owner dropped its debt once another node had written, since that one stores its own. But the new owner stores a debt lazily. The simulator showed it only once the old owner was made to hear of the takeover before the crash.
 
-**What was tried.** The same steps in the simulator, with one group, and with the backstop crashed or only sent no updates. The bug didn't show there, so the cause is not confirmed.
+**Fix.** The old owner keeps a debt to a backstop, and when that is back it touches the group. Whoever then owns it feeds the backstop, or stores a debt.
 
-**To try.** Store a debt to each replica that is behind in the batch of a takeover's first write.
+**Not chosen.** Storing a debt to each replica that is behind with a takeover's first write. Every takeover would pay for that.
 
-**Test.** `known-issues/takeover-and-crash-forgive-a-debt` is expected to fail.
+**Cost.** When a regional is back, each group that has changed its owner since the regional missed a write gets one touch, at the pace of a return.
+
+**Test.** The story "a backstop misses a write, and the next owner crashes as soon as it has taken over", with its mutant.

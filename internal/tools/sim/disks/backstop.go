@@ -169,6 +169,30 @@ var _ = Stories.Tell(
 		awaitLevel(s, edges[0], s.B)
 	}, Catches: []string{"a replica that is left behind stays behind"}},
 
+	stage.Story{Name: "a backstop misses a write, and the next owner crashes as soon as it has taken over", Kind: stage.Strict, Play: func(s *stage.Stage) {
+		edges := fiveEdges(s)
+		s.SettleOn(append(edges, s.B)...)
+		s.Pass(3 * time.Second)
+		s.B.Crash()
+		s.Pass(2 * time.Second)
+		s.MustWriteAt(edges[0], sim.FailOverWithin)
+		s.Pass(4 * time.Second)
+		written := edges[0].Disk.VoterOf(s.G.Group).Header.Version
+		edges[1].Campaign(s.G)
+		if !s.Within(time.Second, func() bool {
+			return edges[0].Disk.VoterOf(s.G.Group).Header.Position.Ballot.Owner == member.IDOf(edges[1].Name)
+		}) {
+			s.Failf("the old owner doesn't follow the new")
+		}
+		edges[1].CrashKeeping(0)
+		edges[1].Start()
+		s.Pass(3 * time.Second)
+		s.B.Start()
+		s.Await(sim.ProgressWithin, func() string {
+			return unless(s.B.Disk.VoterOf(s.G.Group).Header.Version >= written, "the backstop stays behind")
+		})
+	}, Catches: []string{"a takeover forgives a debt to a backstop"}},
+
 	stage.Story{Name: "a voter misses a birth, and the owner restarts before it is back", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		voters := s.Spare(s.C)
 		owner, absent := voters[0], voters[1]
