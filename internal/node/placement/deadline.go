@@ -26,6 +26,10 @@ func (s *search) allowance() float64 {
 // late is the delay beyond which a call is about to be late.
 func (s *search) late() float64 { return s.allowance() - lateMargin }
 
+// lateForIdle is the delay from which a group moves for a call that may never come. A move is the work of some fifteen calls.
+// On noisy hosts that makes more of others late than it saves, so such a group follows only a caller who has left the metro.
+func (s *search) lateForIdle() float64 { return s.late() + s.noise*s.allowance() }
+
 // Far reports whether a write from this node is about to be late at a group that another node owns.
 func (p *Planner) Far(owner member.ID, voters []member.ID, deadline time.Duration) bool {
 	a := p.atlas()

@@ -16,9 +16,10 @@ const (
 )
 
 // Escort moves a group whose callers are on their way somewhere, before they get out of reach. It is for when Decide has no plan.
+// A group that is only told of its caller's arrivals is left to that, which has weighed them.
 func (p *Planner) Escort(g Group, now time.Duration) (Plan, bool) {
 	t, a := g.Tally, p.atlas()
-	if p.policy != Follow || !p.model.measured || g.System || t == nil || t.isPinned(now) || p.Spent(now) {
+	if p.policy != Follow || !p.model.measured || g.System || t == nil || !t.Called() || t.isPinned(now) || p.Spent(now) {
 		return Plan{}, false
 	}
 	entry, leastTrail := a.byID[t.entries[0]], 4

@@ -87,10 +87,10 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	// A traveller doesn't come back, so a move gains for as long as the tally looks back, even if another follows it.
 	// One call, such as the one that bore the group, says nothing of how often it is called.
 	calls := max(float64(t.heat)-1, 0)
-	if delay > s.late() {
-		calls += idleCalls
-	} else {
+	if delay <= s.late() {
 		calls /= optionalMarkup
+	} else if delay > s.lateForIdle() {
+		calls += idleCalls
 	}
 	s.stake(calls, delay)
 	cost := s.costNow()

@@ -59,6 +59,7 @@ type Group struct {
 
 	Deadline time.Duration // its function's; zero is the default
 	Leisure  bool          // its owner has no other change of voters under way
+	Noise    float64       // from 0 to 1: how far slow hosts make any work cost other calls their time
 	Patient  bool          // its missing voter will be replaced in its turn, and is until then only down
 }
 

@@ -113,3 +113,43 @@ func TestACallerWhoseReturnsGoUnannouncedIsNoCrowd(t *testing.T) {
 		t.Errorf("its group stays %v away", g.delay(abroad))
 	}
 }
+
+func TestOnNoisyHostsAnIdleGroupFollowsOnlyToAnotherMetro(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	edges := w.edgesFrom(downtown)
+	for _, c := range []struct {
+		noise        float64
+		to           member.ID
+		calls, moves int
+	}{{0, edges[len(edges)-1], 0, 1}, {1, edges[len(edges)-1], 0, 0}, {1, edges[len(edges)-1], 3, 1}, {1, farSouth, 0, 1}} {
+		g := w.born(downtown, call.Strict)
+		g.Noise = c.noise
+		g.approach(c.to, time.Minute)
+		for range c.calls {
+			g.call(c.to, time.Second)
+		}
+		if g.moves != c.moves {
+			t.Errorf("%d moves, and not %+v", g.moves, c)
+		}
+	}
+}
+
+func TestOnlyAGroupThatIsCalledIsEscorted(t *testing.T) {
+	w := newWorld(t, city.Far, 1200, placement.Follow)
+	edges := w.edgesFrom(downtown)
+	far := edges[len(edges)-1]
+	line := w.edgesFrom(far)
+	for _, called := range []bool{false, true} {
+		g := w.born(downtown, call.Strict)
+		for _, entry := range []member.ID{line[150], line[70], line[20], far} {
+			if g.now += time.Minute; called {
+				g.Tally.Note(entry, g.now)
+			} else {
+				g.Tally.Approach(entry, g.now)
+			}
+		}
+		if _, escorted := w.planner(downtown).Escort(g.Group, g.now); escorted != called {
+			t.Errorf("called: %v, escorted: %v", called, escorted)
+		}
+	}
+}

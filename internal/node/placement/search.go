@@ -33,6 +33,7 @@ type search struct {
 	bytes         int64
 	deadline      time.Duration // zero is the default
 	calls         float64       // that a move must pay for itself in; zero if it needn't
+	noise         float64       // see Group
 	optional      bool          // calls are on time without the move
 	regionalsOnly bool
 	spreadMetros  bool
@@ -44,7 +45,7 @@ type search struct {
 // begin fits the search to a group.
 func (s *search) begin(g Group) {
 	s.regionalsOnly, s.spreadMetros = g.System || s.policy == Regional, g.System
-	s.bytes, s.deadline = g.Bytes, g.Deadline
+	s.bytes, s.deadline, s.noise = g.Bytes, g.Deadline, g.Noise
 	a := s.atlas()
 	if a.self != nil && a.self.active {
 		s.held.add(a.self)

@@ -136,7 +136,7 @@ func (mv *Mover) situation(g *Group) placement.Group {
 	h := &g.Header
 	return placement.Group{
 		Level: h.Level, System: g.Group.System(), Voters: state.Nodes(h.Config.Voters), Backstop: h.Config.Backstop.Node, Dead: DeadVoters(g.Replica), Short: mv.shortVoters(g),
-		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g), Leisure: mv.Table.Changes() == 0,
+		Bytes: h.SnapshotBytes(), Tally: &g.tally, Deadline: mv.deadline(g), Leisure: mv.Table.Changes() == 0, Noise: mv.Health.Noise(),
 	}
 }
 
