@@ -22,8 +22,9 @@ const (
 )
 
 // roomForFar reports whether a copy is worth having for its owner's distance alone, and counts it if so.
+// It is renewed some forty times for each read, which on noisy hosts makes more calls late than it saves.
 func (k *Keeper) roomForFar(owner member.ID) bool {
-	room := k.unread.Total() < maxUnread && owner != 0 && k.Health.RoundTrip(owner) > farRoundTrip
+	room := float64(k.unread.Total()) < maxUnread*(1-k.Health.Noise()) && owner != 0 && k.Health.RoundTrip(owner) > farRoundTrip
 	if room {
 		k.unread.Add(1)
 	}
