@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -71,8 +70,8 @@ func (p *Pool) NewClient(options Options) *Client {
 
 // unlock releases the lock and runs what was put off, so that no callback or link is entered under it.
 func (c *Client) unlock() {
-	deferred := append(make([]func(), 0, 4), c.deferred...)
-	c.deferred = slices.Delete(c.deferred, 0, len(deferred))
+	deferred := c.deferred
+	c.deferred = nil
 	c.mu.Unlock()
 	for _, f := range deferred {
 		f()

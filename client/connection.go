@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -170,14 +169,11 @@ func (l *link) open(ctx context.Context, c *connection, node string) {
 
 func (l *link) write(ctx context.Context, c *connection) {
 	defer c.drop()
-	const mostSpare = 2 << 10
-	for messages := [][]byte(nil); ; {
+	for {
 		l.mu.Lock()
-		if len(messages) > 0 && cap(messages[0]) <= mostSpare {
-			l.spare = messages[0][:0]
-		}
-		if messages = slices.Delete(messages, 0, len(messages)); l.news.connection == c {
-			messages, l.unsent, l.bytes = l.unsent, messages, 0
+		var messages [][]byte
+		if l.news.connection == c {
+			messages, l.unsent, l.bytes = l.unsent, nil, 0
 		}
 		l.mu.Unlock()
 		for _, message := range messages {

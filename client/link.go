@@ -42,7 +42,6 @@ type link struct {
 	lastPost chan struct{} // closed when the last plain call has its connection, or has given up
 	unsent   [][]byte      // whole messages
 	bytes    int           // in unsent
-	spare    []byte        // the room of a small message that has been written
 	sealed   bool          // the last message ends with a ping, which the entry reads only once the message is whole
 	wake     chan struct{}
 	observed []string
@@ -208,7 +207,7 @@ func (l *link) queue(r *record.Record) {
 		return
 	}
 	if n := len(l.unsent); n == 0 || l.sealed || len(l.unsent[n-1]) >= messageBytes {
-		l.unsent, l.spare = append(l.unsent, slices.Grow(l.spare, 256+len(r.Request.Argument))), nil
+		l.unsent = append(l.unsent, make([]byte, 0, 256+len(r.Request.Argument)))
 	}
 	last := &l.unsent[len(l.unsent)-1]
 	before := len(*last)
