@@ -39,6 +39,8 @@ type Env struct {
 	KnowsPlayers func() bool
 	// MostSteps, unless zero, makes a node panic once a turn has put off so many steps in a row. A test sets it, to find a step that repeats without progress.
 	MostSteps int
+	// ChecksTwins makes a node panic if a lane's copy of a peer's record is out of date. A test sets it.
+	ChecksTwins bool
 	// Visited, unless nil, is told of each visit to a thing that waits. A test sets it, to find work that grows with their number. Any lane may call it.
 	Visited func()
 }

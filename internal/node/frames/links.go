@@ -64,7 +64,8 @@ type Links struct {
 	watcher        Watcher
 	firstMark      turn.Mark
 	queued         []*peer
-	frame, message []byte // scratch
+	flushBy        turn.Deadline // the soonest of those
+	frame, message []byte        // scratch
 	coder          wire.Coder
 	tracing        bool
 	loss           lossRate

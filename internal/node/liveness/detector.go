@@ -58,6 +58,7 @@ func New(t *turn.Turns, links *frames.Links, keeper *clustertime.Keeper) *Detect
 	d := &Detector{turns: t, links: links, time: keeper, self: links.Self}
 	d.ByCause = Tally{map[string]uint64{}, map[string]uint64{}}
 	d.peers = frames.NewPeers(func(id member.ID) *peer { return &peer{id: id} })
+	d.peers.Keeps(&d.troubled, &d.checked, &d.pulsing)
 	d.startHealth()
 	frames.Handle(d.links.Inbox, d.onGoodbye)
 	return d

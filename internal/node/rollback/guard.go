@@ -85,6 +85,7 @@ type Guard struct {
 func New(t *turn.Turns, self member.ID, net Network, inbox *frames.Inbox) *Guard {
 	g := &Guard{turns: t, net: net, self: self, from: t.Synced()}
 	g.peers = frames.NewPeers(func(id member.ID) *peer { return &peer{id: id} })
+	g.peers.Keeps(&g.awaited, &g.unsaved, &g.hearing.unheard, &g.hearing.answered)
 	inbox.Admit = g.Admits
 	frames.Handle(inbox, g.onIntroduce)
 	frames.Handle(inbox, g.onVouch)

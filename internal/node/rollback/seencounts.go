@@ -83,7 +83,7 @@ func (g *Guard) tickSeenCounts() {
 func (g *Guard) saveSeenCounts() {
 	for _, p := range g.peers.All {
 		if p.seenCount != p.savedSeenCount && !mutant.On("last seen count isn't stored") {
-			p.savedSeenCount = p.seenCount
+			g.peer(p.id).savedSeenCount = p.seenCount
 			g.set(keyspace.SeenCounts, uint64(p.id), &p.seenCount)
 		}
 	}

@@ -203,7 +203,7 @@ func (p *peer) credible(weakest Ground) bool {
 // CallRoll has every fellow voter store this run's count, ahead of the shutdown record. Any that does then exposes a disk which has never met it.
 func (g *Guard) CallRoll() {
 	g.Leaving = true
-	for _, p := range g.peers.All {
+	for p := range g.peers.Each {
 		if p.heardAs = (presence{}); p.met && !p.diskless {
 			g.net.Probe(p.id)
 			g.turns.Await(g.witnessed, func() { g.net.Send(p.id, &note{leaving: true}) })
@@ -226,7 +226,7 @@ const restartLasts = 40 * time.Second
 
 // ShutdownRecord follows the run's last frame. Done is called once it is durable.
 func (g *Guard) ShutdownRecord(done func()) {
-	for _, p := range g.peers.All {
+	for p := range g.peers.Each {
 		if !g.net.Up(p.id) {
 			p.heardAs = presence{} // its last frame may have crossed the roll call
 		}

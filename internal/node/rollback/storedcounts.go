@@ -330,6 +330,7 @@ func (g *Guard) onVouch(from frames.Sender, v *vouch) {
 	g.dateUnconfirmedWrites(from)
 	// The peer drops its unconfirmed writes once it has a stored count of this run, so they must be on disk first.
 	g.turns.Await(g.OnUnconfirmed(state.VoterID{Node: from.ID, Incarnation: from.Incarnation}, v.unconfirmedWrites), func() {
+		p := g.peer(from.ID)
 		if !p.vouched && !g.turns.Fresh {
 			p.vouchedAt, g.hearing.answered = g.turns.Now(), append(g.hearing.answered, p)
 			if p.vouchedBy = (presence{from.Incarnation, from.Run}); from.Incarnation != 1 {

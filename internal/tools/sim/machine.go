@@ -102,7 +102,7 @@ func (m *Machine) Boot(found bool) {
 		FeedShardBytes: m.FeedShardBytes, MostListed: m.MostListed}
 	runner := &runner{Process: p, loaded: map[string]bool{}}
 	e := env.Env{Clock: p, Network: p, Disk: p, Runner: runner, Host: p, OldDiskNote: p, Authority: p, Outbound: p.wayOut(),
-		Rand: rand.New(rand.NewPCG(m.Rand.Uint64(), m.Rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.TrustsDisks, MostSteps: 1 << 19,
+		Rand: rand.New(rand.NewPCG(m.Rand.Uint64(), m.Rand.Uint64())), Log: slog.New(spy{p}), TrustDisk: m.TrustsDisks, MostSteps: 1 << 19, ChecksTwins: true,
 		Visited: func() { m.Visits.Add(1) }}
 	if p.Lanes > 1 {
 		t := p.drawThreads(runner)
