@@ -60,12 +60,18 @@ func (v *View) HasTenure() bool {
 	return v.catalog.self.Kind == member.Regional || v.lane.Now() < v.catalog.tenure.until || mutant.On("an edge owns groups with no regional's word")
 }
 
+// TenureIsInDoubt reports whether this node is an edge whose tenure has lapsed, or is new.
+func (v *View) TenureIsInDoubt() bool {
+	t, now := &v.catalog.tenure, v.lane.Now()
+	return v.catalog.self.Kind != member.Regional && (now >= t.until || now < t.newUntil)
+}
+
 // MayHaveMissedRecovery reports whether a group that has left some nodes, unknown to the directory, may have been recovered from them
-// while this edge had no tenure. That takes a retired disk, of which the edge may have yet to hear.
-func (v *View) MayHaveMissedRecovery(left []member.ID) bool {
+// while this edge had no tenure. That takes a retired disk, of which the edge may have yet to hear. Sooner says that it had left them when the tenure was in doubt.
+func (v *View) MayHaveMissedRecovery(left []member.ID, sooner bool) bool {
 	k := v.catalog
 	replaced := func(id member.ID) bool { m := k.Member(id); return m == nil || m.Incarnation > 1 }
-	return k.self.Kind != member.Regional && v.lane.Now() < k.tenure.newUntil &&
+	return k.self.Kind != member.Regional && (sooner || v.lane.Now() < k.tenure.newUntil) &&
 		(k.Links.CatalogVersion < k.tenure.missed || slices.ContainsFunc(left, replaced))
 }
 

@@ -12,6 +12,6 @@
 
 **What it costs.** While a tenure is new, such a move or repair holds the group's calls until the directory has heard of it. Settled groups never wait. No format changes.
 
-**What it rests on.** An edge that has read the root reaches the directory within five minutes.
+**What it rests on.** An edge that has read the root reaches the directory within five minutes. That [has since been fixed](unpublished-move-outlasts-new-tenure.md).
 
 **Tests.** The three stories that begin "a group moves behind a cut", and two mutants.

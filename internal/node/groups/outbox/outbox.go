@@ -38,6 +38,8 @@ type Owner interface {
 	ChangeCounts(r *core.Replica, change func(*state.Draft), done func(ok bool))
 	// Busy reports whether not even those can be changed now.
 	Busy(r *core.Replica) bool
+	// MaySend is false of a group that may have been recovered without this replica, and so have given its messages up.
+	MaySend(r *core.Replica) bool
 	// WhenIdle does work as soon as no slow write is running.
 	WhenIdle(r *core.Replica, work func())
 	// Sending gives what is kept for a replica here.

@@ -162,7 +162,7 @@ func (o *Outbox) attempt(g *Group, batch []state.Attempt) {
 	// once the function is there. So an owner first sees the function, and then that it is still the owner.
 	deployed := o.Catalog.Current(to.Public().Function) != nil || mutant.On("deposed owner posts to a new function")
 	post := func(ok bool) {
-		if !ok {
+		if !ok || !o.owner.MaySend(g.Replica) {
 			p.finish(nil)
 			return
 		}
