@@ -49,3 +49,16 @@ The crawl was **not reproduced**. With two edges of six stopped for 94% of the t
 
 A part's window narrowed when a third of its births took over 0.7 s. At the full size it could be 760 wide, and a part bore about 360 groups a second. So by Little's law it stood near its floor of 190, while most regionals were idle.
 At 100 edges a birth took about 0.55 s, by the same law. The threshold is now 1.4 s, and more for a crowded part. **That is inferred, and not timed:** one machine has no such delay that isn't also a queue. The report now gives the births' times.
+
+## At 100 edges
+
+One run before, of eight minutes, and one after, of four, on 18 machines with about 9% stolen. The nodes had changed too, and half of the later parts were meant to have one thread, so this can't say what each change gave.
+
+| | before | after |
+| --- | --- | --- |
+| the generator's µs a call | 236 | 181 |
+| its lag at p99; at most, ms | 13.5; 2,035 | 5.1; 72 |
+| reading back: half of the parts; the last, s | 39.4; 41.8 | 35.9; 36.8. The limit is 35 |
+| seeding: half; the last, s | 77.5; 82.6 | 75.8; 105, on a machine with 44% stolen |
+
+So the later threshold gained nothing there, where a birth took 0.45 s at the median and 1.7 s at p99. One part was killed 20 s before the end, and the check of all 1.9 million operations was clean.
