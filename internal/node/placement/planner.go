@@ -96,7 +96,8 @@ type Planner struct {
 	pressure pressure
 	waits    waits
 	pings    int
-	refitAt  int // of those
+	// The counts of those at which the model is next fitted, and from which a gauge may have it fitted sooner.
+	refitAt, hastenFrom int
 }
 
 // NewPlanner returns the planner of node self.

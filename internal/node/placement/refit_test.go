@@ -24,4 +24,11 @@ func TestSteadyRoundTripsSeldomVoidTheLayoutsAndAChangeSoonDoes(t *testing.T) {
 	if fitsIn(2*gaugeWindow, 9*time.Millisecond) == 0 || p.RoundTrip(1, 2) != 9*time.Millisecond {
 		t.Errorf("a longer path passes for %v", p.RoundTrip(1, 2))
 	}
+	fits := 0
+	for i := range 128 {
+		fits += fitsIn(2*gaugeWindow, time.Duration(4+i%2*5)*time.Millisecond)
+	}
+	if fits > 4 {
+		t.Errorf("a gauge that wavers made %d fits in 2,048 pings", fits)
+	}
 }

@@ -20,7 +20,8 @@ const (
 	waitsPerPing = 4   // times the strain: a ping waits at both ends to be read and to leave, and long turns meet more pings
 	trustedAfter = 3   // samples; the first ones pay for a handshake
 
-	// Each fit voids the layouts that are remembered. A gauge that moves brings one at once, so the others get rarer as the gauges settle.
+	// Each fit voids the layouts that are remembered. So they get rarer as the gauges settle.
+	// A gauge that moves brings one forward, but on noisy hosts one does every few seconds, and those must share their fits.
 	firstRefits, laterRefits = 64, 1024 // samples of any peer
 )
 
@@ -71,7 +72,11 @@ func (p *Planner) Observe(peer member.ID, roundTrip, strain time.Duration) {
 	}
 	g := n.gauge
 	g.add(milliseconds(roundTrip), waitsPerPing*milliseconds(strain))
-	if p.pings++; g.count <= trustedAfter || p.pings >= p.refitAt || math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 {
+	if p.pings++; math.Abs(g.least-g.fitted) > 0.5+g.fitted/10 && p.refitAt > p.hastenFrom {
+		p.refitAt = max(p.hastenFrom, p.pings)
+		p.hastenFrom = p.refitAt + min(p.pings/4, laterRefits/2)
+	}
+	if g.count <= trustedAfter || p.pings >= p.refitAt {
 		p.refit()
 	}
 }
