@@ -32,7 +32,7 @@ func newNetwork(c *city.City, faults outage.Plan, policy placement.Policy, seed 
 	byName := faults.Index()
 	for i, a := range c.Nodes {
 		id := member.IDOf(a.Name)
-		members = append(members, member.Member{Profile: a, ID: id, Standing: member.Active})
+		members = append(members, member.Member{DiskID: 1, Profile: a, ID: id, Standing: member.Active})
 		n.ids, n.index[id], n.outages = append(n.ids, id), i, append(n.outages, byName[a.Name])
 		var trips []float64
 		var others []int
