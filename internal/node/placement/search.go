@@ -21,6 +21,7 @@ const (
 
 const (
 	ownersNearCentre = 12
+	crowdsOwners     = 4  // of those, beside its voters
 	polishCalls      = 20 // a crowd that will make fewer isn't worth the search
 	polishedDrafts   = 3
 )
@@ -397,6 +398,9 @@ func (s *search) offerNear(best *choice) {
 		return unless(!s.mayOwn(n), s.roundTrip(centre, n)+regionalSpread*regionalOrder(centre, n))
 	})
 	owners := slices.Concat([]*node{centre}, s.held.nodes(), near[:min(len(near), ownersNearCentre)], []*node{regional})
+	if s.demand.size > 1 { // a crowd is reviewed often, and seldom gains by an owner that is far from it
+		owners = slices.Concat(s.nearestToCallers(owners), s.held.nodes(), []*node{regional})
+	}
 	var drafts []choice
 	for i, n := range owners {
 		if n != nil && s.mayOwn(n) && !slices.Contains(owners[:i], n) {
@@ -412,6 +416,24 @@ func (s *search) offerNear(best *choice) {
 		}
 		s.offer(best, draft.layout)
 	}
+}
+
+func (s *search) nearestToCallers(owners []*node) []*node {
+	var fit []*node
+	for _, n := range owners {
+		if n != nil && s.mayOwn(n) && !slices.Contains(fit, n) {
+			fit = append(fit, n)
+		}
+	}
+	return cheapestFew(fit, crowdsOwners, s.meanHop)
+}
+
+// meanHop is the round trip from the callers to a node.
+func (s *search) meanHop(to *node) (ms float64) {
+	for _, from := range s.demand.callers() {
+		ms += from.share * s.roundTrip(from.entry, to)
+	}
+	return ms
 }
 
 // polish swaps one partner at a time while that lowers the cost.
@@ -451,12 +473,8 @@ func (s *search) centre() *node {
 	var centre *node
 	least := never
 	for _, from := range s.demand.callers() {
-		sum := 0.0
-		for _, to := range s.demand.callers() {
-			sum += to.share * s.roundTrip(from.entry, to.entry)
-		}
-		if sum < least {
-			centre, least = from.entry, sum
+		if hop := s.meanHop(from.entry); hop < least {
+			centre, least = from.entry, hop
 		}
 	}
 	return centre
