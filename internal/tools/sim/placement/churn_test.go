@@ -23,6 +23,8 @@ func churn(d *stage.District) map[string]uint64 {
 	sum := map[string]uint64{}
 	for _, m := range d.Machines {
 		s := stage.Status(m)
+		sum["KB copied"] += s.Counters.BytesCopied >> 10
+		sum["µs"] += uint64(m.Cpu.Busy.Microseconds())
 		for kind, counts := range map[string]map[string]uint64{
 			"verdict": s.VerdictsByCause, "false": s.FalseVerdictsByCause, "takeover": s.TakeoversByCause, "move": s.MovesByReason, "voters": s.ReconfigurationsByReason,
 		} {
@@ -33,6 +35,15 @@ func churn(d *stage.District) map[string]uint64 {
 		}
 	}
 	return sum
+}
+
+func churnSince(d *stage.District, before map[string]uint64) map[string]uint64 {
+	since := churn(d)
+	for cause := range since {
+		since[cause] -= before[cause]
+	}
+	maps.DeleteFunc(since, func(_ string, n uint64) bool { return n == 0 })
+	return since
 }
 
 // BenchmarkChurn says what slow hosts add to the work of a commute. All its times are simulated.
@@ -77,11 +88,7 @@ func BenchmarkChurn(b *testing.B) {
 		calls := float64(all.Calls)
 		fmt.Printf("RESULT %.3f%% on time, mean %.1f ms; a call: %.3f frames, %.2f messages, %.3f syncs, %.0f µs\n", all.Percent(), all.Time.Seconds()*1e3/calls,
 			float64(work.Frames)/calls, float64(work.Messages)/calls, float64(work.Syncs)/calls, busy.Seconds()*1e6/calls)
-		after := churn(d)
-		for cause := range after {
-			after[cause] -= counts[cause]
-		}
-		fmt.Println("CHURN", after)
+		fmt.Println("CHURN", churnSince(d, counts))
 		fmt.Printf("HOSTS edges diverted for %.1f%% of the time. On time, by the share stolen:", 100*float64(diverted)/float64(len(d.Edges))/rushLength.Seconds())
 		for _, band := range slices.Sorted(maps.Keys(bands)) {
 			fmt.Printf(" to %.0f%%: %.1f;", 100*band, bands[band].Percent())

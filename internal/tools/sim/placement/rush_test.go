@@ -16,13 +16,16 @@ import (
 )
 
 var (
-	rushCity    = flag.String("rush.city", "far-400-dense-2ms", "the city, of which the first metro is played")
-	rushLength  = flag.Duration("rush.length", 5*time.Minute, "of the commute")
-	rushSpeedup = flag.Float64("rush.speedup", 3, "of all travel")
-	rushOutages = flag.Float64("rush.outages", 0.02, "the share of edges that are out")
-	rushThin    = flag.Int("rush.thin", 1, "play one in so many players")
-	rushSeed    = flag.Uint64("rush.seed", 1, "of the players, the outages and the hosts")
-	rushNoisy   = flag.Bool("rush.noisy", false, "hosts steal time")
+	rushCity     = flag.String("rush.city", "far-400-dense-2ms", "the city, of which the first metro is played")
+	rushLength   = flag.Duration("rush.length", 5*time.Minute, "of the commute")
+	rushSpeedup  = flag.Float64("rush.speedup", 3, "of all travel")
+	rushOutages  = flag.Float64("rush.outages", 0.02, "the share of edges that are out")
+	rushThin     = flag.Int("rush.thin", 1, "play one in so many players")
+	rushSeed     = flag.Uint64("rush.seed", 1, "of the players, the outages and the hosts")
+	rushNoisy    = flag.Bool("rush.noisy", false, "hosts steal time")
+	rushSlowness = flag.Float64("rush.slowness", 1.5, "of the processors, unless they are in patches")
+	rushPatches  = flag.Bool("rush.patches", false, "neighbours share machines, whose hosts have slow spells")
+	rushStalls   = flag.Float64("rush.stalls", 0, "the share of its time for which each node is stopped, for 1 to 30 ms at once")
 )
 
 // A rush is the replay's commute, with phones that announce their groups as the clients do.
@@ -144,6 +147,8 @@ func (r *rush) act(a game.Arrival) {
 		r.CallFrom(c, "causal-read"+who, &p.tile, "nearby")
 	case game.ReadInventory:
 		r.CallFrom(c, "strict-read"+who, own, "count")
+	case game.UseOther:
+		r.CallFrom(c, "strict-other"+who, sim.Pick(r.Callers, p.own[min(1, len(p.own)-1):]...), "add")
 	default:
 		r.CallFrom(c, "strict-write"+who, own, "add")
 	}
@@ -188,11 +193,17 @@ func BenchmarkRush(b *testing.B) {
 	d.Lanes = 1
 	d.Must(b, func() {
 		r := newRush(d)
-		if *rushNoisy {
+		for _, m := range d.Machines {
+			m.Cpu.Slowness = *rushSlowness
+		}
+		switch {
+		case *rushPatches:
+			d.InPatches()
+		case *rushNoisy:
 			d.SharedHosts()
 		}
-		for _, m := range d.Machines {
-			m.Cpu.Slowness = 1.5
+		if *rushStalls > 0 {
+			d.StallLong(*rushStalls)
 		}
 		defer r.begin()()
 		for out := *rushOutages * float64(len(d.Edges)); out > 0; out-- {
@@ -200,17 +211,15 @@ func BenchmarkRush(b *testing.B) {
 		}
 		traffic := stage.CountTraffic(d.World)
 		for range 10 {
-			before := d.Counts()
+			before, counts := d.Counts(), churn(d)
 			d.Score = map[string]*stage.Share{}
 			d.Pass(*rushLength / 10)
-			after, all := d.Counts(), cmp.Or(d.Score["all"], &stage.Share{})
-			var copies int64
-			var moves uint64
-			for _, m := range d.Edges {
-				copies, moves = copies+stage.Status(m).Copies, moves+stage.Status(m).Counters.Moves
-			}
-			fmt.Printf("to %v: %.3f%% on time, %.2f frames and %.2f messages a call, %d copies an edge, %d verdicts, %d takeovers, %d moves so far\n", d.Now-r.zero, all.Percent(),
-				float64(after.Frames-before.Frames)/float64(all.Calls), float64(after.Messages-before.Messages)/float64(all.Calls), copies/int64(len(d.Edges)), after.Verdicts-before.Verdicts, after.Takeovers-before.Takeovers, moves)
+			work, all := d.Counts().Minus(before.Work), cmp.Or(d.Score["all"], &stage.Share{})
+			calls := float64(all.Calls)
+			done := churnSince(d, counts)
+			fmt.Printf("to %v: %.3f%% on time, mean %.2f ms; a call: %.2f frames, %.2f messages, %.2f syncs, %.0f µs\n", d.Now-r.zero, all.Percent(), all.Time.Seconds()*1e3/calls,
+				float64(work.Frames)/calls, float64(work.Messages)/calls, float64(work.Syncs)/calls, float64(done["µs"])/calls)
+			fmt.Println("CHURN", done)
 			traffic.Print(all.Calls)
 			stage.PrintScores(d.Score)
 		}

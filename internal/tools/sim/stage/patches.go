@@ -98,3 +98,10 @@ func (d *District) keepStalling(s stalls, stall func() (free func())) {
 		d.After(s.until-s.from, func() { free(); d.keepStalling(s, stall) })
 	})
 }
+
+// StallLong stops each node for a share of its time, at moments of its own, and usually for 1 to 30 ms.
+func (d *District) StallLong(share float64) {
+	for _, m := range d.Machines {
+		d.keepStalling(d.newStalls(func() float64 { return share }, 1, 30), m.Pause)
+	}
+}
