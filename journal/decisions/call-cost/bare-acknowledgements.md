@@ -39,6 +39,16 @@ When a delay has run out, the next turn tells the socket to delay again (`TCP_QU
 
 The last two runs met a busy host, and were 82 and 88% on time. Side by side, before and after were 86.9 and 86.7%.
 
+Six pairs of cities then played side by side, each six edges at 2,000 calls/s for 30 s, with under 0.1% stolen. The third pair met other work on its cores.
+
+| before → after | | | | | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| bare acknowledgements a call | 0.55 → 0.15 | 0.89 → 0.22 | 0.68 → 0.20 | 0.75 → 0.20 | 0.51 → 0.15 | 0.88 → 0.22 |
+| the nodes' CPU a call, µs | 872 → 853 | 867 → 842 | 820 → 842 | 787 → 793 | 872 → 873 | 874 → 884 |
+| on time, % | 97.5 → 97.6 | 98.2 → 97.2 | 89.2 → 88.7 | 99.5 → 99.3 | 98.7 → 99.1 | 98.8 → 98.9 |
+
+So the nodes save no CPU that shows: the gain is the network's. Among 100 edges on eighteen machines, 2.72 packets a call left the machines before, and 2.36 in a shorter run that had other changes too.
+
 ## Does a frame wait for it?
 
 Loopback can't say, since it has no round trip. So `experiments/wire-counts/path.patch` sends two transports' packets through a tunnel device that takes 3 ms each way, and loses some. Its frames are random updates and their answers, for 22 s.

@@ -39,6 +39,11 @@ On a noisy host the twin's frames [give up their spare time](spare-frames.md#doe
 
 It is 0.07 of the 1.05 frames that noise adds. The last row pays for each frame with up to two and a half syncs. Nothing was changed.
 
+## Approaches and renewals
+
+Among 100 edges these were three in four of the calls between nodes, so they looked like the largest thing left. But they ride on other frames. In those edges' profiles approaches took 4.0% of the CPU, of which placing groups was 1.5, and renewals 0.7%. Their messages add about 1%.
+Three in four of the approaches that leave an entry are of strict groups, whose placement goes by them. Those of shared groups next door could be left out, for about 0.3%. That is [as we found before](reminders-and-renewals.md), and they stay.
+
 ## What stands in the way
 
 Two calls in three need a quorum of four frames, and each frame's cost is spread thin. In the profiles of 100 edges on real machines, the kernel's sending is 10% of a node, its receiving 3%, Go's sleeping 7%, the loop's own polls and timer 3%, and TLS 2%.
