@@ -80,7 +80,9 @@ func (c *Cluster) sortOut() (gone map[state.Group]absent, flaws map[state.Group]
 			case r.Deleted() && (g == nil || g.header.Born == r.Born && g.header.Config.Generation() <= r.Config.Generation()):
 				delete(c.groups, name)
 				if remains, err := state.ParseArchive(r.Remains); err == nil {
-					gone[name] = absent{r.Remains, remains.Correspondence()}
+					mail := remains.Correspondence()
+					mail.Deleted = true
+					gone[name] = absent{r.Remains, mail}
 				}
 			case g == nil:
 				gone[name], flaws[name] = absent{}, errNoReplica

@@ -128,6 +128,7 @@ func (c *Cluster) take(name state.Group, store int, v *core.Voter, keys state.Ke
 		g.blob = bytes.Clone(blob)
 	case !name.System():
 		g.mail = state.CorrespondenceOf(keys)
+		g.mail.Deleted = v.Header.Deleted
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 // Correspondence is a group's message counts, and how far those go that it has forgotten.
 type Correspondence struct {
 	Mail           Mail
+	Deleted        bool   // so no later moment has other counts
 	horizon, floor uint64 // as in its ledger
 }
 
@@ -27,7 +28,7 @@ func CorrespondenceOf(keys Keys) Correspondence {
 // Correspondence reads the archive's.
 func (a *Archive) Correspondence() Correspondence {
 	l := ledgerOf(archived(a.Keys))
-	return Correspondence{a.Info().Mail, l.Horizon, l.floor()}
+	return Correspondence{Mail: a.Info().Mail, horizon: l.Horizon, floor: l.floor()}
 }
 
 // AgreesWith reports whether no message between two groups is received but not sent, or delivered but not received.
@@ -38,6 +39,7 @@ func (c Correspondence) AgreesWith(own, peer call.Group, theirs Correspondence) 
 func (c Correspondence) reaches(from, to call.Group, receiver Correspondence) bool {
 	out, received := c.Mail[to], receiver.Mail[from].Received
 	unsent := received > out.Sent && (out.Sent > 0 || received > c.floor)
-	missed := received < out.Delivered && (received > 0 || out.Delivered > receiver.horizon)
+	// A message that finds its receiver deleted takes a number, and leaves no receipt.
+	missed := !receiver.Deleted && received < out.Delivered && (received > 0 || out.Delivered > receiver.horizon)
 	return !unsent && !missed
 }

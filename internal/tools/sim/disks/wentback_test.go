@@ -182,3 +182,26 @@ func TestARescueNamesGroupsThatDisagreeOnAMessage(t *testing.T) {
 		}
 	}}.TakeAll(t)
 }
+
+func TestARescueNamesNoGroupForAMessageToADeletedOne(t *testing.T) {
+	t.Parallel()
+	stage.Story{Kind: stage.Strict, Play: func(s *stage.Stage) {
+		s.Demand("deploy", sim.Deployment("post", 0))
+		receiver := stage.Aside{Stage: s, Group: stage.Named("post", "receiver")}
+		send := func() {
+			s.Expect("e2", stage.Invoking(stage.Sender, "send", `{"key":"receiver"}`, ""), `{}`)
+			s.Pass(5 * time.Second)
+		}
+		send()
+		s.MustWork(receiver.Delete())
+		send()
+		for _, wait := range []time.Duration{0, 2 * time.Minute} { // its replicas go, and the directory keeps its remains
+			s.Pass(wait)
+			for g, saved := range rescueAll(s, disksWithout(s)...) {
+				if saved.Flaw != nil {
+					s.Failf("after %v, %s has the flaw %v", wait, g, saved.Flaw)
+				}
+			}
+		}
+	}}.TakeAll(t)
+}
