@@ -23,7 +23,8 @@ func (m *model) stamp(g *group, key int) uint8 {
 // clashes reports whether other code may have decided a request that a sheet has answered, and the group has yet to take.
 func (m *model) clashes(w *world, s *sheet) bool {
 	g, known := &w.group, &w.known
-	if m.ownKeys && !(known.unportable[1-s.era] && m.flaw != unportableIsNoClash) && !(known.unrun && m.flaw != unrunIsNoClash) {
+	unportable, unrun := known.unportable[1-s.era] && m.flaw != unportableIsNoClash, known.unrun && m.flaw != unrunIsNoClash
+	if m.ownKeys && !unportable && !unrun {
 		return false
 	}
 	if s.unlisted {
