@@ -26,9 +26,14 @@ func (s *search) allowance() float64 {
 // late is the delay beyond which a call is about to be late.
 func (s *search) late() float64 { return s.allowance() - lateMargin }
 
-// lateForIdle is the delay from which a group moves for a call that may never come. A move is the work of some fifteen calls.
-// On noisy hosts that makes more of others late than it saves, so such a group follows only a caller who has left the metro.
-func (s *search) lateForIdle() float64 { return s.late() + s.noise*s.allowance() }
+// lateForIdle is the delay from which a lone caller's group moves for a call that may never come. A move is the work of some fifteen calls,
+// which on noisy hosts makes more of others late than it saves. A traveller asks for one every few cells, but a player who turns up only once.
+func (s *search) lateForIdle(t *Tally) float64 {
+	if last := s.atlas().byID[t.before]; last == nil || s.roundTrip(last, s.demand.list[0].entry) > milliseconds(Leap) {
+		return s.late()
+	}
+	return s.late() + s.noise*s.allowance()
+}
 
 // Far reports whether a write from this node is about to be late at a group that another node owns.
 func (p *Planner) Far(owner member.ID, voters []member.ID, deadline time.Duration) bool {

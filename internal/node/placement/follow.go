@@ -89,7 +89,7 @@ func (s *search) followOne(t *Tally, r reading, stayed time.Duration) (layout, s
 	calls := max(float64(t.heat)-1, 0)
 	if delay <= s.late() {
 		calls /= optionalMarkup
-	} else if delay > s.lateForIdle() {
+	} else if delay > s.lateForIdle(t) {
 		calls += idleCalls
 	}
 	s.stake(calls, delay)

@@ -114,19 +114,22 @@ func TestACallerWhoseReturnsGoUnannouncedIsNoCrowd(t *testing.T) {
 	}
 }
 
-func TestOnNoisyHostsAnIdleGroupFollowsOnlyToAnotherMetro(t *testing.T) {
+func TestOnNoisyHostsAnIdleGroupFollowsAPlayerWhoTurnsUpButNoTraveller(t *testing.T) {
 	w := newWorld(t, city.Far, 1200, placement.Follow)
 	edges := w.edgesFrom(downtown)
+	far := edges[len(edges)-1]
+	beside := w.edgesFrom(far)[1]
 	for _, c := range []struct {
 		noise        float64
-		to           member.ID
+		from         member.ID
 		calls, moves int
-	}{{0, edges[len(edges)-1], 0, 1}, {1, edges[len(edges)-1], 0, 0}, {1, edges[len(edges)-1], 3, 1}, {1, farSouth, 0, 1}} {
+	}{{0, beside, 0, 1}, {1, beside, 0, 0}, {1, beside, 3, 1}, {1, downtown, 0, 1}, {1, 0, 0, 1}} {
 		g := w.born(downtown, call.Strict)
 		g.Noise = c.noise
-		g.approach(c.to, time.Minute)
+		g.Tally.Approach(c.from, g.now)
+		g.approach(far, time.Minute)
 		for range c.calls {
-			g.call(c.to, time.Second)
+			g.call(far, time.Second)
 		}
 		if g.moves != c.moves {
 			t.Errorf("%d moves, and not %+v", g.moves, c)

@@ -7,6 +7,9 @@ import (
 	"tagalong/internal/member"
 )
 
+// Leap is a round trip that no traveller covers between two cells.
+const Leap = 7500 * time.Microsecond
+
 // absence is how long a player is silent before it is taken to have gone. Its client reminds its entry each minute.
 const absence = 90 * time.Second
 

@@ -48,3 +48,5 @@ The third call takes away about a third of the rise. The rest is players who sta
 In 200 s of the model of such hosts, frames rose from 4.84 to 5.69, and with the new rules from 4.73 to 5.33. Its hosts' spells add spares too, so only the difference is diverting's.
 
 So the rise is smaller, and has not ended. It is no leak: in [an hour](../measuring/an-hour.md#without-trades), frames and copies are level from the tenth minute at the latest. A run's first minute is the cheap one, since every group begins at its player's cell.
+
+A wider metro adds the moves of travellers' idle groups, and copies of their teams. [Those now give way](../slow-nodes/precautions.md#what-grows-in-a-commute) on slow hosts.

@@ -46,15 +46,24 @@ The bar is by arithmetic. A move is the work of fifteen calls, and saves an idle
 
 | as the noise rises | by itself |
 | --- | --- |
-| **A pulse allows for stalls up to four times as long as the last**, so a host that stalls keeps none. A sound edge beside a slow one keeps its pulse | PULSE |
-| **An idle group moves only from twice the allowance,** which is for a player in another metro | In the model, 597 moves for `late` and not 2,726; 3,096 changes of voters and not 4,774. At the peak, 8.5% fewer messages and 2.8% less CPU |
+| **A pulse allows for stalls up to four times as long as the last**, so a host that stalls keeps none. A sound edge beside a slow one keeps its pulse | On the seven full cores, in three pairs of 150 s with 0.1% stolen or less: 84.3, 85.7 and 88.4% on time, for 83.0, 84.6 and 87.6. Half the verdicts, a tenth fewer takeovers, and 2% less CPU |
+| **A traveller's idle group moves only from about twice the allowance** | In the model, 597 moves for `late` and not 2,726; 3,096 changes of voters and not 4,774. At the peak, 8.5% fewer messages and 2.8% less CPU |
 | **No copy is kept for its distance alone** | At the peak, 3.3% fewer messages, 3.1% fewer frames and 2.4% less CPU |
 
 With all three the peak has 10.4 messages a call for 11.8, and 4.8% less CPU. **The model's share on time is unchanged:** 96.29% for 96.34. Its processors have room, so it shows what the changes save and cost, and not what that saving buys on full machines.
+The metro of 400 edges made 1,678 moves for `late` and not 5,588, changed voters 8,218 times and not 11,863, and copied 112 MB and not 153. It was 96.4% on time either way.
 On quiet hosts the noise stays at zero, and 99.96% are on time before and after.
 
 **A wrong guess.** A higher bar for idle groups at first saved 4% of those moves. `Escort`, which is for callers who travel without saying so, took whatever the planner had turned down, past its price and in a hurry. It now leaves alone a group that is only announced.
 On quiet hosts that saves a tenth of the changes of voters. Also asking three times the price for a late group with few calls saved nothing more.
+
+**A mistake.** At first the higher bar held for every idle group, so on a busy machine a player who opened the app across town didn't get its groups. `TestOneWordBringsAPlayersGroupsAndNobodyElses` showed that.
+It now holds only if the caller's last two entries are neighbours. The model's figures are from before this; its players never turn up.
+
+## Handing back stays
+
+The first runs suggested that it costs more than it buys. We then played 150 s with the new pulse, and with no strict group handed back. That was 84.1, 85.8 and 88.3% on time, against 84.3, 85.7 and 88.4, with the same CPU a call and about half the moves.
+So there it breaks even, and on quiet hosts [it saves frames](../placement/frames-over-time.md). What it had seemed to cost was probably the round trips after false verdicts.
 
 ## The planner's own time
 
@@ -74,5 +83,5 @@ On noisy hosts a real outage is noticed by beats, in about 90 ms and not 30. A t
 
 ## What stands in the way
 
-On the seven full cores above, even a read from a copy is 4% late, and a strict write 17%. Three quarters of a point or so is all that any one mechanism of ours was worth there. Five late calls in six are put down to queueing, so the rest takes a cheaper call.
+On the seven full cores above, even a read from a copy is 4% late, and a strict write 17%. No mechanism that we took out gained much over a point there. Five late calls in six are put down to queueing, so the rest takes a cheaper call.
 A change of voters still takes about 95 messages, and those for `closer` still triple in a commute.

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	leap          = 7500 * time.Microsecond // a round trip that no traveller covers between two cells
-	mostSummoned  = 32                      // groups, at one node
+	leap          = placement.Leap
+	mostSummoned  = 32 // groups, at one node
 	listedPerTick = 32
 	hedgedWithin  = 300 * time.Millisecond
 
