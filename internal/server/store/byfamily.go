@@ -59,7 +59,7 @@ func (t *byFamily[V]) add(f family) *V {
 // makeRoom sizes the table for so many families.
 func (t *byFamily[V]) makeRoom(families int) {
 	old := t.places
-	t.places = make([]placed[V], max(16, 1<<bits.Len(uint(families+families/3))))
+	t.places = newTable[placed[V]](max(16, 1<<bits.Len(uint(families+families/3))))
 	for _, p := range old {
 		if p.family != 0 {
 			t.places[t.find(p.family)] = p

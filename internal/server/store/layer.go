@@ -43,12 +43,19 @@ const (
 	familyOverheadBytes = 64
 )
 
+// newTable writes its memory at once. A search would first read each new page and then write it: two faults, the second of which interrupts the process's other threads.
+func newTable[T any](places int) []T {
+	table := make([]T, places)
+	clear(table)
+	return table
+}
+
 func newLayer() *layer { return newLayerFor(0, 0) }
 
 // newLayerFor has room for so many keys and families, since to grow its index holds up a turn.
 func newLayerFor(keys, families int) *layer {
 	l := &layer{
-		index: make([]indexed, 1<<max(bits.Len(uint(2*keys)), 10)), seed: maphash.MakeSeed(),
+		index: newTable[indexed](1 << max(bits.Len(uint(2*keys)), 10)), seed: maphash.MakeSeed(),
 		sorted: map[family]*run{}, gaps: gaps{narrow: map[family]gap{}},
 		large: map[address]struct{}{},
 	}
@@ -117,7 +124,7 @@ func (l *layer) keysOf(f family) uint32 {
 }
 
 func (l *layer) growIndex() {
-	grown := make([]indexed, 2*len(l.index))
+	grown := newTable[indexed](2 * len(l.index))
 	for _, entry := range l.index {
 		if entry.key == nowhere {
 			continue
