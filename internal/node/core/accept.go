@@ -45,8 +45,7 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 		r.vote(u)
 	}
 	// The report waits for the disk even if this update changed nothing: an earlier one may not be synced yet.
-	reply := t.newAck()
-	reply.ack, reply.to, reply.by = ack{r.report(u.address, v), u.Ask}, from.ID, t.frameBy(u)
+	reply := ack{r.report(u.address, v), u.Ask}
 	reply.Excusing, reply.Wary = r.excusing(), !sure
 	written := mutant.Zero("ack before sync", r.dirty)
 	if mutant.On("report an unsynced position") && !r.unsaved {
@@ -55,27 +54,13 @@ func (t *Table) onUpdate(from frames.Sender, u *update) {
 	if !u.Lazy {
 		t.SyncBy(written, t.Within(turn.Grace(u.Spare)))
 	}
-	t.AwaitLazily(written, reply.post)
+	t.postAck(written, from.ID, reply, t.frameBy(u))
 }
 
-// dueAck is an ack that waits for the disk. Posting it frees it for another.
-type dueAck struct {
-	ack
-	to   member.ID
-	by   turn.Deadline
-	post func()
-}
-
-func (t *Table) newAck() *dueAck {
-	a := t.spareAcks.Take()
-	if a.post == nil {
-		a.post = func() {
-			t.Links.Post(a.to, &a.ack, a.by)
-			a.Group = "" // which is part of a frame
-			t.spareAcks.Put(a)
-		}
-	}
-	return a
+func (t *Table) postAck(written turn.Mark, to member.ID, a ack, by turn.Deadline) {
+	t.outgoingAck = a
+	t.Links.PostOnceDurable(written, to, &t.outgoingAck, by)
+	t.outgoingAck.Group = "" // which is part of a frame
 }
 
 func (r *Replica) accept(from frames.Sender, u *update) verdict {
@@ -117,12 +102,10 @@ func (t *Table) updateCopy(from frames.Sender, u *update) {
 	if reply.Verdict == holds && u.Piece == nil && u.Lazy {
 		return
 	}
-	due := t.newAck()
-	due.ack, due.to, due.by = reply, from.ID, turn.Now
+	var written turn.Mark
 	if reply.Verdict == tookPiece && (from.ID == t.Self || t.Swamped()) {
 		// The next piece waits for the disk, or an owner would copy whole groups to its own node within one turn.
-		t.Await(t.Unsynced(), due.post)
-	} else {
-		due.post()
+		written = t.Dirty()
 	}
+	t.postAck(written, from.ID, reply, turn.Now)
 }

@@ -127,7 +127,7 @@ type Table struct {
 	key, record  []byte
 	spareHeaders reuse.Stack[state.Header]
 	spareDrafts  reuse.Stack[state.Draft]
-	spareAcks    reuse.Stack[dueAck]
+	outgoingAck  ack
 
 	fellows fellows
 	failing failingVoters

@@ -66,6 +66,7 @@ type Links struct {
 	queued         []*peer
 	flushBy        turn.Deadline // the soonest of those
 	frame, message []byte        // scratch
+	undurable      undurable
 	coder          wire.Coder
 	tracing        bool
 	loss           lossRate

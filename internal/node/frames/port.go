@@ -33,6 +33,7 @@ type posting struct {
 	bulk  bool
 	bytes int
 	by    turn.Deadline
+	after turn.Mark // in a port the lane's own, and then the node's count
 }
 
 // NewPort makes the next lane's port. The caller sets Admit.
@@ -67,6 +68,12 @@ func (p *Port) Post(to member.ID, msg wire.Message, by turn.Deadline) {
 	p.add(posting{to: to, by: by}, msg)
 }
 
+// PostOnceDurable is Post for a message that mustn't leave before the disk holds a mark. The hub sends it as that sync ends, so it waits for no turn of the lane's.
+func (p *Port) PostOnceDurable(written turn.Mark, to member.ID, msg wire.Message, by turn.Deadline) {
+	p.lane.SyncBy(written, turn.Lazily)
+	p.add(posting{to: to, by: by, after: written}, msg)
+}
+
 // SendBulk sends a large message in a frame of its own, which yields to all others.
 func (p *Port) SendBulk(to member.ID, msg wire.Message) { p.add(posting{to: to, bulk: true}, msg) }
 
@@ -87,11 +94,12 @@ func (p *Port) add(o posting, msg wire.Message) {
 func (l *Links) Merge(from *Port) {
 	rest := from.encoded
 	for _, o := range from.output {
-		p, message := l.peer(o.to), rest[:o.bytes]
+		message := rest[:o.bytes]
 		if rest = rest[o.bytes:]; o.bulk {
-			l.sendBulk(p, message)
+			l.sendBulk(l.peer(o.to), message)
 		} else {
-			l.post(p, message, o.by)
+			o.after = from.lane.Count(o.after)
+			l.postOnceDurable(o, message)
 		}
 	}
 	from.output, from.encoded = from.output[:0], emptied(from.encoded)

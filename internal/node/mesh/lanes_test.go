@@ -7,6 +7,7 @@ import (
 
 	"tagalong/internal/node/frames"
 	"tagalong/internal/node/lanetest"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
@@ -61,5 +62,21 @@ func TestStoredCountCoversWhatCameBeforeInEveryLane(t *testing.T) {
 	n.EndSync()
 	if vouches := n.Take("b", wire.Vouch); len(vouches) != 1 || !bytes.Contains(vouches[0], []byte(unconfirmed.Group)) {
 		t.Errorf("b is told %q", vouches)
+	}
+}
+
+func TestAMessageThatWaitsForTheDiskLeavesWithItsOwnSync(t *testing.T) {
+	n, _ := listening(t)
+	lane, to := n.Views[1], unconfirmed.Voter.Node
+	for range 2 { // the second is written while the first is being synced
+		lane.Links.PostOnceDurable(lane.Dirty(), to, &audit{}, turn.Now)
+		n.Turn()
+	}
+	n.ExpectNo("b", wire.Audit)
+	for range 2 {
+		n.EndSync()
+		if sent := n.Take("b", wire.Audit); len(sent) != 1 {
+			t.Fatalf("a sync let %d messages go", len(sent))
+		}
 	}
 }
