@@ -15,7 +15,7 @@ import (
 // or as the candidate. So a follower sends it the state at second hand. To the protocol that is an update of the owner's which took
 // a longer way. docs/internals/protocol.md has the rules, and journal/decisions/outages/second-hand.md the figures.
 const (
-	ownersCatchUpIn = 10 * time.Second // after a return
+	ownersCatchUpIn = 10 * time.Second // after a return, at most
 	ownersHearIn    = time.Second      // of it
 	searchedAtOnce  = 32               // replicas
 	// A bid brings a voter what it lacks, so only the candidate is in a hurry. A check of any other counts as this many.
@@ -38,6 +38,11 @@ type outage struct {
 	next        *Replica // nil unless it is being searched
 }
 
+// madeUpFor goes by the outage's length. Most verdicts on noisy hosts are brief, and each search walks all that has been used since.
+func (a *outage) madeUpFor(now time.Duration) bool {
+	return a.until != 0 && now-a.until > min(ownersHearIn+2*(a.until-a.from), ownersCatchUpIn)
+}
+
 // lagCheck asks a voter whether it is behind a position. One that is sends it back, with its own base.
 type lagCheck struct {
 	address
@@ -54,7 +59,7 @@ func (m *lagCheck) Code(c *wire.Coder) {
 
 func (s *secondHand) onVerdict(node member.ID, up bool) {
 	t, now := s.table, s.table.Now()
-	s.outages = slices.DeleteFunc(s.outages, func(a *outage) bool { return a.until != 0 && now-a.until > ownersCatchUpIn && a.next == nil })
+	s.outages = slices.DeleteFunc(s.outages, func(a *outage) bool { return a.madeUpFor(now) && a.next == nil })
 	if i := slices.IndexFunc(s.outages, func(a *outage) bool { return a.node == node && a.until == 0 }); i >= 0 && up {
 		s.outages[i].until = now
 	} else if i < 0 && !up {
@@ -80,7 +85,7 @@ func (s *secondHand) begin(a *outage) {
 		return
 	}
 	for _, out := range s.outages {
-		if out.until == 0 && t.Now()-a.until <= ownersCatchUpIn && !slices.Contains(a.searchedFor, out.node) {
+		if out.until == 0 && !a.madeUpFor(t.Now()) && !slices.Contains(a.searchedFor, out.node) {
 			a.searchedFor, a.next = append(a.searchedFor, out.node), t.resident.last
 		}
 	}
