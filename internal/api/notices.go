@@ -16,6 +16,7 @@ const (
 	longestReturn   = time.Second            // over which clients hear that a node is back
 	idleNotice      = 200 * time.Millisecond // and those who make no calls there, that it is out
 	toldOnSuspicion = 128
+	toldOnAllCores  = 512
 	noticeBeat      = 4 * time.Millisecond
 	leastInABeat    = 8
 )
@@ -141,14 +142,16 @@ func (s *Server) Divert(d call.Diversion) {
 	go func() { notify(s.sockets.list(), (*socket).tellDiversion) }()
 }
 
-// notify tells sockets in about their order, as soon as it can, and leaves the loop a core.
+// notify tells sockets in about their order. It leaves the loop a core, and soon all but one: those who have been told bring their calls.
 func notify(queue []*socket, tell func(*socket)) {
 	var all sync.WaitGroup
 	var taken atomic.Int64
-	for range max(runtime.GOMAXPROCS(0)-1, 1) {
+	for worker := range max(runtime.GOMAXPROCS(0)-1, 1) {
 		all.Go(func() {
 			for i := taken.Add(1); i <= int64(len(queue)); i = taken.Add(1) {
-				queue[i-1].notify(tell)
+				if queue[i-1].notify(tell); worker > 0 && i >= toldOnAllCores {
+					return
+				}
 			}
 		})
 	}
