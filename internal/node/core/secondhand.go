@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -140,7 +141,7 @@ func (s *secondHand) checkNext(a *outage) (cost int) {
 			break
 		}
 	}
-	return cost
+	return cmp.Or(cost, costOfAnotherVoter) // or a standby, which finds nothing, would search as fast as it can
 }
 
 // laggard gives a node's voter if this one is to catch it up, or the zero VoterID.
