@@ -16,6 +16,12 @@ const newsWithin = time.Second
 // Bracer is a Host that can get ready for a burst of work, such as all that a node has missed.
 type Bracer interface{ Brace() }
 
+func (d *Detector) brace() {
+	if host, can := d.turns.Host.(Bracer); can {
+		host.Brace()
+	}
+}
+
 type news struct {
 	lacking bool // the root hasn't been read since a long absence
 	by      time.Duration
