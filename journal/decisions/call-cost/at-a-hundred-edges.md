@@ -42,7 +42,6 @@ The price: the table doubles within a turn, as that of the replicas does, and a 
 | Profile-guided optimisation | Timed four times before, at [0 to 5%](one-poller.md) and [nothing across machines](where-the-cpu-goes.md), for three minutes of CPU in each build |
 | The owner sends the hashes of the values that it replaces, so that followers read nothing | The check is there to catch a fault in the owner's memory |
 | Collections that take no idle processor | Go does that only for its two-minute timer. We tried to set that period, and the linker refuses the reference unless a flag turns its check off, so a plain `go build` would fail |
-| More room in a new layer's index | Its growth met 81 late calls of [ten million](../measuring/late-calls-of-the-district.md) |
 
 ## What stands in the way
 
