@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"tagalong/internal/node/keyspace"
 )
 
 func TestFamiliesAreFoundAsInAMapWhileTheirTableGrowsAndShrinks(t *testing.T) {
@@ -35,23 +33,5 @@ func TestFamiliesAreFoundAsInAMapWhileTheirTableGrowsAndShrinks(t *testing.T) {
 	}
 	if table.count != len(model) || len(table.places) > 256 {
 		t.Errorf("%d families are counted as %d, and have %d places", len(model), table.count, len(table.places))
-	}
-}
-
-func TestALayerThatIsBusierThanTheLastNeedNotGrowItsTables(t *testing.T) {
-	fill := func(l *layer, slots int) *layer {
-		for slot := range slots {
-			l.apply(opSet, keyspace.Data.Numbered(uint64(slot), "key"), nil)
-		}
-		return l
-	}
-	quiet := fill(newLayer(), 2000)
-	busy := quiet.successor(4 * quiet.bytes)
-	keys, families := len(busy.index), len(busy.families.places)
-	if fill(busy, 7500); len(busy.index) != keys || len(busy.families.places) != families {
-		t.Errorf("its tables grew from %d and %d places to %d and %d", keys, families, len(busy.index), len(busy.families.places))
-	}
-	if next := busy.successor(busy.bytes); len(next.index) != keys {
-		t.Errorf("after a full layer with %d places, the next has %d", keys, len(next.index))
 	}
 }

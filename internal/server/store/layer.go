@@ -63,12 +63,6 @@ func newLayerFor(keys, families int) *layer {
 	return l
 }
 
-// successor has room for more than this layer took, as a standby will need: four times, or else what would fill it.
-func (l *layer) successor(fullBytes int) *layer {
-	scale := min(max(float64(fullBytes)/float64(l.bytes+1), 1), 4)
-	return newLayerFor(int(scale*float64(l.keys)), int(scale*float64(l.families.count)))
-}
-
 func (l *layer) apply(op op, key, value []byte) {
 	if op == opDeleteRange {
 		l.deleteRange(key, value)

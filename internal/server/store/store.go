@@ -202,7 +202,7 @@ func (s *Store) retire(flush bool) {
 			s.check(s.db.Flush())
 		}
 		if s.next = newLayer(); !flush {
-			s.next = old.successor(s.layerBytes)
+			s.next = newLayerFor(old.keys, old.families.count)
 		}
 		s.setPace()
 		s.reclaim(old.freed)

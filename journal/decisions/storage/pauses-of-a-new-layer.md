@@ -7,13 +7,13 @@
 | change | evidence |
 | --- | --- |
 | A layer's tables are written once where they are made, beside the loop | A search read each new page and then wrote it. That is two faults, and the second interrupts the process's other threads. It was 8% of a crowd's long turns. In `BenchmarkFaultsOfANewLayer` a layer's first 5,000 writes took 2,306 to 2,313 faults, and now take 16 to 26. We didn't count late calls |
-| They have room for up to four times the last layer's keys, within what a full layer may hold, for a standby's sake | **It showed no gain on real nodes.** A test shows that such a rise needs no growth. But in `commute` on six edges a large index grew 11 times in 130 s before, and 13 and 12 times in 140 s after, for 1 to 12 ms each |
-
-The likely causes of those growths are others: layers that follow seeding, whose keys are few and large, and the small layers that a paused edge makes, since it takes itself to be quiet. We didn't check that.
 
 ## What was not
 
-Both are in `experiments/late-calls/rests-and-processors.patch`, with the rig.
+Commit 4ec4bd20 gave a layer's tables room for four times the last one's keys, for a standby's sake, and is undone. In `commute` on six edges a large index grew 11 times in 130 s without it, and 13 and 12 times in 140 s with it, for 1 to 12 ms each.
+The likely causes of those growths are others: layers that follow seeding, whose keys are few and large, and the small layers that a paused edge makes, since it takes itself to be quiet. We didn't check that.
+
+The next two are in `experiments/late-calls/rests-and-processors.patch`, with the rig.
 
 | tried | result |
 | --- | --- |
