@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"tagalong/internal/env"
 	"tagalong/internal/node/core"
 	"tagalong/internal/node/keyspace"
 	"tagalong/internal/server/store"
@@ -122,4 +123,35 @@ func TestBadBlocksInAReplicaThatParityCannotRebuildCostNoStore(t *testing.T) {
 	c.e1.awaitLog("will be copied again\"")
 	c.add(c.e1, "team", 2)
 	c.e1.wantFirstStore()
+}
+
+func TestARescueReadsAStoreWithBadBlocks(t *testing.T) {
+	c := newCluster(t)
+	c.add(c.e1, "team", 1)
+	c.e1.stop()
+	c.e1.editStore(func(s *store.Store) { addBallast(s, 1<<40) })
+	largest := slices.MaxFunc(c.e1.tables(), func(a, b string) int { return int(must(os.Stat(a)).Size() - must(os.Stat(b)).Size()) })
+	for _, harm := range []func(){
+		func() { // which parity rebuilds
+			for _, table := range c.e1.tables() {
+				must(0, damage.Flip(100).ToFile(table))
+			}
+		},
+		func() { must(0, damage.Zero(ballastBytes/2, ballastBytes/2+100_000).ToFile(largest)) }, // which must be cut out
+	} {
+		undamaged := filepath.Join(t.TempDir(), "store")
+		dir := filepath.Join(c.e1.cfg.DataDir, "store")
+		must(0, os.CopyFS(undamaged, os.DirFS(dir)))
+		harm()
+		found := false
+		err := readCopy(dir, func(disk env.Reader) {
+			disk.Scan(keyspace.Data.Start(), keyspace.Data.End(), func(_, _ []byte) bool { return true })
+			_, found = disk.Get(keyspace.Voter.Key("score/team"))
+		})
+		if err != nil || !found {
+			t.Errorf("the group was found: %v; %v", found, err)
+		}
+		must(0, os.RemoveAll(dir))
+		must(0, os.Rename(undamaged, dir))
+	}
 }

@@ -91,7 +91,11 @@ func readStore(dir string, visit func(env.Reader)) error {
 				end(fmt.Errorf("it holds data that this release can't read: %w", record))
 			}
 		}()
-		s, err := store.Open(store.Options{Dir: dir, MemoryBytes: memory, Post: func(func()) {}, Fail: end, Log: slog.New(slog.DiscardHandler)})
+		options := store.Options{Dir: dir, MemoryBytes: memory, Post: func(func()) {}, Fail: end, Log: slog.New(slog.DiscardHandler)}
+		// A visit can't be repeated, so bad blocks are seen to first. Reading meets those that are left, and a replica's checksum shows what was cut out.
+		_, _ = store.Rebuild(options)
+		_ = store.Mend(options)
+		s, err := store.Open(options)
 		if err == nil {
 			visit(s)
 			err = s.Close()
