@@ -40,7 +40,7 @@ func (r *Replica) needsVetting(shown *state.Config) bool {
 
 func (r *Replica) mayBeReborn() bool {
 	return r.Header.Position.Seq == 0 && r.ID.Serial == state.BirthSerial &&
-		(r.table.Listener.MintedBeforeThisRun(r.Group) || r.table.Listener.MustList(r.Group) && !mutant.On("voter takes the entry's word for a minted name")) && !mutant.On("old disk bears a minted name again")
+		(r.table.Listener.MintedBeforeThisRun(r.Group) || r.table.Listener.MustList(r.Group)) && !mutant.On("old disk bears a minted name again")
 }
 
 // lacksWitness is false of the root, which has no directory. A regional is drained only once no voter of the root names it.

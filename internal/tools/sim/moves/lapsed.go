@@ -135,7 +135,7 @@ var _ = Stories.Tell(
 		s.Pass(time.Second)
 		s.Do(s.D, s.Dump())
 		s.SetStanding(member.Active, voters[:2]...)
-	}, Catches: []string{"voter takes the entry's word for a minted name"}},
+	}},
 
 	stage.Story{Name: "a removed node lives on, and bears a name that has been born elsewhere", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.SpareOnThree()
@@ -182,7 +182,7 @@ var _ = Stories.Tell(
 		if reply := s.ReplyTo(holders[0], s.Put()); reply.Err == nil {
 			mustNotListAsWhole(s, s.ByName["r1"])
 		}
-	}, Catches: []string{"name of a past era is born unlisted"}},
+	}, Catches: []string{"name of a past era is born unlisted", "voter takes the entry's word for a minted name"}},
 
 	stage.Story{Name: "a list is made while all that hold a newborn group are out", Kind: stage.Strict, Play: func(s *stage.Stage) {
 		s.BearUnlisted(s.Spare(s.C))
