@@ -42,6 +42,7 @@ func (m *inquest) Code(c *wire.Coder) {
 // hearing is what a node has learnt since it found a peer down. Its times are by the clock listened.
 type hearing struct {
 	downAt, askAt  time.Duration
+	sparedUntil    time.Duration // for having been disputed
 	testimonies    []testimony
 	lost, disputed bool
 }
@@ -92,10 +93,17 @@ func (d *Detector) tickInquest(p *peer, now time.Duration) {
 			longOut++
 		}
 	}
-	p.disputed = 2*reach >= all
+	if p.disputed = 2*reach >= all; p.disputed {
+		p.sparedUntil = d.listened + lostAfter
+	}
 	// The first to answer may be those with a broken link. And it may have been back while this node was away.
 	heardAll := d.OutFor(p.id) > 2*inquestEvery && now-d.backAt > lateLimit
-	p.lost = !p.disputed && (p.lost || heardAll && 2*longOut > all)
+	// Each change starts a search of all voters, so a witness that comes and goes must not tip it to and fro: a tie changes nothing.
+	if p.lost {
+		p.lost = 2*reach <= all
+	} else {
+		p.lost = heardAll && 2*longOut > all && d.listened >= p.sparedUntil
+	}
 }
 
 // witnesses are the nodes in reach that would be the first to miss a peer.

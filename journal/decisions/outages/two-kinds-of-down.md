@@ -19,7 +19,7 @@ A witness answers only on evidence: with how long it has found the node down, or
 | --- | --- | --- |
 | down | a verdict | steering, and the takeover of a group that is called |
 | down past doubt, and not *disputed* | 150 ms, unless half of the witnesses reach it | the takeover of a group with work due, by its successor |
-| *lost* | most have missed it for 35 s | searches and repairs |
+| *lost* | most have missed it for 35 s, and it [hasn't been disputed](../../bugs/strain/flapping-witness-restarts-repairs.md) for as long | searches and repairs |
 
 A touch for a group whose owner is disputed goes by way of another voter. If that one can't reach the owner either, it takes over.
 
