@@ -12,9 +12,12 @@ type undurable struct {
 func (l *Links) postOnceDurable(o posting, message []byte) {
 	if u := &l.undurable; o.after > l.turns.Synced() {
 		u.postings, u.encoded = append(u.postings, o), append(u.encoded, message...)
-	} else {
-		l.post(l.peer(o.to), message, o.by)
+		return
 	}
+	if o.untraced != nil {
+		l.trace(arrow(o.by != turn.Now), o.to, o.untraced)
+	}
+	l.post(l.peer(o.to), message, o.by)
 }
 
 // postDurable posts those whose sync has ended, and moves up the rest.

@@ -34,6 +34,8 @@ type posting struct {
 	bytes int
 	by    turn.Deadline
 	after turn.Mark // in a port the lane's own, and then the node's count
+
+	untraced wire.Message // nil unless the node traces
 }
 
 // NewPort makes the next lane's port. The caller sets Admit.
@@ -71,19 +73,23 @@ func (p *Port) Post(to member.ID, msg wire.Message, by turn.Deadline) {
 // PostOnceDurable is Post for a message that mustn't leave before the disk holds a mark. The hub sends it as that sync ends, so it waits for no turn of the lane's.
 func (p *Port) PostOnceDurable(written turn.Mark, to member.ID, msg wire.Message, by turn.Deadline) {
 	p.lane.SyncBy(written, turn.Lazily)
-	p.add(posting{to: to, by: by, after: written}, msg)
+	p.keep(posting{to: to, by: by, after: written, untraced: p.links.keepForTrace(msg)}, msg)
 }
 
 // SendBulk sends a large message in a frame of its own, which yields to all others.
 func (p *Port) SendBulk(to member.ID, msg wire.Message) { p.add(posting{to: to, bulk: true}, msg) }
 
 func (p *Port) add(o posting, msg wire.Message) {
-	p.lane.Stir()
 	way := arrow(o.by != turn.Now)
 	if o.bulk {
 		way = "=>"
 	}
 	p.links.trace(way, o.to, msg)
+	p.keep(o, msg)
+}
+
+func (p *Port) keep(o posting, msg wire.Message) {
+	p.lane.Stir()
 	before := len(p.encoded)
 	p.encoded = p.encoder.AppendMessage(p.encoded, msg)
 	o.bytes = len(p.encoded) - before

@@ -46,6 +46,7 @@ Syncs follow each other without a gap, so a voter waits out half of one, and a q
 **A voter's answer leaves from the hub.** It is made when the update is taken, but used to wait for the sync and then for another turn of its lane. The lane now hands it over at once, with the mark that it waits for.
 All nodes switched this every half second, in five runs of `flaky` and two of `park`. The mean commit fell in all seven, by 0.14 to 0.27 ms, and late calls in six: in `flaky` from 0.9 to 0.3%, leaving out each outage's first second.
 CPU a call was 2 to 7% lower in `flaky`, and 0 to 3% higher in `park`.
+At first such an answer was traced when it was made. The simulator knows what a frame holds by the trace, so its cuts let answers through, and only `TestLargeWritesThatHaveYetToCommitHaveALimit` noticed.
 
 Three more changes spare the standby.
 
