@@ -12,13 +12,16 @@ import (
 
 func TestSeedsWithFeeds(t *testing.T) {
 	t.Parallel()
-	summary := stage.Sweep(t, sim.FedFrom, *stage.Seeds/5)
-	t.Logf("\n%s", summary)
-	for _, name := range []string{"fed repeats", "fed calls by admin", "fed calls by group", "fed calls by timer", "fed $expire", "fed $migrate", "fed $import", "fed $patch", "fed $delete", "full feeds",
-		"moves", "takeovers"} {
-		if summary.Stats[name] == 0 {
-			t.Errorf("no seed had %s", name)
+	unseen := []string{"fed repeats", "fed calls by admin", "fed calls by group", "fed calls by timer", "fed $expire", "fed $migrate", "fed $import", "fed $patch", "fed $delete", "full feeds",
+		"moves", "takeovers"}
+	// Few seeds fill a feed, and any change to the node draws them anew. So more are played until one has.
+	for batch, played := *stage.Seeds/5, uint64(0); len(unseen) > 0; played += batch {
+		if played >= 5*batch {
+			t.Fatalf("none of %d seeds had %q", played, unseen)
 		}
+		summary := stage.Sweep(t, sim.FedFrom+played, batch)
+		t.Logf("\n%s", summary)
+		unseen = slices.DeleteFunc(unseen, func(name string) bool { return summary.Stats[name] > 0 })
 	}
 }
 
