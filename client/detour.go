@@ -49,7 +49,7 @@ func (c *Client) openDetour(g *group) {
 }
 
 func (c *Client) suspect(r *route) {
-	r.suspectUntil = c.elapsed() + suspectFor
+	r.suspectUntil, r.onlySilent = c.elapsed()+suspectFor, false
 	c.attachEnough()
 }
 
@@ -64,8 +64,10 @@ func (c *Client) judge(a *attempt, reply *Reply, overSocket bool, now time.Time)
 		r.heard = c.elapsed()
 	case overSocket || c.pool.plain:
 		r.heard, a.op.group.detour = c.elapsed(), detour{}
-		if reply.Err == nil && reply.Level != Causal {
+		if reply.Err == nil && (reply.Level != Causal || r.onlySilent) {
 			r.suspectUntil = 0
+		}
+		if reply.Err == nil && reply.Level != Causal {
 			c.noteServed(r, now)
 		}
 		if reply.Err == nil && !a.watching && reply.Saved != SavedLocal {

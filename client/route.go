@@ -23,6 +23,8 @@ type route struct {
 	lot     uint8 // from 0 to 99: the entry diverts the lowest first
 	lookout bool  // it is attached, but only to hear of the first two
 	leaving bool  // no longer listed, and kept only while needed
+	// It is suspect only for its silence as the last entry, which any answer ends.
+	onlySilent bool
 	// On the Pool's monotonic clock:
 	heard, suspectUntil time.Duration
 	outSince            time.Duration // zero unless it is out
@@ -252,7 +254,9 @@ func (c *Client) attachEnough() {
 // suspectIfLast brings in another entry if a silent one is the last that is not known to be out, since none could say that it is.
 func (c *Client) suspectIfLast(l *link) {
 	if r := c.routeTo(l); r != nil && !slices.ContainsFunc(c.routes, func(other *route) bool { return other != r && c.condition(other) <= connecting }) {
+		only := r.onlySilent || c.elapsed() >= r.suspectUntil
 		c.suspect(r)
+		r.onlySilent = only
 	}
 }
 

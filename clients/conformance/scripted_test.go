@@ -64,6 +64,7 @@ func TestWithScriptedEntries(t *testing.T) {
 		tell("a session may be given up when its site is out of reach", func(s *stage) {
 			sessionIsGivenUp(s, func(p *phone) { s.a.stop(); s.b.gets("the watch", anything) })
 		})
+		tell("a site that was slow to answer keeps its session", slowSiteKeepsItsSession)
 		tell("the unanswered write of a given-up session is called off", unansweredWriteOfAGivenUpSession)
 		tell("a write in doubt is not tried again with a given-up session", writeInDoubtAsASessionIsGivenUp)
 		tell("a late answer ties no player to the cell that it has left", lateAnswerTiesNoPlayerToItsOldCell)

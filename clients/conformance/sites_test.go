@@ -224,6 +224,23 @@ func sessionIsGivenUp(s *stage, leave func(*phone)) {
 	p.send("flush").fails("session_lost")
 }
 
+func slowSiteKeepsItsSession(s *stage) {
+	s.a.plays(ignore)
+	s.a.report(s.a, false)
+	s.b.plays(beyondTheCut)
+	p := s.attach(s.a)
+	p.do("give-up-when-behind", g[0], g[1])
+	write := p.start(g, "put", "1")
+	slow := s.a.gets("the write", with("1"))
+	time.Sleep(1500 * time.Millisecond) // for which the client's only entry seems mute
+	s.a.plays(keep)
+	keep(slow)
+	equal(s, "saved", write.reply().saved, "local")
+	s.setEntries(p, s.a, s.b)
+	p.awaitEntry("b")
+	equal(s, "the entry", p.watch(g, "get", "1").shows("a").entry, "a")
+}
+
 // It must not run without the local write that it had seen. Its argument lets another cut-off site answer.
 func unansweredWriteOfAGivenUpSession(s *stage) {
 	p := atCutOffSite(s)

@@ -34,6 +34,9 @@ namespace Tagalong
         /// <summary>Until then it is avoided, because it stayed silent on a call or could not serve it.</summary>
         public double SuspectUntil { get; set; }
 
+        /// <summary>It is suspect only for its silence as the last entry, which any answer ends.</summary>
+        public bool OnlySilent { get; set; }
+
         /// <summary>When it last served a group that is not causal.</summary>
         public double ServedAt { get; set; } = -1;
 

@@ -63,6 +63,7 @@ namespace Tagalong
         /// <summary>Learns from a result. A cut-off entry still serves causal groups, so those don't clear it.</summary>
         public void Trust(Link link, Answer result)
         {
+            if (link.OnlySilent) link.SuspectUntil = 0;
             if (result.Level == Consistency.Causal) return;
             (link.SuspectUntil, link.ServedAt) = (0, Now);
             if (Home != null && link != Home && ConditionOf(link) < ConditionOf(Home)) Unheeded = true;
@@ -94,14 +95,17 @@ namespace Tagalong
         public void Suspect(IEnumerable<Link> links)
         {
             var (now, news) = (Now, false);
-            foreach (var link in links) (news, link.SuspectUntil) = (news || link.SuspectUntil <= now, now + SuspectForMs);
+            foreach (var link in links) (news, link.SuspectUntil, link.OnlySilent) = (news || link.SuspectUntil <= now, now + SuspectForMs, false);
             if (news) Steer();
         }
 
         /// <summary>Brings in another entry if a silent entry is the last that is not known to be out, since none could say that it is.</summary>
         public void SuspectIfLast(Link link)
         {
-            if (Links.All(other => other == link || ConditionOf(other) > Condition.Connecting)) Suspect(new[] { link });
+            if (Links.Any(other => other != link && ConditionOf(other) <= Condition.Connecting)) return;
+            var only = link.OnlySilent || Now >= link.SuspectUntil;
+            Suspect(new[] { link });
+            link.OnlySilent = only;
         }
 
         /// <summary>Whether an entry that answers has explained this one's silence.</summary>

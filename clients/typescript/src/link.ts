@@ -21,6 +21,8 @@ export class Link {
   failure: TagalongError | undefined;
   /** Until then it is avoided, because it stayed silent on a call or could not serve it. */
   suspectUntil = 0;
+  /** It is suspect only for its silence as the last entry, which any answer ends. */
+  onlySilent = false;
   /** When it last served a group that is not causal. */
   servedAt = -1;
   /** Calls that wait for an answer here. They keep the link open after the player has left its cell. */

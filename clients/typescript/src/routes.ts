@@ -97,6 +97,7 @@ export class Routes {
 
   /** Learns from a result. A cut-off entry still serves causal groups, so those don't clear it. */
   trust(link: Link, { consistency }: Result): void {
+    if (link.onlySilent) link.suspectUntil = 0;
     if (consistency === "causal") return;
     [link.suspectUntil, link.servedAt] = [0, performance.now()];
     if (this.home && link !== this.home && this.condition(link) < this.condition(this.home)) this.unheeded = true;
@@ -128,13 +129,16 @@ export class Routes {
   suspect(...links: Link[]): void {
     const now = performance.now();
     const fresh = links.some((link) => link.suspectUntil <= now);
-    for (const link of links) link.suspectUntil = now + suspectForMs;
+    for (const link of links) [link.suspectUntil, link.onlySilent] = [now + suspectForMs, false];
     if (fresh) this.steer();
   }
 
   /** Brings in another entry if a silent entry is the last that is not known to be out, since none could say that it is. */
   suspectIfLast(link: Link): void {
-    if (this.links.every((other) => other === link || this.condition(other) > Condition.connecting)) this.suspect(link);
+    if (this.links.some((other) => other !== link && this.condition(other) <= Condition.connecting)) return;
+    const only = link.onlySilent || performance.now() >= link.suspectUntil;
+    this.suspect(link);
+    link.onlySilent = only;
   }
 
   /** Whether an entry that answers has explained this one's silence. */
