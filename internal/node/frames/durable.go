@@ -15,7 +15,7 @@ func (l *Links) postOnceDurable(o posting, message []byte) {
 		return
 	}
 	if o.untraced != nil {
-		l.trace(arrow(o.by != turn.Now), o.to, o.untraced)
+		l.traceHeld(o)
 	}
 	l.post(l.peer(o.to), message, o.by)
 }

@@ -6,11 +6,15 @@ import (
 	"reflect"
 
 	"tagalong/internal/member"
+	"tagalong/internal/node/turn"
 	"tagalong/internal/wire"
 )
 
 // LevelTrace is the log level at which a node records every message.
 const LevelTrace = slog.LevelDebug - 4
+
+// TraceMade is the record of a message that a lane has encoded, and that the hub will post later. Its posting then has the attribute "held".
+const TraceMade = "made"
 
 func arrow(lazy bool) string {
 	if lazy {
@@ -30,9 +34,14 @@ func (l *Links) keepForTrace(msg wire.Message) wire.Message {
 	if !l.tracing {
 		return nil
 	}
+	l.turns.Log.Log(context.Background(), LevelTrace, TraceMade)
 	kept := reflect.New(reflect.TypeOf(msg).Elem())
 	kept.Elem().Set(reflect.ValueOf(msg).Elem())
 	return kept.Interface().(wire.Message)
+}
+
+func (l *Links) traceHeld(o posting) {
+	l.turns.Log.Log(context.Background(), LevelTrace, arrow(o.by != turn.Now), "peer", l.Name(o.to), "message", o.untraced, "held", true)
 }
 
 func (l *Links) traceHeard(from Sender, msg wire.Message) {

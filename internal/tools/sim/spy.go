@@ -29,13 +29,20 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 	var peer string
 	var message wire.Message
 	var sentAt version.Cluster
+	if record.Level == frames.LevelTrace && record.Message == frames.TraceMade {
+		s.work(messageCost) // on the lane that has encoded it
+		return nil
+	}
 	if record.Level == frames.LevelTrace {
+		cost := messageCost
 		for a := range record.Attrs {
 			switch a.Key {
 			case "peer":
 				peer = a.Value.String()
 			case "version":
 				sentAt = a.Value.Any().(version.Cluster)
+			case "held":
+				cost = 0
 			default:
 				message = a.Value.Any().(wire.Message)
 			}
@@ -46,7 +53,7 @@ func (s spy) Handle(_ context.Context, record slog.Record) error {
 		if s.Net.Posted != nil && (record.Message == "->" || record.Message == "~>") {
 			s.Net.Posted(s.Machine, s.ByName[peer], message, record.Message == "~>")
 		}
-		s.work(messageCost)
+		s.work(cost)
 		way, kind, named := record.Message, message.Kind(), countNamedIn(message)
 		s.atReturn(func() { s.noteMessage(way, peer, kind, sentAt, named) })
 	}

@@ -98,3 +98,8 @@ It never acted in `flaky`, nor in the simulator's starved and noisy cases, whose
   The edge that is back then has turns of 20 to 40 ms and a third of its syncs, while every commit needs it. We did not mend that.
 - Two fifths of the park's calls that need a quorum are forwarded, and are late two to three times as often.
 - Calls are three to five times as often late while an edge collects garbage.
+
+## The simulator's price of an answer
+
+Once answers were traced as the hub posts them, the simulator also charged their whole cost to the hub, though a lane encodes them. Three overload cases, of callers in a closed loop, then had calls refused.
+It charges the lane again, as it had. So those cases pass, but **they show that a dearer hub lets a closed loop pass for overload,** and we have not found why.
